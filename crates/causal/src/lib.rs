@@ -1,0 +1,15 @@
+//! All of Hence's causal metadata.
+//!
+//! A ledger stamps each record above everything that its request saw, so any cut by [`Time`] is
+//! causally closed. What a request or a session has seen is then a [`View`]: one cut, plus the few
+//! records of its own that lie above it. Executors appear nowhere in this, which is why it does not
+//! grow with them.
+
+pub mod rules;
+mod time;
+mod token;
+mod view;
+
+pub use time::{LedgerId, Stamp, Time};
+pub use token::{BadToken, Signer};
+pub use view::{MAX_REFERENCES, View};

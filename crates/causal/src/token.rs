@@ -1,0 +1,98 @@
+//! A [`View`] as the text that clients hold: a version, the snapshot, the references and a MAC.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+
+use crate::{MAX_REFERENCES, Stamp, Time, View};
+
+const VERSION: u8 = 1;
+const MAC_BYTES: usize = 12;
+const MAX_BYTES: usize = 1 + 8 * (1 + MAX_REFERENCES) + MAC_BYTES;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the session token was not issued by this cluster")]
+pub struct BadToken;
+
+/// Signs and checks tokens. A forged one could name a time that never comes.
+#[derive(Clone)]
+pub struct Signer {
+    key: [u8; 32],
+}
+
+impl Signer {
+    pub fn new(cluster_secret: &[u8; 32]) -> Signer {
+        Signer { key: blake3::derive_key("hence session token", cluster_secret) }
+    }
+
+    /// Appends the token for `view`: 28 characters, and 11 for each reference.
+    pub fn sign(&self, view: &View, token: &mut String) {
+        let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
+        bytes.push(VERSION);
+        bytes.extend_from_slice(&view.snapshot().0.to_be_bytes());
+        for stamp in view.references() {
+            bytes.extend_from_slice(&stamp.0.to_be_bytes());
+        }
+        let mac = blake3::keyed_hash(&self.key, &bytes);
+        bytes.extend_from_slice(&mac.as_bytes()[..MAC_BYTES]);
+        BASE64.encode_string(&bytes, token);
+    }
+
+    /// The join of the comma-separated tokens in a header.
+    pub fn read(&self, header: &[u8]) -> Result<View, BadToken> {
+        let mut view = View::default();
+        for token in header.split(|&byte| byte == b',').map(<[u8]>::trim_ascii) {
+            if !token.is_empty() {
+                view.join(&self.read_one(token)?);
+            }
+        }
+        Ok(view)
+    }
+
+    fn read_one(&self, token: &[u8]) -> Result<View, BadToken> {
+        let mut buffer = [0; MAX_BYTES + 2];
+        let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken)?;
+        let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken)?;
+        let expected = blake3::keyed_hash(&self.key, signed);
+        let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
+        let (0, [VERSION, numbers @ ..]) = (difference, signed) else { return Err(BadToken) };
+
+        let mut numbers = numbers.as_chunks().0.iter().map(|&bytes| u64::from_be_bytes(bytes));
+        let mut view = View::at(Time(numbers.next().ok_or(BadToken)?));
+        numbers.for_each(|stamp| view.include(Stamp(stamp)));
+        Ok(view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::view::tests::views;
+
+    fn signed(secret: u8, view: &View) -> String {
+        let mut token = String::new();
+        Signer::new(&[secret; 32]).sign(view, &mut token);
+        token
+    }
+
+    proptest! {
+        #[test]
+        fn tokens_round_trip_and_join(mut a in views(Time::MAX.0), b in views(Time::MAX.0)) {
+            prop_assert!(signed(1, &a).len() <= 256);
+            let header = format!("{}, {}", signed(1, &a), signed(1, &b));
+            a.join(&b);
+            prop_assert_eq!(Signer::new(&[1; 32]).read(header.as_bytes()), Ok(a));
+        }
+
+        #[test]
+        fn forgeries_are_refused(view in views(1000), place: prop::sample::Index) {
+            let signer = Signer::new(&[1; 32]);
+            prop_assert_eq!(signer.read(signed(2, &view).as_bytes()), Err(BadToken));
+            let mut token = signed(1, &view).into_bytes();
+            let byte = place.get_mut(&mut token);
+            *byte = if *byte == b'A' { b'B' } else { b'A' };
+            prop_assert_eq!(signer.read(&token), Err(BadToken));
+        }
+    }
+}

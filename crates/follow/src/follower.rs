@@ -1,0 +1,154 @@
+//! Merges every ledger's stream into one, in stamp order, behind a frontier.
+//!
+//! Streams arrive in any order and may be restarted at any point. The frontier is the lowest time
+//! that all ledgers have closed, so what lies below it is complete and will never change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{LedgerId, Time};
+use lattice::{Deltas, Record, Span};
+use wire::map::Map;
+use wire::message::publish::{Publish, WINDOW_BYTES};
+use wire::{Address, Io, Moment, Peer};
+
+const RETRY: Duration = Duration::from_millis(25);
+const SILENCE: Duration = Duration::from_secs(1);
+const ACKNOWLEDGE: Duration = Duration::from_millis(200);
+
+/// Every wanted record in `after < time <= frontier`, in the order to fold them.
+#[derive(Debug)]
+pub struct Advance {
+    pub after: Time,
+    pub frontier: Time,
+    pub records: Vec<Arc<Record>>,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// The leader being followed, its epoch and the stream's id.
+    open: Option<(Address, u64, u64)>,
+    /// `None` until the first answer, for a follower that starts from now.
+    closed: Option<Time>,
+    /// When to ask, or ask again.
+    due: Moment,
+}
+
+pub struct Follower {
+    spans: Vec<Span>,
+    streams: Vec<Stream>,
+    /// What has been handed out so far; for a follower that starts from now, the latest start.
+    taken: Time,
+    from_now: bool,
+    waiting: Deltas,
+    unacknowledged_bytes: usize,
+    next_acknowledgement: Moment,
+    trimmed: bool,
+}
+
+impl Follower {
+    /// Follows `spans` (sorted; none for the frontier alone) from `after`, or else from now. To
+    /// change either, make a new one: its streams replace the old one's.
+    pub fn new(after: Option<Time>, spans: Vec<Span>) -> Follower {
+        let taken = after.unwrap_or_default();
+        Follower {
+            spans,
+            streams: Vec::new(),
+            taken,
+            from_now: after.is_none(),
+            waiting: Deltas::above(taken),
+            unacknowledged_bytes: 0,
+            next_acknowledgement: Moment(0),
+            trimmed: false,
+        }
+    }
+
+    /// A ledger no longer has the next records. This follower will never advance past the gap.
+    pub fn trimmed(&self) -> bool {
+        self.trimmed
+    }
+
+    /// The ledger that holds the frontier back.
+    pub fn slowest(&self) -> Option<LedgerId> {
+        (0..).zip(&self.streams).min_by_key(|(_, stream)| stream.closed).map(|(ledger, _)| ledger)
+    }
+
+    pub fn receive(&mut self, message: Publish, io: &mut dyn Io) {
+        let (Publish::Records { ledger, stream: id, .. }
+        | Publish::NotLeader { ledger, stream: id }
+        | Publish::Trimmed { ledger, stream: id }) = message
+        else {
+            return;
+        };
+        let Some(stream) = self.streams.get_mut(usize::from(ledger)) else { return };
+        if stream.open.is_none_or(|(.., open)| open != id) {
+            return;
+        }
+        match message {
+            Publish::Records { after, through, records, .. }
+                if stream.closed.is_none_or(|at| after <= at) =>
+            {
+                if stream.closed.is_none() {
+                    self.taken = self.taken.max(after);
+                    self.waiting.take_through(self.taken);
+                }
+                stream.closed = stream.closed.max(Some(through));
+                stream.due = io.now() + SILENCE;
+                records.into_iter().for_each(|record| self.waiting.merge(record));
+            }
+            Publish::Trimmed { .. } => (self.trimmed, stream.due) = (true, io.now() + SILENCE),
+            _ => (stream.open, stream.due) = (None, io.now() + RETRY),
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        for stream in &mut self.streams {
+            if stream.open.is_some_and(|(leader, ..)| Peer::At(leader) == peer) {
+                (stream.open, stream.due) = (None, io.now() + RETRY);
+            }
+        }
+    }
+
+    /// What has become complete since the last call. A caller that is behind may put this off:
+    /// the ledgers then stop sending.
+    pub fn advance(&mut self) -> Option<Advance> {
+        let frontier = self.streams.iter().map(|stream| stream.closed).min()??;
+        if frontier <= self.taken {
+            return None;
+        }
+        let records = self.waiting.take_through(frontier);
+        self.unacknowledged_bytes += records.iter().map(|record| record.weight()).sum::<usize>();
+        Some(Advance { after: std::mem::replace(&mut self.taken, frontier), frontier, records })
+    }
+
+    /// Keeps a stream open to each leader in `map`. Call it after `advance`.
+    pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        let start = (!self.from_now).then_some(self.taken);
+        self.streams.resize_with(map.ledgers.len(), || Stream { closed: start, ..Stream::default() });
+        let acknowledge = now >= self.next_acknowledgement || self.unacknowledged_bytes > WINDOW_BYTES / 4;
+        if acknowledge {
+            (self.next_acknowledgement, self.unacknowledged_bytes) = (now + ACKNOWLEDGE, 0);
+        }
+        let clock = self.streams.iter().filter_map(|stream| stream.closed).max().unwrap_or_default();
+
+        let mut next = self.next_acknowledgement;
+        for ((ledger, stream), epoch) in (0..).zip(&mut self.streams).zip(&map.ledgers) {
+            if now >= stream.due || stream.open.is_some_and(|(_, number, _)| number != epoch.number) {
+                let Some(leader) = map.leader(ledger) else { continue };
+                let id = io.random();
+                let follow =
+                    Publish::Follow { ledger, stream: id, after: stream.closed, spans: self.spans.clone() };
+                io.send(Peer::At(leader), follow.into());
+                (stream.open, stream.due) = (Some((leader, epoch.number, id)), now + SILENCE);
+            } else if let (true, Some((leader, _, id))) = (acknowledge, stream.open) {
+                io.send(
+                    Peer::At(leader),
+                    Publish::Taken { ledger, stream: id, through: self.taken, clock }.into(),
+                );
+            }
+            next = next.min(stream.due);
+        }
+        next
+    }
+}

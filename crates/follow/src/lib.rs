@@ -1,0 +1,8 @@
+//! The two things that most roles follow: the cluster map ([`Uplink`]) and the ledgers
+//! ([`Follower`]). Each is a part of a machine, which passes it the events that concern it.
+
+mod follower;
+mod uplink;
+
+pub use follower::{Advance, Follower};
+pub use uplink::{Identity, Uplink};

@@ -1,0 +1,109 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use wire::map::{Map, NodeId, Role};
+use wire::message::control::{Change, Control, Heartbeat, Pulse, Report};
+use wire::{Address, Io, Moment, Peer};
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// Until the first map comes, there is nothing better to do than ask.
+const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
+/// A controller's pulse stands this long before another's replaces it, so that two controllers
+/// that disagree do not make a node change its mind several times a second.
+const PULSE_STANDS: Duration = Duration::from_millis(600);
+
+/// Who a node is, and whom it first asks for the map.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub node: NodeId,
+    pub pid: u32,
+    pub controllers: Vec<Address>,
+}
+
+/// A role's tie to the controllers: it sends heartbeats and holds the newest map.
+pub struct Uplink {
+    identity: Identity,
+    role: Role,
+    map: Option<Arc<Map>>,
+    pulse: Pulse,
+    pulse_from: Option<(Peer, Moment)>,
+    next_heartbeat: Moment,
+}
+
+impl Uplink {
+    pub fn new(identity: Identity, role: Role) -> Uplink {
+        Uplink {
+            identity,
+            role,
+            map: None,
+            pulse: Pulse::default(),
+            pulse_from: None,
+            next_heartbeat: Moment(0),
+        }
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.identity.node
+    }
+
+    pub fn controllers(&self) -> &[Address] {
+        &self.identity.controllers
+    }
+
+    /// It may be out of date, and after a restart older than one that this node has acted on.
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.map.as_ref()
+    }
+
+    pub fn pulse(&self) -> &Pulse {
+        &self.pulse
+    }
+
+    /// Takes a map or a pulse. Returns whether the map changed.
+    pub fn receive(&mut self, from: Peer, message: Control, io: &mut dyn Io) -> bool {
+        match message {
+            Control::Map(map) if map.version > self.map_version() => {
+                self.identity.controllers = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+                self.map = Some(map);
+                return true;
+            }
+            Control::Pulse(pulse) => {
+                let now = io.now();
+                if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > PULSE_STANDS)
+                {
+                    (self.pulse, self.pulse_from) = (pulse, Some((from, now)));
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+
+    pub fn propose(&self, change: Change, io: &mut dyn Io) {
+        self.broadcast(Control::Propose(change), io);
+    }
+
+    pub fn broadcast(&self, message: Control, io: &mut dyn Io) {
+        for &controller in &self.identity.controllers {
+            io.send(Peer::At(controller), message.clone().into());
+        }
+    }
+
+    /// Sends a heartbeat if one is due, and returns when the next is.
+    pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Moment {
+        if io.now() >= self.next_heartbeat {
+            let Identity { node, pid, .. } = self.identity;
+            let (role, map_version, wall) = (self.role, self.map_version(), io.wall());
+            self.broadcast(
+                Control::Heartbeat(Heartbeat { node, role, pid, map_version, wall, report: report() }),
+                io,
+            );
+            self.next_heartbeat = io.now() + if self.map.is_some() { HEARTBEAT } else { FIRST_HEARTBEATS };
+        }
+        self.next_heartbeat
+    }
+
+    fn map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+}

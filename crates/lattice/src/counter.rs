@@ -1,0 +1,40 @@
+use std::ops::{Add, AddAssign};
+
+use serde::{Deserialize, Serialize};
+
+const UNIT: i128 = 1_000_000_000;
+
+/// A counter's value, or an amount to add, in billionths. Floating-point sums depend on how they
+/// are grouped, and replicas group them differently; these do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count(pub i128);
+
+impl Count {
+    /// `None` unless `number` is finite and at most 2^63 in size.
+    pub fn from_number(number: f64) -> Option<Count> {
+        (number.abs() <= i64::MAX as f64)
+            .then(|| Count(number.trunc() as i128 * UNIT + (number.fract() * UNIT as f64).round() as i128))
+    }
+
+    #[inline]
+    pub fn to_number(self) -> f64 {
+        // 128-bit division is slow, and most counts are small.
+        match i32::try_from(self.0 >> 22) {
+            Ok(_) => self.0 as i64 as f64 / UNIT as f64,
+            Err(_) => (self.0 / UNIT) as f64 + (self.0 % UNIT) as f64 / UNIT as f64,
+        }
+    }
+}
+
+impl Add for Count {
+    type Output = Count;
+    fn add(self, other: Count) -> Count {
+        Count(self.0.wrapping_add(other.0))
+    }
+}
+
+impl AddAssign for Count {
+    fn add_assign(&mut self, other: Count) {
+        *self = *self + other;
+    }
+}

@@ -1,0 +1,131 @@
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Text;
+
+/// What is known of a set or a map: all of a small one, or some stretches of a large one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Elements<T> {
+    /// Every element that exists within the known stretches.
+    held: BTreeMap<Text, T>,
+    /// In order and not touching. `None` when everything is known.
+    known: Option<Vec<Stretch>>,
+    size: Option<u64>,
+}
+
+/// The names from `start` up to but not including `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stretch {
+    start: Text,
+    end: Option<Text>,
+}
+
+impl Stretch {
+    fn ends_after(&self, name: &str) -> bool {
+        self.end.as_ref().is_none_or(|end| name < end.as_str())
+    }
+}
+
+/// The first name after this one.
+fn successor(name: &str) -> Text {
+    Text::from(name) + "\0"
+}
+
+impl<T> Elements<T> {
+    /// A whole collection.
+    pub fn all(elements: impl IntoIterator<Item = (Text, T)>) -> Self {
+        let held = BTreeMap::from_iter(elements);
+        Elements { size: Some(held.len() as u64), held, known: None }
+    }
+
+    /// Nothing but the size.
+    pub fn sized(size: u64) -> Self {
+        Elements { held: BTreeMap::new(), known: Some(Vec::new()), size: Some(size) }
+    }
+
+    /// One element, or its absence.
+    pub fn one(name: &str, element: Option<T>) -> Self {
+        let held = element.map(|element| (name.into(), element)).into_iter().collect();
+        let stretch = Stretch { start: name.into(), end: Some(successor(name)) };
+        Elements { held, known: Some(vec![stretch]), size: None }
+    }
+
+    /// The elements that follow `after`, in order, and whether they are the last.
+    pub fn stretch(after: Option<&str>, elements: Vec<(Text, T)>, to_the_end: bool) -> Self {
+        let start = after.map_or_else(Text::default, successor);
+        let end = elements.last().map_or_else(|| start.clone(), |(name, _)| successor(name));
+        let stretch = Stretch { start, end: (!to_the_end).then_some(end) };
+        Elements { held: BTreeMap::from_iter(elements), known: Some(vec![stretch]), size: None }
+    }
+
+    pub fn size(&self) -> Option<u64> {
+        self.size
+    }
+
+    pub fn get(&self, name: &str) -> Option<&T> {
+        self.held.get(name)
+    }
+
+    pub fn page(&self, after: Option<&str>, limit: u32) -> impl Iterator<Item = (&Text, &T)> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.held.range::<str, _>((start, Bound::Unbounded)).take(limit as usize)
+    }
+
+    pub fn knows(&self, name: &str) -> bool {
+        self.known.is_none() || self.stretch_at(name).is_some()
+    }
+
+    pub fn knows_page(&self, after: Option<&str>, limit: u32) -> bool {
+        if self.known.is_none() || limit == 0 {
+            return true;
+        }
+        self.stretch_at(&after.map_or_else(Text::default, successor)).is_some_and(|stretch| {
+            let last = || self.page(after, limit).nth(limit as usize - 1);
+            stretch.end.is_none() || last().is_some_and(|(name, _)| stretch.ends_after(name))
+        })
+    }
+
+    fn stretch_at(&self, name: &str) -> Option<&Stretch> {
+        let known = self.known.as_ref()?;
+        let begun = &known[..known.partition_point(|stretch| stretch.start.as_str() <= name)];
+        begun.last().filter(|stretch| stretch.ends_after(name))
+    }
+
+    /// Replaces an element with what `change` makes of it. A change to one that is not known may
+    /// or may not alter the size, so that is forgotten.
+    pub(crate) fn update(&mut self, name: &Text, change: impl FnOnce(Option<T>) -> Option<T>) {
+        if !self.knows(name) {
+            self.size = None;
+            return;
+        }
+        let before = self.held.len() as u64;
+        if let Some(element) = change(self.held.remove(name)) {
+            self.held.insert(name.clone(), element);
+        }
+        self.size = self.size.map(|size| size + self.held.len() as u64 - before);
+    }
+
+    pub(crate) fn absorb(&mut self, other: Self) {
+        let Some(known) = &mut self.known else { return };
+        let Some(stretches) = other.known else { return *self = other };
+        self.held.extend(other.held);
+        self.size = self.size.or(other.size);
+        known.extend(stretches);
+        known.sort_by(|a, b| a.start.cmp(&b.start));
+        known.dedup_by(|next, kept| {
+            let touches = kept.end.as_ref().is_none_or(|end| next.start <= *end);
+            if touches {
+                kept.end = kept.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
+            }
+            touches
+        });
+    }
+
+    pub(crate) fn weight(&self, weigh: impl Fn(&T) -> usize) -> usize {
+        let held: usize = self.held.iter().map(|(name, element)| 64 + name.len() + weigh(element)).sum();
+        let tree = if self.held.is_empty() { 0 } else { 512 };
+        size_of::<Self>() + tree + held + self.known.as_ref().map_or(0, Vec::len) * size_of::<Stretch>()
+    }
+}

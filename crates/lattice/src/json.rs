@@ -1,0 +1,39 @@
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+/// JSON text, cheap to clone. Only the function runtime looks inside.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+pub struct Json(Arc<str>);
+
+impl From<&str> for Json {
+    fn from(text: &str) -> Json {
+        Json(text.into())
+    }
+}
+
+impl Deref for Json {
+    type Target = str;
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+// The derived form would allocate a `String` first.
+impl<'de> Deserialize<'de> for Json {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Json, D::Error> {
+        struct Visitor;
+        impl de::Visitor<'_> for Visitor {
+            type Value = Json;
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("JSON text")
+            }
+            fn visit_str<E>(self, text: &str) -> Result<Json, E> {
+                Ok(text.into())
+            }
+        }
+        deserializer.deserialize_str(Visitor)
+    }
+}

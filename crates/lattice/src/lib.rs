@@ -1,0 +1,35 @@
+//! The seven kinds of value, and the records that change them.
+//!
+//! The state of a key is a base plus a set of deltas, each named by its record's stamp. Two states
+//! merge by union ([`Deltas`]), so records may arrive in any order, any number of times. The value
+//! is the fold of that set in stamp order ([`Value::apply`]), and once a frontier says that no
+//! earlier delta can still come, the fold replaces the deltas. That is why a stored value needs no
+//! tombstones and nothing for each writer.
+//!
+//! A [`Value`] may be a part of a large collection. It knows which [`Selector`]s it can answer, and
+//! stays right about that as deltas are applied to it.
+
+mod counter;
+mod deltas;
+mod elements;
+mod feed;
+mod json;
+mod key;
+mod record;
+mod set;
+mod value;
+mod versions;
+
+pub use counter::Count;
+pub use deltas::Deltas;
+pub use elements::Elements;
+pub use feed::Feed;
+pub use json::Json;
+pub use key::{Family, Key, Kind, Place, Span};
+pub use record::{Op, Origin, Record, Write};
+pub use set::Adds;
+pub use value::{Selector, Value};
+pub use versions::Versions;
+
+/// An id, member, field or name. Short ones need no allocation.
+pub type Text = compact_str::CompactString;

@@ -1,0 +1,112 @@
+use causal::{Stamp, View};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Count, Family, Json, Text};
+
+/// One change to one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Register: a put, or with `None` a delete.
+    Assign(Option<Json>),
+    /// Versions: replaces those that the writer saw.
+    Revise(Json),
+    /// Counter.
+    Add(Count),
+    /// Max. Always finite.
+    Raise(f64),
+    /// Set.
+    Insert(Text),
+    /// Set: cancels the inserts that the writer saw.
+    Remove(Text),
+    /// Map: a put, or with `None` a delete.
+    AssignField(Text, Option<Json>),
+    /// Feed: afterwards it holds at most `keep` entries.
+    Append { entry: Json, keep: u64 },
+}
+
+impl Op {
+    /// The member or field that this touches, if it is on a set or a map.
+    pub fn element(&self) -> Option<&Text> {
+        match self {
+            Op::Insert(element) | Op::Remove(element) | Op::AssignField(element, _) => Some(element),
+            _ => None,
+        }
+    }
+
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        let json = match self {
+            Op::Assign(Some(json)) | Op::Revise(json) | Op::AssignField(_, Some(json)) => json.len(),
+            Op::Append { entry, .. } => entry.len(),
+            _ => 0,
+        };
+        8 + json + self.element().map_or(0, Text::len)
+    }
+}
+
+/// One op on some keys of a family. A fan-out to a million feeds carries its entry once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    pub family: Family,
+    pub op: Op,
+    pub ids: SmallVec<[Text; 1]>,
+}
+
+impl Write {
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        8 + self.op.weight() + self.ids.iter().map(|id| 1 + id.len()).sum::<usize>()
+    }
+}
+
+/// Which record an op is in, and what its request had seen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub stamp: Stamp,
+    pub view: View,
+}
+
+impl Origin {
+    /// Whether an op from here had seen an op from `stamp` that is folded before it.
+    pub fn saw(&self, stamp: Stamp) -> bool {
+        stamp == self.stamp || self.view.contains(stamp)
+    }
+
+    /// The token of a session that has written this record.
+    pub fn token(&self) -> View {
+        let mut token = self.view.clone();
+        token.include(self.stamp);
+        token
+    }
+}
+
+/// A request's writes, in order. They are saved, and become visible, all together.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub origin: Origin,
+    pub writes: Vec<Write>,
+}
+
+impl Record {
+    pub fn stamp(&self) -> Stamp {
+        self.origin.stamp
+    }
+
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        24 + self.writes.iter().map(Write::weight).sum::<usize>()
+    }
+
+    /// The part that touches the wanted keys, if there is any.
+    pub fn filtered(&self, mut wanted: impl FnMut(Family, &str) -> bool) -> Option<Record> {
+        let mut writes = Vec::new();
+        for write in &self.writes {
+            let ids: SmallVec<_> = write.ids.iter().filter(|id| wanted(write.family, id)).cloned().collect();
+            if !ids.is_empty() {
+                writes.push(Write { family: write.family, op: write.op.clone(), ids });
+            }
+        }
+        (!writes.is_empty()).then(|| Record { origin: self.origin.clone(), writes })
+    }
+}

@@ -1,0 +1,26 @@
+use causal::Stamp;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Origin;
+
+/// Why a member is in an add-wins set: its inserts that no later op has seen. Usually there is one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adds(SmallVec<[Stamp; 2]>);
+
+impl Adds {
+    /// A new insert stands in for those it saw: whoever sees it has seen them too.
+    pub fn insert(&mut self, origin: &Origin) {
+        self.remove(origin);
+        self.0.push(origin.stamp);
+    }
+
+    pub fn remove(&mut self, origin: &Origin) {
+        self.0.retain(|stamp| !origin.saw(*stamp));
+    }
+
+    /// The member is in the set unless this is so.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

@@ -1,0 +1,126 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Adds, Count, Elements, Feed, Json, Kind, Op, Origin, Text, Versions};
+
+/// Which part of a key a read wants.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selector {
+    /// A register, versions, counter or max.
+    Whole,
+    /// One member of a set or field of a map.
+    Element(Text),
+    /// Of a set or a feed.
+    Size,
+    /// Members or fields in order.
+    Page { after: Option<Text>, limit: u32 },
+    /// A feed's newest entries.
+    Newest(u32),
+}
+
+impl Selector {
+    /// What must be known of a value so that it still answers this after `ops` are applied to it.
+    pub fn before<'a>(&self, ops: impl Iterator<Item = &'a Op>) -> Vec<Selector> {
+        let touched = ops.filter_map(Op::element);
+        match self {
+            Selector::Size => touched.cloned().map(Selector::Element).chain([Selector::Size]).collect(),
+            Selector::Page { after, limit } => {
+                vec![Selector::Page {
+                    after: after.clone(),
+                    limit: limit.saturating_add(touched.count() as u32),
+                }]
+            }
+            _ => vec![self.clone()],
+        }
+    }
+}
+
+/// A key's value in one view, or the part of it that has been read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Value {
+    Register(Option<Json>),
+    Versions(Versions),
+    Counter(Count),
+    Max(Option<f64>),
+    Set(Box<Elements<Adds>>),
+    Map(Box<Elements<Json>>),
+    Feed(Box<Feed>),
+}
+
+impl Value {
+    /// The value of a key that was never written.
+    pub fn empty(kind: Kind) -> Value {
+        match kind {
+            Kind::Register => Value::Register(None),
+            Kind::Versions => Value::Versions(Versions::default()),
+            Kind::Counter => Value::Counter(Count::default()),
+            Kind::Max => Value::Max(None),
+            Kind::Set => Value::Set(Box::new(Elements::all([]))),
+            Kind::Map => Value::Map(Box::new(Elements::all([]))),
+            Kind::Feed => Value::Feed(Box::default()),
+        }
+    }
+
+    /// Folds in the next op by stamp. One of another kind changes nothing, on every replica alike.
+    pub fn apply(&mut self, op: &Op, origin: &Origin) {
+        match (self, op) {
+            (Value::Register(held), Op::Assign(value)) => held.clone_from(value),
+            (Value::Versions(versions), Op::Revise(value)) => versions.revise(value, origin),
+            (Value::Counter(count), Op::Add(amount)) => *count += *amount,
+            (Value::Max(held), Op::Raise(number)) if held.is_none_or(|held| *number > held) => {
+                *held = Some(*number);
+            }
+            (Value::Set(set), Op::Insert(member) | Op::Remove(member)) => set.update(member, |adds| {
+                let mut adds = adds.unwrap_or_default();
+                match op {
+                    Op::Insert(_) => adds.insert(origin),
+                    _ => adds.remove(origin),
+                }
+                (!adds.is_empty()).then_some(adds)
+            }),
+            (Value::Map(map), Op::AssignField(field, value)) => map.update(field, |_| value.clone()),
+            (Value::Feed(feed), Op::Append { entry, keep }) => feed.append(entry, *keep),
+            _ => {}
+        }
+    }
+
+    /// Whether enough of the value is here to answer `selector`.
+    #[inline]
+    pub fn answers(&self, selector: &Selector) -> bool {
+        fn elements<T>(elements: &Elements<T>, selector: &Selector) -> bool {
+            match selector {
+                Selector::Element(name) => elements.knows(name),
+                Selector::Page { after, limit } => elements.knows_page(after.as_deref(), *limit),
+                _ => elements.size().is_some(),
+            }
+        }
+        match (self, selector) {
+            (Value::Set(set), _) => elements(set, selector),
+            (Value::Map(map), _) => elements(map, selector),
+            (Value::Feed(feed), Selector::Newest(limit)) => feed.knows_newest(*limit),
+            _ => true,
+        }
+    }
+
+    /// Adds what another read of the same key, in the same view, found.
+    pub fn absorb(&mut self, other: Value) {
+        match (self, other) {
+            (Value::Set(set), Value::Set(other)) => set.absorb(*other),
+            (Value::Map(map), Value::Map(other)) => map.absorb(*other),
+            (Value::Feed(feed), Value::Feed(other)) => feed.absorb(*other),
+            _ => {}
+        }
+    }
+
+    /// Roughly the bytes that it holds on the heap.
+    pub fn weight(&self) -> usize {
+        let json = |json: &Json| 32 + json.len();
+        match self {
+            Value::Register(value) => value.as_ref().map_or(0, json),
+            Value::Versions(versions) => versions.values().map(json).sum(),
+            Value::Counter(_) | Value::Max(_) => 0,
+            Value::Set(set) => set.weight(|_| 0),
+            Value::Map(map) => map.weight(json),
+            Value::Feed(feed) => size_of::<Feed>() + feed.newest(u32::MAX).map(json).sum::<usize>(),
+        }
+    }
+}

@@ -1,0 +1,19 @@
+use causal::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{Json, Origin};
+
+/// A multi-value register: the puts that no later put has seen, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions(Vec<(Stamp, Json)>);
+
+impl Versions {
+    pub fn revise(&mut self, value: &Json, origin: &Origin) {
+        self.0.retain(|(stamp, _)| !origin.saw(*stamp));
+        self.0.push((origin.stamp, value.clone()));
+    }
+
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &Json> {
+        self.0.iter().map(|(_, value)| value)
+    }
+}

@@ -1,0 +1,17 @@
+//! What nodes say to each other, and the shape that every protocol has.
+//!
+//! Each role is a [`Machine`]: messages and the time go in, messages come out. It has no sockets,
+//! threads or clock of its own, so the same code runs under the real driver and the simulator.
+
+pub mod codec;
+mod machine;
+pub mod map;
+pub mod message;
+mod settings;
+
+pub use machine::{Address, Io, Machine, Moment, Peer};
+pub use message::Message;
+pub use settings::Settings;
+
+/// Hash tables whose order is the same in every run, as a replayed seed needs.
+pub use rustc_hash::{FxHashMap as Table, FxHashSet as TableSet};

@@ -1,0 +1,79 @@
+use std::ops::Add;
+use std::time::Duration;
+
+use causal::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::Message;
+
+/// Where one role of one node listens.
+pub type Address = std::net::SocketAddr;
+
+/// The other end of a connection.
+///
+/// A connection delivers in order, without gaps or repeats, until it breaks. Each end then gets
+/// [`Machine::lost`], though not at the same time, and what was in flight is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// One that this machine dials. Sending to it connects if need be; failing to is a loss.
+    /// `lost` always comes before anything from the next connection.
+    At(Address),
+    /// One that dialled this machine. Once lost it never returns, and sends to it are dropped.
+    Caller(u64),
+}
+
+/// A reading of this process's monotonic clock, in microseconds. It means nothing to another node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Moment(pub u64);
+
+impl Moment {
+    pub const NEVER: Moment = Moment(u64::MAX);
+
+    /// How long after `earlier` this is; zero if it is not after.
+    pub fn since(self, earlier: Moment) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Moment;
+    fn add(self, span: Duration) -> Moment {
+        Moment(self.0.saturating_add(span.as_micros() as u64))
+    }
+}
+
+/// All that a machine can do to the world, or learn of it.
+pub trait Io {
+    /// Never earlier than the arrival of the message being handled.
+    fn now(&self) -> Moment;
+
+    /// This host's wall clock, which may be wrong by hours and may jump.
+    fn wall(&self) -> Time;
+
+    fn random(&mut self) -> u64;
+
+    /// Queues a message. All that is queued for a peer in one turn leaves in one write.
+    fn send(&mut self, to: Peer, message: Message);
+
+    /// Sends what is queued now, for a machine that is about to block on its disk.
+    fn flush(&mut self);
+
+    /// Bytes queued for a peer and not yet taken. A connection with too many is broken.
+    fn backlog(&self, peer: Peer) -> usize;
+
+    /// Drops the connection. Nothing more comes from it, not even `lost`.
+    fn close(&mut self, peer: Peer);
+
+    /// Stops the whole node at the end of this turn, saying why. Nothing further is sent.
+    fn halt(&mut self, reason: String);
+}
+
+/// A protocol. A turn is any number of `receive` and `lost` calls, then one `poll`.
+pub trait Machine {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io);
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io);
+
+    /// Does the work that is due or has been batched up. Returns when it next needs a turn.
+    fn poll(&mut self, io: &mut dyn Io) -> Moment;
+}

@@ -1,0 +1,148 @@
+//! The cluster map: the one document in the registry. It changes only on a failure, on scaling or
+//! by an operator's command, and is never consulted on a request's path except from memory.
+
+use std::collections::BTreeMap;
+
+use causal::{LedgerId, Time};
+use lattice::{Kind, Place, Span, Text};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Settings};
+
+pub type NodeId = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    /// Rises with every change.
+    pub version: u64,
+    /// Signs session tokens, and tells this cluster's disks from another's.
+    pub secret: [u8; 32],
+    pub settings: Settings,
+    /// Executors are not here: they come and go too fast.
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// The current epoch of each ledger, by [`LedgerId`]. Their number never changes.
+    pub ledgers: Vec<Epoch>,
+    /// In order, covering every place. Empty until the cluster has enough stores.
+    pub ranges: Vec<Range>,
+    pub apps: BTreeMap<Text, App>,
+}
+
+impl Map {
+    pub fn address(&self, node: NodeId, role: Role) -> Option<Address> {
+        self.nodes.get(&node)?.roles.get(&role).copied()
+    }
+
+    /// Every node that has the role, and where it listens.
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = (NodeId, Address)> {
+        self.nodes.iter().filter_map(move |(&id, node)| Some((id, *node.roles.get(&role)?)))
+    }
+
+    pub fn leader(&self, ledger: LedgerId) -> Option<Address> {
+        self.address(self.ledgers.get(usize::from(ledger))?.members.first()?.node, Role::Ledger)
+    }
+
+    pub fn range_of(&self, place: Place) -> Option<&Range> {
+        self.ranges.get(self.ranges.partition_point(|range| range.span.last < place))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Gateway,
+    Relay,
+    Ledger,
+    Store,
+    Controller,
+    /// Starts and stops the executors of its machine.
+    Agent,
+}
+
+/// A process. Each of its roles is a machine with a thread and a port of its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    /// Its failure domain.
+    pub zone: String,
+    pub dir: String,
+    pub roles: BTreeMap<Role, Address>,
+    /// Where a gateway takes calls.
+    pub url: Option<String>,
+    /// It is to hold no ranges and no ledgers: it is being drained, or is a spare.
+    pub draining: bool,
+}
+
+/// Who keeps a ledger for a stretch of its life.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Zero, with no members, until the ledger has been founded.
+    pub number: u64,
+    /// The leader comes first.
+    pub members: Vec<Member>,
+    /// Earlier epochs stamped and closed nothing above this, and this one stamps only above it.
+    pub start: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub node: NodeId,
+    /// Random, made when the disk was first used.
+    pub disk: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Range {
+    pub span: Span,
+    /// The stores that answer for it. None leads.
+    pub replicas: Vec<NodeId>,
+    /// Stores that are copying it.
+    pub joining: Vec<NodeId>,
+    /// Former replicas, which still answer for the snapshots that their successors lack.
+    pub leaving: Vec<NodeId>,
+}
+
+/// A hash of a bundle of code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CodeId(pub u128);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct App {
+    pub code: CodeId,
+    pub manifest: Manifest,
+    /// Earlier deploys, the newest last.
+    pub earlier: Vec<(CodeId, Manifest)>,
+    pub keys: Vec<AppKey>,
+    pub scale: Scale,
+}
+
+/// What a bundle exports and declares.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub functions: BTreeMap<Text, Function>,
+    pub families: BTreeMap<Text, Kind>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Function {
+    pub mutation: bool,
+    pub barrier: bool,
+    /// The name of the argument that it guards on.
+    pub guard: Option<Text>,
+}
+
+/// A key that may call an app. Only its hash is kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AppKey {
+    /// The key's first few characters, to list and revoke it by.
+    pub label: Text,
+    /// BLAKE3 of the key's text.
+    pub hash: [u8; 32],
+    pub made: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scale {
+    pub min: u32,
+    pub max: u32,
+    /// How long the last executor outlives the last call.
+    pub idle: std::time::Duration,
+}

@@ -1,0 +1,70 @@
+//! Saving a request's outcome in a ledger, and reading a record back from it.
+
+use std::sync::Arc;
+
+use causal::{LedgerId, Stamp, Time, View};
+use lattice::{Record, Write};
+use serde::{Deserialize, Serialize};
+
+use super::invoke::Outcome;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Append {
+    /// To the ledger's leader. Safe to send again.
+    Submit {
+        id: u64,
+        ledger: LedgerId,
+        attempt: Arc<Attempt>,
+    },
+    Verdict {
+        id: u64,
+        verdict: Verdict,
+    },
+
+    /// To any member of the record's ledger. The stamp is from a token, so the record was saved.
+    Fetch(Stamp),
+    /// `None` if this member does not hold it, or no longer.
+    Fetched(Stamp, Option<Arc<Record>>),
+}
+
+/// One run of a mutation. The first to reach its ledger counts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub claim: Claim,
+    /// A hash of the app and the guarded argument's name and value.
+    pub guard: Option<u128>,
+    pub view: View,
+    pub writes: Vec<Write>,
+    pub outcome: Outcome,
+    pub barrier: bool,
+}
+
+/// Which request an attempt belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// A hash of the app, the guard and the idempotency key.
+    pub key: u128,
+    /// A hash of the function's name and arguments.
+    pub fingerprint: u64,
+    /// The time in the key, if it is a UUIDv7.
+    pub issued: Option<Time>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// This attempt counts, and is on three disks.
+    Saved(Stamp),
+    /// An earlier attempt counts, and is on three disks.
+    Earlier {
+        outcome: Outcome,
+        token: View,
+        barrier: Option<Time>,
+    },
+    /// The guard's last record is not in the attempt's view. Join this token and run again.
+    Behind(View),
+    KeyReused,
+    KeyExpired,
+    KeyFromFuture,
+    /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
+    NotNow,
+}

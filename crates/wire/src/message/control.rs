@@ -1,0 +1,111 @@
+//! Nodes report to every controller, and get the map from whichever has a newer one.
+
+use std::sync::Arc;
+
+use causal::{LedgerId, Time};
+use lattice::{Span, Text};
+use serde::{Deserialize, Serialize};
+
+use crate::Moment;
+use crate::map::{Epoch, Map, NodeId, Role};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Control {
+    /// Answered with a `Pulse`. The controller also sends the map, now and whenever it changes,
+    /// if it has one newer than `map_version`.
+    Heartbeat(Heartbeat),
+    Pulse(Pulse),
+    Map(Arc<Map>),
+
+    /// Asks for a change. There is no reply but the next map; ask again until one settles it.
+    Propose(Change),
+
+    /// A gateway starts no request below `floor`, and asks for its lease to run from `asked`.
+    Renew {
+        asked: Moment,
+        floor: Time,
+    },
+    /// The gateway may use this lease once it has raised its floor to `floor`. No gateway with a
+    /// lease from this controller will start a request below `cleared`.
+    Grant {
+        asked: Moment,
+        floor: Time,
+        cleared: Time,
+    },
+
+    /// A gateway's load on an app: sent a few times a second, and at once if the app has no
+    /// executor. Controllers send gateways each app's `Invoke::Roster` when it changes.
+    Demand(Demand),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: NodeId,
+    pub role: Role,
+    pub pid: u32,
+    pub map_version: u64,
+    pub wall: Time,
+    pub report: Report,
+}
+
+/// What a role tells controllers about itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// What it cannot go on without, and what an operator can do about that.
+    pub waiting_for: Vec<String>,
+    /// Named readings, for people.
+    pub gauges: Vec<(Text, f64)>,
+    pub detail: Detail,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Detail {
+    #[default]
+    None,
+    Ledger(Vec<LedgerReport>),
+    Store(Vec<RangeReport>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LedgerReport {
+    pub ledger: LedgerId,
+    pub epoch: u64,
+    pub closed: Time,
+    /// This member holds all of the ledger's records and receipts.
+    pub whole: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RangeReport {
+    pub span: Span,
+    /// Everything up to here is synced on this store. `None` while it is being copied.
+    pub durable: Option<Time>,
+    pub bytes: u64,
+    pub operations_per_second: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Nodes that this controller has not heard from lately. A hint, never a proof.
+    pub down: Vec<NodeId>,
+    /// The median of the nodes' wall clocks.
+    pub wall: Time,
+    /// Every range is synced on all its stores up to here, so ledgers may drop those records.
+    pub trim: Time,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Demand {
+    pub app: Text,
+    /// Since the last report.
+    pub requests: u32,
+    /// Requests that are held because no executor can take them.
+    pub held: u32,
+}
+
+/// A conditional change to the map. It does nothing if its condition no longer holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Takes effect if the ledger's current epoch is the one before.
+    NextEpoch { ledger: LedgerId, epoch: Epoch },
+}

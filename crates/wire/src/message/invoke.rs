@@ -1,0 +1,170 @@
+//! Running functions: a gateway sends a request to an executor, which may send calls to others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Time, View};
+use lattice::{Json, Text, Write};
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+use crate::map::CodeId;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Invoke {
+    Request(Request),
+    Reply {
+        id: u64,
+        reply: Result<Answer, Refusal>,
+    },
+    Call(Call),
+    /// `None` if the callee could not run it, and another should.
+    Return {
+        id: u64,
+        returned: Option<Returned>,
+    },
+
+    /// Asked of an executor that owes an answer and has been silent. A frozen one says nothing.
+    Ping,
+    Pong,
+
+    /// Asked of whoever sent a request or call that names the code. A gateway asks a controller.
+    AskCode(CodeId),
+    Code(CodeId, Option<Arc<Bundle>>),
+    /// Asked likewise, by an executor that has calls to place.
+    AskRoster {
+        app: Text,
+    },
+    Roster(Arc<Roster>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub id: u64,
+    pub code: CodeId,
+    pub function: Text,
+    /// Well-formed: the gateway has checked.
+    pub arguments: Json,
+    /// The session's token, raised to the gateway's barrier floor.
+    pub token: View,
+    /// For a mutation: the client's idempotency key, or one that the gateway made.
+    pub key: Option<Text>,
+    /// The version of the gateway's roster.
+    pub roster: u64,
+    pub time_left: Duration,
+}
+
+/// What a function did. For a mutation this is saved, and every retry gets it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Returned(Json),
+    /// The message, with its source line.
+    Threw(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub outcome: Outcome,
+    pub token: View,
+    /// The gateway holds the answer until no gateway can start a request below this.
+    pub barrier: Option<Time>,
+    pub stats: Stats,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    pub calls: u32,
+    pub executors: u32,
+    pub hits: u32,
+    pub misses: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The key was first used with other arguments.
+    KeyReused,
+    KeyExpired,
+    /// A UUIDv7 key whose time is far ahead of the cluster's.
+    KeyFromFuture,
+    /// This executor has too much to do, or is leaving. Another may take the request.
+    Busy,
+    /// This executor cannot reach what the request needs. Another may.
+    Unavailable,
+    TimedOut,
+}
+
+/// A `ctx.call` on another executor. It saves nothing, so it can be run again anywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub id: u64,
+    pub function: Text,
+    pub arguments: Json,
+    pub scope: Scope,
+    /// What the caller has written so far.
+    pub writes: Vec<Write>,
+    pub depth: u32,
+    /// False beneath a query.
+    pub may_write: bool,
+    pub time_left: Duration,
+}
+
+/// What all the calls of one request share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scope {
+    pub code: CodeId,
+    pub view: View,
+    /// For `ctx.now()`.
+    pub now: Time,
+    pub guard: Option<u128>,
+    pub roster: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Returned {
+    pub outcome: Outcome,
+    /// The callee's own writes; none if it threw.
+    pub writes: Vec<Write>,
+    pub barrier: bool,
+    pub stats: Stats,
+    /// Where it and its own callees ran.
+    pub executors: Vec<Address>,
+}
+
+/// An app's code, ready to run: one module that imports only `hence`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bundle {
+    pub code: String,
+    pub source_map: String,
+}
+
+/// The executors of an app that take new work.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    pub app: Text,
+    /// Differs whenever the executors do; it is not ordered.
+    pub version: u64,
+    /// By slot. A replacement takes its predecessor's slot, and slots come and go at the end.
+    pub slots: Vec<Option<Address>>,
+}
+
+impl Roster {
+    /// The executors to try for an affinity, best first; each appears at least once. Few affinities
+    /// move when the roster grows or shrinks, and a dead executor's are spread over all the rest.
+    pub fn choices(&self, affinity: &str) -> impl Iterator<Item = Address> {
+        let (hash, count) = (lattice::Place::of(affinity).0, self.slots.len());
+        let drawn = (0..8u64).map(move |draw| jump(hash ^ draw.wrapping_mul(0x9e37_79b9_7f4a_7c15), count));
+        let swept = (0..count).map(move |step| (hash as usize % count + step) % count);
+        drawn.chain(swept).filter_map(|slot| *self.slots.get(slot)?)
+    }
+}
+
+/// Lamping and Veach's jump consistent hash.
+fn jump(mut hash: u64, buckets: usize) -> usize {
+    let (mut bucket, mut next) = (0, 0);
+    while next < buckets {
+        bucket = next;
+        hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+        next = ((bucket + 1) as f64 * ((1u64 << 31) as f64 / ((hash >> 33) + 1) as f64)) as usize;
+    }
+    bucket
+}

@@ -1,0 +1,39 @@
+//! Every message, grouped by the conversation that it belongs to.
+
+pub mod append;
+pub mod control;
+pub mod invoke;
+pub mod publish;
+pub mod read;
+pub mod watch;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! conversations {
+    ($($(#[$doc:meta])* $name:ident($kind:ty),)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub enum Message {
+            $($(#[$doc])* $name($kind),)*
+        }
+        $(impl From<$kind> for Message {
+            fn from(message: $kind) -> Message {
+                Message::$name(message)
+            }
+        })*
+    };
+}
+
+conversations! {
+    /// Gateway and executor, or two executors.
+    Invoke(invoke::Invoke),
+    /// Executor and ledger.
+    Append(append::Append),
+    /// Ledger and follower.
+    Publish(publish::Publish),
+    /// Executor and relay.
+    Watch(watch::Watch),
+    /// Relay and store.
+    Read(read::Read),
+    /// Any node and a controller.
+    Control(control::Control),
+}

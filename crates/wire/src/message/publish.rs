@@ -1,0 +1,27 @@
+//! A ledger's leader streams its saved records to followers, and closes time behind them.
+
+use std::sync::Arc;
+
+use causal::{LedgerId, Time};
+use lattice::{Record, Span};
+use serde::{Deserialize, Serialize};
+
+/// A leader stops sending records while this much (by `Record::weight`) is sent and not taken.
+pub const WINDOW_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Publish {
+    /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
+    /// The follower gets the parts of records that lie in `spans`, which are sorted.
+    Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span> },
+    /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
+    /// even if empty, and even if `through` has not moved.
+    Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Vec<Arc<Record>> },
+    /// The follower has used the records up to `through`. `clock` is the highest time that it has
+    /// heard from any ledger: this is how ledgers keep their clocks together.
+    Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time },
+    /// This node does not lead the ledger, or no longer.
+    NotLeader { ledger: LedgerId, stream: u64 },
+    /// The records that the follower needs next are gone.
+    Trimmed { ledger: LedgerId, stream: u64 },
+}

@@ -1,0 +1,41 @@
+//! Reading from a store at a snapshot.
+
+use causal::Time;
+use lattice::{Key, Selector, Value};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Read {
+    /// A store that has not reached the snapshot holds this for a while, then says `Behind`.
+    Get { id: u64, snapshot: Time, wants: Vec<Want> },
+    /// One result for each want, in order.
+    Got { id: u64, results: Vec<Result<Fill, Unable>> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Want {
+    pub key: Key,
+    pub selector: Selector,
+}
+
+/// A value that answers the selector, and is the same in every snapshot from `since` to `through`.
+/// A small set or map comes whole, so that later reads of it hit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fill {
+    pub value: Value,
+    pub since: Time,
+    /// The store's frontier, or just before the key's next change.
+    pub through: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unable {
+    /// The store has not reached the snapshot, or is too busy.
+    Behind,
+    /// The snapshot is older than the store's history of this key.
+    Expired,
+    /// The store does not hold the key's range.
+    NotHere,
+    /// The answer would be larger than a function may hold.
+    TooLarge,
+}

@@ -1,0 +1,42 @@
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// What an operator may choose for a whole cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How often ledgers close a time: freshness against messages.
+    pub tick: Duration,
+    /// How long a request may take.
+    pub request_limit: Duration,
+    /// How long stores keep a snapshot readable, memory allowing. More than `request_limit`.
+    pub history: Duration,
+    /// How long an idempotency key is remembered.
+    pub receipt_life: Duration,
+    /// How long a gateway may start requests without hearing from most controllers.
+    pub lease: Duration,
+    /// How long a ledger member or a relay may be silent before it is replaced.
+    pub suspect_after: Duration,
+    /// How long a store may be down before its ranges are copied elsewhere.
+    pub repair_after: Duration,
+    /// Each executor's cache.
+    pub cache_bytes: u64,
+    /// Each store's caches and recent history.
+    pub store_memory_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            tick: Duration::from_millis(10),
+            request_limit: Duration::from_secs(30),
+            history: Duration::from_secs(40),
+            receipt_life: Duration::from_secs(3600),
+            lease: Duration::from_secs(1),
+            suspect_after: Duration::from_millis(300),
+            repair_after: Duration::from_secs(10),
+            cache_bytes: 256 << 20,
+            store_memory_bytes: 1 << 30,
+        }
+    }
+}
