@@ -1,0 +1,77 @@
+//! What a runtime needs of the executor around it.
+
+use std::time::Duration;
+
+use lattice::{Family, Json, Selector, Value, Write};
+use wire::message::invoke::Outcome;
+
+use crate::Memo;
+
+/// One run of one function. The host picks these, and uses none for two calls at once.
+pub type CallId = u64;
+
+/// A function's whole world. None of these methods may enter the runtime again.
+pub trait Host {
+    /// The value must answer `selector`. `mark` is what [`Host::mark`] said when the function asked,
+    /// so that a read which has to wait does not see the writes made after it.
+    ///
+    /// `None` is a miss: the host fetches the key and calls [`crate::Runtime::resume`].
+    fn read(
+        &mut self,
+        call: CallId,
+        mark: u32,
+        family: Family,
+        id: &str,
+        selector: &Selector,
+    ) -> Option<(&Value, Option<&Memo>)>;
+
+    /// How far the writes that this call sees have come.
+    fn mark(&self, call: CallId) -> u32;
+
+    /// An error is thrown in the function.
+    fn write(&mut self, call: CallId, write: Write) -> Result<(), String>;
+
+    /// Notes a `ctx.call`. The host runs it once this step is over, here or elsewhere, and hands the
+    /// outcome to [`crate::Runtime::settle`].
+    fn call(
+        &mut self,
+        call: CallId,
+        function: &str,
+        arguments: Json,
+        affinity: Option<&str>,
+    ) -> Result<CallId, String>;
+
+    /// The request's time, in Unix milliseconds.
+    fn now(&self, call: CallId) -> u64;
+
+    fn random(&mut self) -> u64;
+
+    fn log(&mut self, call: CallId, level: &str, line: &str);
+}
+
+/// Where a call stands once it has run as far as it can.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// For a missed read or a callee.
+    Waiting,
+    Done(Outcome),
+    /// It ran past [`Limits::slice`] and was dropped. It should run again where it holds nobody up.
+    OverSlice,
+}
+
+/// What one call may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub cpu: Duration,
+    pub memory_bytes: usize,
+    /// Of a result, or of the arguments of a `ctx.call`, as JSON.
+    pub result_bytes: usize,
+    /// The CPU time of one step.
+    pub slice: Option<Duration>,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { cpu: Duration::from_secs(1), memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None }
+    }
+}
