@@ -1,0 +1,150 @@
+import { HenceError } from "./error.js";
+import { newKey, randomHex } from "./key.js";
+import { Session } from "./session.js";
+
+export interface ClientOptions {
+  app: string;
+  /** From `hence key APP`. */
+  key: string;
+  /** From `hence status`. The client stays with one until it fails. */
+  gateways: string[];
+  /** Default: a new one. A server that acts for many users keeps one for each. */
+  session?: Session;
+  /** Calls with the same value tend to find the same warm cache. The user's id is a good one. */
+  affinity?: string;
+  /** How long a call keeps trying. Default: 60,000. */
+  giveUpAfterMs?: number;
+  /** How long to wait for one gateway at first. It doubles each time that it runs out. Default: 2,000. */
+  patienceMs?: number;
+  fetch?: typeof fetch;
+}
+
+export interface CallOptions {
+  /** Default: a new one. Give your own to retry across restarts of this program. */
+  idempotencyKey?: string;
+  session?: Session;
+  affinity?: string;
+  signal?: AbortSignal;
+}
+
+export type Arguments<F> = F extends { types?: { args: infer A } } ? A : unknown;
+export type Result<F> = F extends { types?: { result: infer R } } ? Answered<R> : unknown;
+type Answered<R> = R extends undefined | void ? null : R;
+type Parameters<F> = undefined extends Arguments<F>
+  ? [args?: Arguments<F>, options?: CallOptions]
+  : [args: Arguments<F>, options?: CallOptions];
+
+interface Answer {
+  /** Zero if the gateway gave none; `body` then says why. */
+  status: number;
+  body: string;
+  token: string | null;
+  retryAfterMs: number;
+}
+
+const FIRST_PAUSE_MS = 20;
+const LONGEST_PAUSE_MS = 2000;
+
+/**
+ * Calls the functions of one app. `App` is the type of its module:
+ *
+ * ```ts
+ * import type * as app from "./murmurline/index.js";
+ * const client = new Client<typeof app>({ app: "murmurline", key, gateways });
+ * const { id } = await client.call("post", { user: "ada", text: "hello" });
+ * ```
+ */
+export class Client<App = Record<string, unknown>> {
+  readonly session: Session;
+  readonly #options: ClientOptions;
+  #gateway: number;
+
+  constructor(options: ClientOptions) {
+    if (options.gateways.length === 0) throw new TypeError("give the URL of at least one gateway");
+    this.#options = options;
+    this.session = options.session ?? new Session();
+    this.#gateway = Math.floor(Math.random() * options.gateways.length);
+  }
+
+  /** Retries until there is an outcome, always with one key, so a mutation is applied at most once. */
+  async call<Name extends keyof App & string>(
+    name: Name,
+    ...[args, options = {}]: Parameters<App[Name]>
+  ): Promise<Result<App[Name]>> {
+    const { gateways, giveUpAfterMs = 60_000 } = this.#options;
+    const body = JSON.stringify(args === undefined ? {} : args);
+    const deadline = performance.now() + giveUpAfterMs;
+    let key = options.idempotencyKey ?? newKey();
+    let patienceMs = this.#options.patienceMs ?? 2000;
+
+    for (let attempt = 0; ; attempt++) {
+      const gateway = this.#gateway;
+      const answer = await (options.session ?? this.session).exchange(async (tokens) => {
+        const limit = AbortSignal.timeout(Math.ceil(Math.max(1, Math.min(patienceMs, deadline - performance.now()))));
+        const signal = options.signal ? AbortSignal.any([options.signal, limit]) : limit;
+        const headers = this.#headers(tokens, key, options.affinity ?? this.#options.affinity);
+        const answer = await this.#post(gateways[gateway], name, { headers, body, signal });
+        if (limit.aborted) patienceMs *= 2;
+        return answer;
+      });
+      if (answer.status === 200) return JSON.parse(answer.body);
+      options.signal?.throwIfAborted();
+
+      const { code, detail } = problemIn(answer);
+      const first = attempt === 0;
+      if (first && !options.idempotencyKey && (code === "key_expired" || code === "key_from_future")) {
+        // This device's clock is wrong. The key was never used, so one without a time can stand in.
+        key = randomHex(16);
+        continue;
+      }
+      if (answer.status !== 0 && answer.status !== 429 && answer.status < 500) {
+        // Only a 422 speaks for the attempts before it as well.
+        const settled = answer.status === 422 || (first && answer.status !== 410);
+        throw new HenceError(detail, code, answer.status, settled ? "no" : "unknown", key);
+      }
+
+      // Calls that fail together move on by one gateway, not by one each.
+      if (this.#gateway === gateway) this.#gateway = (gateway + 1) % gateways.length;
+      const pauseMs = answer.retryAfterMs + Math.random() * Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS * 2 ** attempt);
+      if (performance.now() + pauseMs >= deadline) throw new HenceError(detail, code, answer.status, "unknown", key);
+      await new Promise((wake) => setTimeout(wake, pauseMs));
+    }
+  }
+
+  #headers(tokens: string, key: string, affinity: string | undefined): Headers {
+    const headers = new Headers({
+      Authorization: `Bearer ${this.#options.key}`,
+      "Content-Type": "application/json",
+      "Idempotency-Key": key,
+    });
+    if (tokens) headers.set("Hence-Session", tokens);
+    if (affinity) headers.set("Hence-Affinity", encodeURIComponent(affinity));
+    return headers;
+  }
+
+  async #post(gateway: string, name: string, request: RequestInit): Promise<Answer> {
+    const { app, fetch: send = fetch } = this.#options;
+    const url = new URL(`${gateway.replace(/\/$/, "")}/v1/apps/${app}/call/${encodeURIComponent(name)}`);
+    try {
+      const response = await send(url, { method: "POST", ...request });
+      return {
+        status: response.status,
+        body: await response.text(),
+        token: response.headers.get("Hence-Session"),
+        retryAfterMs: 1000 * (Number(response.headers.get("Retry-After")) || 0),
+      };
+    } catch (error) {
+      return { status: 0, body: `${gateway} did not answer: ${error}`, token: null, retryAfterMs: 0 };
+    }
+  }
+}
+
+function problemIn({ status, body }: Answer): { code: string; detail: string } {
+  try {
+    const { code, detail } = JSON.parse(body);
+    if (typeof code === "string") return { code, detail: String(detail) };
+  } catch {
+    // A proxy may answer in a gateway's place, with anything.
+  }
+  return { code: status === 0 ? "unreachable" : `http_${status}`, detail: body };
+}

@@ -1,0 +1,17 @@
+/** A call that did not return. `applied` says what became of a mutation's writes. */
+export class HenceError extends Error {
+  override name = "HenceError";
+
+  constructor(
+    message: string,
+    /** The gateway's code, such as `function_error`; `unreachable` if none answered. */
+    readonly code: string,
+    /** The HTTP status, or 0 if there was no answer. */
+    readonly status: number,
+    /** If `unknown`, call again with `idempotencyKey` to find out. */
+    readonly applied: "no" | "unknown",
+    readonly idempotencyKey: string,
+  ) {
+    super(message);
+  }
+}

@@ -1,0 +1,51 @@
+/**
+ * Each request in flight can leave one token behind, and all go into the next request's header.
+ * This keeps that header near 4 KB at worst.
+ */
+const MAX_IN_FLIGHT = 16;
+
+/**
+ * What one user has seen and written, as the tokens that prove it.
+ *
+ * Requests that run side by side each bring back a token that knows nothing of the others. Keeping
+ * only the last would forget a write, so an answer's token replaces just those that its own request
+ * sent, and the gateway joins the rest.
+ */
+export class Session {
+  #tokens = new Set<string>();
+  #inFlight = 0;
+  #waiting: (() => void)[] = [];
+
+  /** `saved` is an earlier session's `toString()`. */
+  constructor(saved = "") {
+    this.join(saved);
+  }
+
+  /** From now on, sees whatever another session had seen and written when it made `saved`. */
+  join(saved: string): void {
+    for (const token of saved.split(",")) if (token.trim()) this.#tokens.add(token.trim());
+  }
+
+  toString(): string {
+    return [...this.#tokens].join(",");
+  }
+
+  /** Sends one request with the session's tokens, and keeps the token of its answer. */
+  async exchange<T extends { token: string | null }>(send: (tokens: string) => Promise<T>): Promise<T> {
+    if (this.#inFlight < MAX_IN_FLIGHT) this.#inFlight++;
+    else await new Promise<void>((turn) => this.#waiting.push(turn));
+    try {
+      const sent = [...this.#tokens];
+      const answer = await send(sent.join(","));
+      if (answer.token) {
+        for (const token of sent) this.#tokens.delete(token);
+        this.#tokens.add(answer.token);
+      }
+      return answer;
+    } finally {
+      const next = this.#waiting.shift();
+      if (next) next();
+      else this.#inFlight--;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { Client, Session, newKey } from "../dist/index.js";
+
+/** A gateway that keeps each request's headers, and lets `answer(response, count)` reply. */
+async function gateway(t, answer) {
+  const seen = [];
+  const server = createServer((request, response) => answer(response, seen.push(request.headers)));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${server.address().port}`, seen };
+}
+
+const client = (gateways, options) => new Client({ app: "a", key: "k", gateways: gateways.map(({ url }) => url), ...options });
+const ok = (response, token) => response.writeHead(200, { "Hence-Session": token }).end("7");
+const problem = (response, status, code, headers) => response.writeHead(status, headers).end(JSON.stringify({ code, detail: "why" }));
+const keys = (...gateways) => new Set(gateways.flatMap(({ seen }) => seen.map((headers) => headers["idempotency-key"])));
+
+test("keys are UUIDv7s of the present time", () => {
+  const before = Date.now(), key = newKey(), time = parseInt(key.replace("-", "").slice(0, 12), 16);
+  assert.match(key, /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/);
+  assert.ok(before <= time && time <= Date.now());
+  assert.notEqual(key, newKey());
+});
+
+test("the tokens of parallel calls are all sent on, and then replaced by one", async (t) => {
+  const held = [];
+  const one = await gateway(t, (response, count) => {
+    if (count !== 2 && count !== 3) ok(response, `t${count}`);
+    else if (held.push(response) === 2) held.forEach((response, i) => ok(response, `t${i + 2}`));
+  });
+  const hence = client([one]);
+  assert.equal(await hence.call("f"), 7);
+  await Promise.all([hence.call("f"), hence.call("f")]);
+  await hence.call("f");
+  assert.deepEqual(one.seen.map((headers) => headers["hence-session"]?.split(",").sort()), [undefined, ["t1"], ["t1"], ["t2", "t3"]]);
+  assert.equal(`${hence.session}`, "t4");
+});
+
+test("however many calls run at once, the header stays short and covers them all", async (t) => {
+  const covers = new Map();
+  const union = (header = "") => new Set(header.split(",").flatMap((token) => covers.get(token) ?? []));
+  const one = await gateway(t, (response, count) => {
+    covers.set(`t${count}`, [count, ...union(one.seen[count - 1]["hence-session"])]);
+    setTimeout(() => ok(response, `t${count}`), (count * 7) % 5);
+  });
+  const hence = client([one]);
+  await Promise.all(Array.from({ length: 200 }, () => hence.call("f")));
+  assert.ok(one.seen.every((headers) => (headers["hence-session"] ?? "").split(",").length <= 16));
+  assert.equal(union(`${hence.session}`).size, one.seen.length);
+});
+
+test("a call goes round broken, silent and refusing gateways with one key", async (t) => {
+  const all = [
+    await gateway(t, (response) => response.destroy()),
+    await gateway(t, () => {}),
+    await gateway(t, (response, count) => (count < 2 ? problem(response, 503, "unavailable") : ok(response, "t"))),
+  ];
+  assert.equal(await client(all, { patienceMs: 50 }).call("f"), 7);
+  assert.equal(keys(...all).size, 1);
+});
+
+test("Retry-After is respected", async (t) => {
+  const times = [];
+  const one = await gateway(t, (response) => (times.push(performance.now()) < 2 ? problem(response, 429, "busy", { "Retry-After": "1" }) : ok(response, "t")));
+  await client([one]).call("f");
+  assert.ok(times[1] - times[0] >= 990);
+});
+
+test("a function's error is final, and its token is kept", async (t) => {
+  const one = await gateway(t, (response) => problem(response, 422, "function_error", { "Hence-Session": "t" }));
+  const hence = client([one]);
+  await assert.rejects(hence.call("f"), { code: "function_error", status: 422, applied: "no", message: "why" });
+  assert.deepEqual([one.seen.length, `${hence.session}`], [1, "t"]);
+});
+
+test("giving up says that the outcome is unknown, and with which key to find it out", async (t) => {
+  const one = await gateway(t, (response) => problem(response, 503, "unavailable"));
+  await assert.rejects(client([one], { giveUpAfterMs: 200 }).call("f", {}, { idempotencyKey: "mine" }), { applied: "unknown", idempotencyKey: "mine" });
+});
+
+test("a wrong clock changes the key only if it cannot have been applied", async (t) => {
+  const fresh = await gateway(t, (response, count) => (count === 1 ? problem(response, 410, "key_expired") : ok(response, "t")));
+  assert.equal(await client([fresh]).call("f"), 7);
+  assert.equal(keys(fresh).size, 2);
+
+  const tried = await gateway(t, (response, count) => (count === 1 ? response.destroy() : problem(response, 410, "key_expired")));
+  await assert.rejects(client([tried]).call("f"), { code: "key_expired", applied: "unknown" });
+  assert.equal(keys(tried).size, 1);
+});
+
+test("a signal stops a call", async (t) => {
+  const stop = new AbortController(), one = await gateway(t, () => stop.abort());
+  await assert.rejects(client([one]).call("f", {}, { signal: stop.signal }), { name: "AbortError" });
+});
+
+test("sessions can be saved and handed over", () => {
+  const session = new Session("a, b");
+  session.join(`${new Session("b,c")}`);
+  assert.equal(`${session}`, "a,b,c");
+});
