@@ -71,6 +71,10 @@ impl Uplink {
                 let now = io.now();
                 if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > PULSE_STANDS)
                 {
+                    if self.pulse_from.is_none_or(|(peer, _)| peer != from) {
+                        // The new guide should learn that it is one without delay.
+                        self.next_heartbeat = now;
+                    }
                     (self.pulse, self.pulse_from) = (pulse, Some((from, now)));
                 }
             }
@@ -94,10 +98,12 @@ impl Uplink {
         if io.now() >= self.next_heartbeat {
             let Identity { node, pid, .. } = self.identity;
             let (role, map_version, wall) = (self.role, self.map_version(), io.wall());
-            self.broadcast(
-                Control::Heartbeat(Heartbeat { node, role, pid, map_version, wall, report: report() }),
-                io,
-            );
+            let guide = match self.pulse_from {
+                Some((Peer::At(controller), _)) => Some(controller),
+                _ => None,
+            };
+            let heartbeat = Heartbeat { node, role, pid, map_version, wall, guide, report: report() };
+            self.broadcast(Control::Heartbeat(heartbeat), io);
             self.next_heartbeat = io.now() + if self.map.is_some() { HEARTBEAT } else { FIRST_HEARTBEATS };
         }
         self.next_heartbeat

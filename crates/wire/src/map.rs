@@ -37,6 +37,12 @@ impl Map {
         self.nodes.iter().filter_map(move |(&id, node)| Some((id, *node.roles.get(&role)?)))
     }
 
+    /// Names the set of controllers, a majority of which a lease or a barrier needs.
+    pub fn council(&self) -> u64 {
+        let members: Vec<NodeId> = self.with_role(Role::Controller).map(|(node, _)| node).collect();
+        Place::of(&format!("{members:?}")).0
+    }
+
     pub fn leader(&self, ledger: LedgerId) -> Option<Address> {
         self.address(self.ledgers.get(usize::from(ledger))?.members.first()?.node, Role::Ledger)
     }

@@ -21,13 +21,18 @@ pub enum Control {
     Propose(Change),
 
     /// A gateway starts no request below `floor`, and asks for its lease to run from `asked`.
+    /// `holder` is random, and new each time the gateway starts. `council` is [`Map::council`].
     Renew {
+        holder: u64,
+        council: u64,
         asked: Moment,
         floor: Time,
     },
     /// The gateway may use this lease once it has raised its floor to `floor`. No gateway with a
     /// lease from this controller will start a request below `cleared`.
+    /// It counts only while `council` is that of the gateway's map.
     Grant {
+        council: u64,
         asked: Moment,
         floor: Time,
         cleared: Time,
@@ -45,6 +50,8 @@ pub struct Heartbeat {
     pub pid: u32,
     pub map_version: u64,
     pub wall: Time,
+    /// The controller whose pulse it goes by. A gateway gets its rosters from that one alone.
+    pub guide: Option<crate::Address>,
     pub report: Report,
 }
 

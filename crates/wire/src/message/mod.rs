@@ -1,7 +1,9 @@
 //! Every message, grouped by the conversation that it belongs to.
 
+pub mod admin;
 pub mod append;
 pub mod control;
+pub mod fleet;
 pub mod invoke;
 pub mod publish;
 pub mod read;
@@ -36,4 +38,8 @@ conversations! {
     Read(read::Read),
     /// Any node and a controller.
     Control(control::Control),
+    /// Controller and agent.
+    Fleet(fleet::Fleet),
+    /// An operator and a controller or agent.
+    Admin(admin::Admin),
 }

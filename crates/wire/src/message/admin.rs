@@ -1,0 +1,129 @@
+//! An operator's commands. Any controller takes them, and each is safe to send again, to any other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use lattice::Text;
+use serde::{Deserialize, Serialize};
+
+use super::control::Report;
+use super::fleet::Seat;
+use super::invoke::Bundle;
+use crate::Settings;
+use crate::map::{AppKey, CodeId, Manifest, Map, Node, NodeId, Role};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Admin {
+    Ask { id: u64, command: Box<Command> },
+    Answer { id: u64, reply: Result<Reply, Declined> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Status,
+    /// Answered with `Reply::Done` once every live gateway has the changed map.
+    Edit(Edit),
+    /// Asked of each agent, not of a controller. `after` is the last reply's `next`, or zero.
+    Logs {
+        app: Text,
+        after: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    /// Makes the app if it is new.
+    Deploy {
+        app: Text,
+        bundle: Arc<Bundle>,
+        manifest: Manifest,
+    },
+    /// Goes back one deploy, if the app still runs `from`.
+    Rollback {
+        app: Text,
+        from: CodeId,
+    },
+    AddKey {
+        app: Text,
+        key: AppKey,
+    },
+    RevokeKey {
+        app: Text,
+        label: Text,
+    },
+    /// What is left out stays as it is.
+    Scale {
+        app: Text,
+        min: Option<u32>,
+        max: Option<u32>,
+        idle: Option<Duration>,
+    },
+    Settings(Settings),
+    /// Adds a node, or updates the one of that name. Its id is in the reply's map.
+    Join(Node),
+    Drain {
+        node: NodeId,
+        draining: bool,
+    },
+    /// Forgets a node that holds no range and no ledger.
+    Remove {
+        node: NodeId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Status(Status),
+    Done(Arc<Map>),
+    Logs { lines: Vec<LogLine>, next: u64 },
+}
+
+/// Why a command was not carried out, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Declined {
+    /// It is wrong, and would be again.
+    #[error("{0}")]
+    Invalid(String),
+    /// It may or may not have taken effect. Send it again, perhaps to another controller.
+    #[error("{0}")]
+    NotNow(String),
+}
+
+/// The cluster as one controller sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub map: Arc<Map>,
+    /// Every role of every node in the map.
+    pub roles: Vec<RoleStatus>,
+    pub executors: Vec<ExecutorStatus>,
+    pub frontier: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoleStatus {
+    pub node: NodeId,
+    pub role: Role,
+    pub up: bool,
+    /// These three are from its last heartbeat, or empty if there has been none.
+    pub pid: Option<u32>,
+    pub map_version: u64,
+    pub report: Report,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExecutorStatus {
+    pub app: Text,
+    /// The node whose agent runs it.
+    pub agent: NodeId,
+    pub seat: Seat,
+}
+
+/// A line that an executor printed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// By the agent's wall clock.
+    pub at: Time,
+    pub slot: u32,
+    pub text: String,
+}

@@ -1,0 +1,59 @@
+//! Controllers tell agents which executors to run, and agents say which are running.
+//!
+//! Every message states the whole of what its sender wants or has, so a lost one does no harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lattice::Text;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+use crate::map::NodeId;
+
+/// By app, the places in its roster that one agent fills.
+pub type Assignment = BTreeMap<Text, BTreeSet<u32>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Fleet {
+    Assign {
+        controller: NodeId,
+        assignment: Assignment,
+    },
+    /// To every controller, when it changes and now and then.
+    Roll(Roll),
+    /// By app, how many cores this agent's executors have kept busy since the last of these.
+    Load {
+        agent: NodeId,
+        busy: Vec<(Text, f32)>,
+    },
+}
+
+/// An agent's executors.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roll {
+    pub agent: NodeId,
+    /// How many executors it can keep busy at once.
+    pub cores: u32,
+    /// How many it can run at all.
+    pub room: u32,
+    pub apps: BTreeMap<Text, Vec<Seat>>,
+}
+
+/// A slot and its executor. The address outlives the process, so a death changes no roster.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    pub slot: u32,
+    pub address: Address,
+    /// `None` while no process is ready.
+    pub pid: Option<u32>,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Starting,
+    /// In the roster.
+    Serving,
+    /// Out of the roster, and finishing its requests.
+    Leaving,
+}
