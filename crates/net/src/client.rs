@@ -1,0 +1,62 @@
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use crate::{Driver, Tls, now};
+
+/// A blocking conversation with one node, for commands and tests.
+pub struct Client {
+    driver: Driver,
+    peer: Peer,
+    inbox: Inbox,
+}
+
+/// `None` stands for a loss.
+struct Inbox(VecDeque<Option<Message>>);
+
+impl Client {
+    /// It connects with the first `send`, and again with the first after a loss.
+    pub fn new(address: Address, tls: Option<Tls>) -> io::Result<Client> {
+        Ok(Client { driver: Driver::new(None, tls)?, peer: Peer::At(address), inbox: Inbox(VecDeque::new()) })
+    }
+
+    /// What cannot leave at once leaves during `receive`, which also reports any failure.
+    pub fn send(&mut self, message: impl Into<Message>) {
+        self.driver.links.send(self.peer, message.into());
+        self.driver.links.flush();
+    }
+
+    /// The next message. The error is `TimedOut`, or why the connection was lost.
+    pub fn receive(&mut self, patience: Duration) -> io::Result<Message> {
+        let deadline = now() + patience;
+        loop {
+            if self.inbox.0.is_empty() {
+                self.driver.turn(&mut self.inbox, |_, _, _| {}, deadline)?;
+            }
+            match self.inbox.0.pop_front() {
+                Some(Some(message)) => return Ok(message),
+                Some(None) => {
+                    return Err(self.driver.links.last_error.take().unwrap_or(ErrorKind::BrokenPipe.into()));
+                }
+                None if now() >= deadline => return Err(ErrorKind::TimedOut.into()),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Machine for Inbox {
+    fn receive(&mut self, _: Peer, message: Message, _: &mut dyn Io) {
+        self.0.push_back(Some(message));
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {
+        self.0.push_back(None);
+    }
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        Moment::NEVER
+    }
+}

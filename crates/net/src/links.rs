@@ -1,0 +1,359 @@
+//! A machine's connections, behind [`Io`].
+//!
+//! A link that fails stays in the table, swallowing whatever is sent to it, until the machine has
+//! been told. Otherwise a send in between would open a new connection, and the peer would see a gap
+//! where the machine believes that there is none.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use causal::Time;
+use socket2::Socket;
+use wire::codec::{self, GREETING, MAX_FRAME};
+use wire::{Address, Io, Message, Moment, Peer, Table};
+
+use crate::listener::node_socket;
+use crate::{Poller, Scratch, Stream, Tls, now, wall};
+
+const MAX_BACKLOG: usize = 2 * MAX_FRAME;
+/// Just past TCP's first retransmission, so that one lost packet is not a failure.
+const CONNECT_LIMIT: Duration = Duration::from_millis(1200);
+const GREETING_LIMIT: Duration = Duration::from_secs(30);
+/// A machine may answer each loss by sending again. Pauses that double up to this keep that from
+/// spinning, and an address that has not failed lately is always dialled at once.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const FORGET_FAILURES: Duration = Duration::from_secs(2);
+
+/// Totals since the driver was made, for any thread to read.
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub messages_sent: AtomicU64,
+    pub messages_received: AtomicU64,
+    pub bytes_sent: AtomicU64,
+    pub bytes_received: AtomicU64,
+    pub writes: AtomicU64,
+    pub turns: AtomicU64,
+    /// Open now.
+    pub connections: AtomicU64,
+}
+
+/// Each counter has one writer, so it needs no locked instruction.
+pub(crate) fn count(counter: &AtomicU64, amount: usize) {
+    counter.store(counter.load(Relaxed) + amount as u64, Relaxed);
+}
+
+enum State {
+    /// Not dialled yet, with what has been sent to it meanwhile.
+    Paused(Vec<u8>),
+    Open(Stream),
+    Failed,
+}
+
+struct Link {
+    peer: Peer,
+    state: State,
+    /// The start of a frame whose end has not come.
+    partial: Vec<u8>,
+    greeted: bool,
+    unflushed: bool,
+}
+
+pub(crate) struct Links {
+    poller: Poller,
+    tls: Option<Tls>,
+    /// By token, which is never used twice. A caller's token is its number.
+    links: Table<u64, Link>,
+    next_token: u64,
+    dialled: Table<Address, u64>,
+    /// When an address last failed, and the pause that is due after that.
+    failures: Table<Address, (Moment, Duration)>,
+    /// When to dial a paused link, or to see that a new one has got somewhere.
+    timers: BTreeSet<(Moment, u64)>,
+    unflushed: Vec<u64>,
+    failed: VecDeque<u64>,
+    random: fastrand::Rng,
+    pub counters: Arc<Counters>,
+    pub halted: Option<String>,
+    pub last_error: Option<io::Error>,
+}
+
+impl Links {
+    pub fn new(poller: Poller, tls: Option<Tls>, first_token: u64) -> io::Result<Links> {
+        Ok(Links {
+            poller,
+            tls,
+            links: Table::default(),
+            next_token: first_token,
+            dialled: Table::default(),
+            failures: Table::default(),
+            timers: BTreeSet::new(),
+            unflushed: Vec::new(),
+            failed: VecDeque::new(),
+            random: fastrand::Rng::with_seed(
+                getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
+            ),
+            counters: Arc::default(),
+            halted: None,
+            last_error: None,
+        })
+    }
+
+    pub fn accept(&mut self, socket: Socket) {
+        let token = self.next_token;
+        if let Ok(mut stream) = Stream::new(socket, self.tls.as_ref().map(Tls::accept), &self.poller, token) {
+            stream.outgoing().extend_from_slice(&GREETING);
+            self.insert(Peer::Caller(token), State::Open(stream));
+            self.timers.insert((now() + GREETING_LIMIT, token));
+        }
+    }
+
+    fn insert(&mut self, peer: Peer, state: State) -> u64 {
+        let token = self.next_token;
+        self.next_token += 1;
+        self.links.insert(token, Link { peer, state, partial: Vec::new(), greeted: false, unflushed: false });
+        self.counters.connections.store(self.links.len() as u64, Relaxed);
+        token
+    }
+
+    fn remove(&mut self, token: u64) -> Option<Link> {
+        let link = self.links.remove(&token)?;
+        if let Peer::At(address) = link.peer {
+            self.dialled.remove(&address);
+        }
+        self.counters.connections.store(self.links.len() as u64, Relaxed);
+        Some(link)
+    }
+
+    fn token(&self, peer: Peer) -> Option<u64> {
+        match peer {
+            Peer::At(address) => self.dialled.get(&address).copied(),
+            Peer::Caller(token) => Some(token),
+        }
+    }
+
+    fn begin_dialling(&mut self, address: Address) -> u64 {
+        let token = self.insert(Peer::At(address), State::Paused(GREETING.to_vec()));
+        self.dialled.insert(address, token);
+        match self.failures.get(&address) {
+            Some(&(failed, pause)) if failed + pause > now() => {
+                drop(self.timers.insert((failed + pause, token)))
+            }
+            _ => self.dial(token, address),
+        }
+        token
+    }
+
+    fn dial(&mut self, token: u64, address: Address) {
+        let mut stream = match self.connect(token, address) {
+            Ok(stream) => stream,
+            Err(error) => return self.fail(token, error),
+        };
+        let link = self.links.get_mut(&token).expect("only a paused link is dialled");
+        if let State::Paused(queued) = &mut link.state {
+            std::mem::swap(stream.outgoing(), queued);
+        }
+        (link.state, link.unflushed) = (State::Open(stream), true);
+        self.unflushed.push(token);
+        self.timers.insert((now() + CONNECT_LIMIT, token));
+    }
+
+    fn connect(&self, token: u64, address: Address) -> io::Result<Stream> {
+        let socket = node_socket(address)?;
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+            _ => {}
+        }
+        // Dialling a free local port can be given that very port as its source, and reach itself.
+        if socket.local_addr()?.as_socket() == Some(address) {
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        Stream::new(socket, self.tls.as_ref().map(Tls::dial), &self.poller, token)
+    }
+
+    /// Reads once, and decodes the messages that are now whole.
+    pub fn read(&mut self, token: u64, scratch: &mut Scratch, messages: &mut Vec<Message>) -> Option<Peer> {
+        let link = self.links.get_mut(&token)?;
+        let State::Open(stream) = &mut link.state else { return None };
+        let peer = link.peer;
+        let result = stream.read(scratch).and_then(|bytes| {
+            count(&self.counters.bytes_received, bytes.len());
+            link.decode(bytes, messages)
+        });
+        count(&self.counters.messages_received, messages.len());
+        if let Err(error) = result {
+            self.fail(token, error);
+        }
+        Some(peer)
+    }
+
+    /// False once the machine has closed it.
+    pub fn exists(&self, token: u64) -> bool {
+        self.links.contains_key(&token)
+    }
+
+    pub fn write(&mut self, token: u64) {
+        let Some(Link { state: State::Open(stream), unflushed, .. }) = self.links.get_mut(&token) else {
+            return;
+        };
+        *unflushed = false;
+        count(&self.counters.writes, 1);
+        if let Err(error) = stream.flush() {
+            self.fail(token, error);
+        }
+    }
+
+    fn fail(&mut self, token: u64, error: io::Error) {
+        let Some(link) = self.links.get_mut(&token) else { return };
+        if error.kind() == ErrorKind::InvalidData {
+            tracing::warn!("dropped the connection with {:?}: {error}", link.peer);
+        } else {
+            tracing::debug!("lost {:?}: {error}", link.peer);
+        }
+        if let Peer::At(address) = link.peer {
+            let now = now();
+            if self.failures.len() == self.failures.capacity() {
+                self.failures.retain(|_, (failed, _)| now.since(*failed) < FORGET_FAILURES);
+            }
+            let pause = match self.failures.get(&address) {
+                Some(&(failed, pause)) if now.since(failed) < FORGET_FAILURES => {
+                    (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)
+                }
+                _ => Duration::ZERO,
+            };
+            self.failures.insert(address, (now, pause));
+        }
+        link.state = State::Failed;
+        self.failed.push_back(token);
+        self.last_error = Some(error);
+    }
+
+    /// Forgets a failed link, whose loss the machine must now be told of.
+    pub fn next_lost(&mut self) -> Option<Peer> {
+        loop {
+            let token = self.failed.pop_front()?;
+            match self.remove(token) {
+                Some(link) if link.greeted || matches!(link.peer, Peer::At(_)) => return Some(link.peer),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn run_timers(&mut self, now: Moment) {
+        while let Some(&(due, token)) = self.timers.first()
+            && due <= now
+        {
+            self.timers.pop_first();
+            let Some(link) = self.links.get(&token).filter(|link| !link.greeted) else { continue };
+            match (&link.state, link.peer) {
+                (State::Paused(_), Peer::At(address)) => self.dial(token, address),
+                (State::Open(stream), Peer::At(_)) if stream.is_connected() => {}
+                (State::Open(_), _) => self.fail(token, ErrorKind::TimedOut.into()),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Moment {
+        if self.failed.is_empty() {
+            self.timers.first().map_or(Moment::NEVER, |timer| timer.0)
+        } else {
+            Moment(0)
+        }
+    }
+}
+
+impl Link {
+    fn decode(&mut self, fresh: &[u8], messages: &mut Vec<Message>) -> io::Result<()> {
+        let mut joined = std::mem::take(&mut self.partial);
+        if !joined.is_empty() {
+            joined.extend_from_slice(fresh);
+        }
+        let mut rest = if joined.is_empty() { fresh } else { &joined };
+        if !self.greeted
+            && let Some((greeting, after)) = rest.split_first_chunk()
+        {
+            if *greeting != GREETING {
+                let reason = "it is not this version of Hence, or only one end uses TLS";
+                return Err(io::Error::new(ErrorKind::InvalidData, reason));
+            }
+            (self.greeted, rest) = (true, after);
+        }
+        while self.greeted
+            && let Some((message, length)) =
+                codec::decode(rest).map_err(|bad| io::Error::new(ErrorKind::InvalidData, bad))?
+        {
+            messages.push(message);
+            rest = &rest[length..];
+        }
+        self.partial = if rest.len() == joined.len() { joined } else { rest.to_vec() };
+        Ok(())
+    }
+}
+
+impl Io for Links {
+    fn now(&self) -> Moment {
+        now()
+    }
+
+    fn wall(&self) -> Time {
+        wall()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.random.u64(..)
+    }
+
+    fn send(&mut self, to: Peer, message: Message) {
+        let token = match to {
+            Peer::At(address) => self.token(to).unwrap_or_else(|| self.begin_dialling(address)),
+            Peer::Caller(token) => token,
+        };
+        let Some(link) = self.links.get_mut(&token) else { return };
+        let (backlog, queue) = match &mut link.state {
+            State::Paused(queue) => (queue.len(), queue),
+            State::Open(stream) => (stream.backlog(), stream.outgoing()),
+            State::Failed => return,
+        };
+        if backlog > MAX_BACKLOG {
+            return self.fail(token, io::Error::other("it does not keep up with what is sent to it"));
+        }
+        let before = queue.len();
+        queue.reserve(512);
+        codec::encode(&message, queue);
+        count(&self.counters.messages_sent, 1);
+        count(&self.counters.bytes_sent, queue.len() - before);
+        if !std::mem::replace(&mut link.unflushed, true) {
+            self.unflushed.push(token);
+        }
+    }
+
+    fn flush(&mut self) {
+        if self.halted.is_none() {
+            let mut tokens = std::mem::take(&mut self.unflushed);
+            tokens.drain(..).for_each(|token| self.write(token));
+            self.unflushed = tokens;
+        }
+    }
+
+    fn backlog(&self, peer: Peer) -> usize {
+        match self.token(peer).and_then(|token| self.links.get(&token)).map(|link| &link.state) {
+            Some(State::Paused(queue)) => queue.len(),
+            Some(State::Open(stream)) => stream.backlog(),
+            Some(State::Failed) | None => 0,
+        }
+    }
+
+    fn close(&mut self, peer: Peer) {
+        if let Some(token) = self.token(peer) {
+            self.remove(token);
+        }
+    }
+
+    fn halt(&mut self, reason: String) {
+        self.halted.get_or_insert(reason);
+    }
+}

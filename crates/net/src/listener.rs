@@ -1,0 +1,106 @@
+use std::io;
+use std::time::Duration;
+
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use wire::{Address, Moment};
+
+use crate::poller::READ;
+use crate::{Poller, now};
+
+/// TCP doubles its wait after each retransmission, so after a long partition an old connection
+/// would stay silent for as long again. Giving up early lets a new one take its place.
+const UNACKNOWLEDGED: Duration = Duration::from_secs(3);
+/// Only to collect idle connections to hosts that have gone. A fleet has too many to probe often.
+const KEEPALIVE: Duration = Duration::from_secs(20);
+const REST_WHEN_OUT_OF_FILES: Duration = Duration::from_millis(50);
+
+/// A port, which can be bound before the thread that will serve it has started.
+pub struct Listener {
+    socket: Socket,
+    address: Address,
+    watched: Option<(Poller, u64)>,
+    resting_until: Moment,
+}
+
+impl Listener {
+    /// For other nodes. Port 0 picks a free one.
+    pub fn bind(address: Address) -> io::Result<Listener> {
+        Listener::listen(node_socket(address)?, address)
+    }
+
+    /// For clients, whose networks may be far slower than a cluster's.
+    pub fn bind_public(address: Address) -> io::Result<Listener> {
+        Listener::listen(socket(address)?, address)
+    }
+
+    fn listen(socket: Socket, address: Address) -> io::Result<Listener> {
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(i32::from(u16::MAX))?;
+        let address = socket.local_addr()?.as_socket().unwrap_or(address);
+        Ok(Listener { socket, address, watched: None, resting_until: Moment::NEVER })
+    }
+
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    pub fn watch(&mut self, poller: &Poller, token: u64) -> io::Result<()> {
+        self.watched = Some((poller.clone(), token));
+        poller.add(&self.socket, token, READ)
+    }
+
+    /// The next connection that is waiting. It inherits the listener's options.
+    pub fn accept(&mut self) -> Option<Socket> {
+        match self.socket.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC) {
+            Ok((socket, _)) => return Some(socket),
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::ConnectionAborted) => {}
+            Err(error) => {
+                // The listener stays ready for as long as this lasts, and would spin the loop.
+                tracing::warn!("cannot accept a connection on {}: {error}", self.address);
+                self.set_interest(0, now() + REST_WHEN_OUT_OF_FILES);
+            }
+        }
+        None
+    }
+
+    /// Ends a rest that is over. Returns when to call again.
+    pub fn poll(&mut self, now: Moment) -> Moment {
+        if now >= self.resting_until {
+            self.set_interest(READ, Moment::NEVER);
+        }
+        self.resting_until
+    }
+
+    fn set_interest(&mut self, interest: u32, resting_until: Moment) {
+        if let Some((poller, token)) = &self.watched {
+            poller.change(&self.socket, *token, interest).expect("the listener is in the set");
+            self.resting_until = resting_until;
+        }
+    }
+}
+
+fn socket(address: Address) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    Ok(socket)
+}
+
+pub(crate) fn node_socket(address: Address) -> io::Result<Socket> {
+    let socket = socket(address)?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(UNACKNOWLEDGED))?;
+    Ok(socket)
+}
+
+/// Lets this process open as many files as it is allowed to ask for, and returns that number.
+pub fn raise_file_limit() -> u64 {
+    let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
+    // SAFETY: `limit` is valid for both calls.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+        let raised = libc::rlimit { rlim_cur: limit.rlim_max, ..limit };
+        if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised.rlim_cur } else { limit.rlim_cur }
+    }
+}

@@ -1,0 +1,152 @@
+//! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use socket2::Socket;
+
+use crate::Poller;
+use crate::poller::{READ, WRITE};
+
+/// The most that one connection gets to say in a turn.
+const READ_BYTES: usize = 256 << 10;
+
+/// Where a thread's connections read into, one after another.
+pub struct Scratch {
+    raw: Box<[u8]>,
+    decrypted: Vec<u8>,
+}
+
+impl Default for Scratch {
+    fn default() -> Scratch {
+        Scratch { raw: vec![0; READ_BYTES].into(), decrypted: Vec::new() }
+    }
+}
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    poller: Poller,
+    token: u64,
+    interest: u32,
+    outgoing: Vec<u8>,
+    /// How much of `outgoing` has left.
+    sent: usize,
+}
+
+impl Stream {
+    pub fn new(
+        socket: Socket,
+        tls: Option<rustls::Connection>,
+        poller: &Poller,
+        token: u64,
+    ) -> io::Result<Stream> {
+        poller.add(&socket, token, READ)?;
+        let (socket, tls, poller) = (socket.into(), tls.map(Box::new), poller.clone());
+        Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0 })
+    }
+
+    /// Reads once. The result may be empty; the end of the stream is `UnexpectedEof`.
+    pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<&'a [u8]> {
+        let mut raw = match self.socket.read(&mut scratch.raw) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(length) => &scratch.raw[..length],
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => &[],
+            Err(error) => return Err(error),
+        };
+        let Some(tls) = &mut self.tls else { return Ok(raw) };
+        let was_handshaking = tls.is_handshaking();
+        scratch.decrypted.clear();
+        while !raw.is_empty() && tls.read_tls(&mut raw)? > 0 {
+            if let Err(error) = tls.process_new_packets() {
+                // The alert tells the other end why, if it gets there.
+                let _ = tls.write_tls(&mut self.socket);
+                return Err(io::Error::new(ErrorKind::InvalidData, error));
+            }
+            let mut reader = tls.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                scratch.decrypted.extend_from_slice(chunk);
+                let length = chunk.len();
+                reader.consume(length);
+            }
+        }
+        if was_handshaking || tls.wants_write() {
+            self.flush()?;
+        }
+        Ok(&scratch.decrypted)
+    }
+
+    /// What is appended here leaves with the next flush.
+    pub fn outgoing(&mut self) -> &mut Vec<u8> {
+        &mut self.outgoing
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.outgoing.len() - self.sent
+    }
+
+    /// Whether the kernel has taken all that there is to send.
+    pub fn is_drained(&self) -> bool {
+        self.backlog() == 0 && self.interest & WRITE == 0
+    }
+
+    /// Writes what the kernel will take, and asks for a `writable` event if some is left.
+    pub fn flush(&mut self) -> io::Result<()> {
+        let blocked = match self.write() {
+            Ok(()) => false,
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => true,
+            Err(error) => return Err(error),
+        };
+        if self.backlog() == 0 {
+            (self.outgoing, self.sent) = (Vec::new(), 0);
+        } else if self.sent > self.backlog() {
+            self.outgoing.drain(..std::mem::take(&mut self.sent));
+        }
+        self.set_interest(WRITE, blocked)
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else {
+            if self.sent < self.outgoing.len() {
+                self.sent += self.socket.write(&self.outgoing[self.sent..])?;
+            }
+            return if self.backlog() == 0 { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) };
+        };
+        loop {
+            if !tls.is_handshaking() {
+                self.sent += tls.writer().write(&self.outgoing[self.sent..])?;
+            }
+            if !tls.wants_write() {
+                return Ok(());
+            }
+            tls.write_tls(&mut self.socket)?;
+        }
+    }
+
+    /// Turns `readable` events off, so that the other end is slowed down, or on again.
+    pub fn set_reading(&mut self, reading: bool) -> io::Result<()> {
+        self.set_interest(READ, reading)
+    }
+
+    fn set_interest(&mut self, what: u32, wanted: bool) -> io::Result<()> {
+        let interest = if wanted { self.interest | what } else { self.interest & !what };
+        if interest != self.interest {
+            self.interest = interest;
+            self.poller.change(&self.socket, self.token, interest)?;
+        }
+        Ok(())
+    }
+
+    /// Tells the other end that no more is coming. It can still be read from.
+    pub fn finish(&mut self) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            self.flush()?;
+        }
+        self.socket.shutdown(Shutdown::Write)
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.socket.peer_addr().is_ok()
+    }
+}

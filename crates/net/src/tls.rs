@@ -1,0 +1,145 @@
+//! Mutual TLS between the holders of one cluster's certificates.
+//!
+//! A certificate says only "I belong to this cluster", so addresses may change without a new one.
+//! None expires: a node whose wall clock is wrong must not drop out.
+
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+
+/// The name that every member's certificate carries.
+const MEMBER: &str = "member.hence.internal";
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadCredentials {
+    #[error("cannot make a certificate: {0}")]
+    Making(#[from] rcgen::Error),
+    #[error("not a certificate or key in PEM: {0}")]
+    Pem(#[from] rustls::pki_types::pem::Error),
+    #[error("unusable certificate or key: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("unusable certificate authority: {0}")]
+    Authority(#[from] rustls::server::VerifierBuilderError),
+}
+
+/// A cluster's certificate authority, in PEM. Whoever holds its key can admit members.
+#[derive(Clone)]
+pub struct Authority {
+    pub certificate: String,
+    pub key: String,
+}
+
+/// What one member holds, in PEM.
+#[derive(Clone)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Authority, BadCredentials> {
+        let key = KeyPair::generate()?;
+        Ok(Authority { certificate: Self::parameters().self_signed(&key)?.pem(), key: key.serialize_pem() })
+    }
+
+    /// Admits a member. `hosts` (names or IP addresses) matter only to HTTPS clients and to etcd.
+    pub fn issue(&self, name: &str, hosts: &[String]) -> Result<Credentials, BadCredentials> {
+        let mut parameters = CertificateParams::new([&[MEMBER.to_owned()], hosts].concat())?;
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let (key, issuer) =
+            (KeyPair::generate()?, Issuer::new(Self::parameters(), KeyPair::from_pem(&self.key)?));
+        let certificate = parameters.signed_by(&key, &issuer)?.pem();
+        Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
+    }
+
+    fn parameters() -> CertificateParams {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, "Hence cluster authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
+        parameters
+    }
+}
+
+/// Both sides of mutual TLS. Cheap to clone.
+#[derive(Clone)]
+pub struct Tls {
+    client: Arc<ClientConfig>,
+    server: Acceptor,
+}
+
+impl Tls {
+    pub fn new(credentials: &Credentials) -> Result<Tls, BadCredentials> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
+        let (roots, provider) = (Arc::new(roots), provider());
+        let (chain, key) = parse(&credentials.certificate, &credentials.key)?;
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        // All members share one name, so a ticket would mostly be offered to the wrong one.
+        client.resumption = rustls::client::Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(chain, key)?;
+        server.send_tls13_tickets = 0;
+        Ok(Tls { client: Arc::new(client), server: Acceptor(Arc::new(server)) })
+    }
+
+    pub(crate) fn dial(&self) -> Connection {
+        let name = ServerName::try_from(MEMBER).expect("a valid name");
+        ClientConnection::new(self.client.clone(), name).expect("a valid configuration").into()
+    }
+
+    pub(crate) fn accept(&self) -> Connection {
+        self.server.accept()
+    }
+}
+
+/// The serving side of TLS.
+#[derive(Clone)]
+pub struct Acceptor(Arc<ServerConfig>);
+
+impl Acceptor {
+    /// For HTTPS: it asks clients for no certificate. Both arguments are PEM.
+    pub fn https(chain: &str, key: &str) -> Result<Acceptor, BadCredentials> {
+        let (chain, key) = parse(chain, key)?;
+        let mut server = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        server.alpn_protocols = vec![b"http/1.1".to_vec(), b"http/1.0".to_vec()];
+        Ok(Acceptor(Arc::new(server)))
+    }
+
+    pub fn accept(&self) -> Connection {
+        ServerConnection::new(self.0.clone()).expect("a valid configuration").into()
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn parse(
+    chain: &str,
+    key: &str,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), BadCredentials> {
+    let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>()?;
+    Ok((chain, PrivateKeyDer::from_pem_slice(key.as_bytes())?))
+}
