@@ -46,14 +46,14 @@ fn member(authority: &Authority) -> Option<Tls> {
 
 fn round_trips(client: &mut Client, sizes: &[usize]) {
     for (number, &size) in sizes.iter().enumerate() {
-        let bundle = Bundle { code: "x".repeat(size), source_map: String::new() };
+        let bundle = Bundle::of("x".repeat(size));
         client.send(Invoke::Code(CodeId(number as u128), Some(Arc::new(bundle))));
     }
     for (number, &size) in sizes.iter().enumerate() {
         let Message::Invoke(Invoke::Code(id, Some(bundle))) = client.receive(PATIENCE).unwrap() else {
             panic!()
         };
-        assert_eq!((id.0, bundle.code.len()), (number as u128, size));
+        assert_eq!((id.0, bundle.modules[0].code.len()), (number as u128, size));
     }
 }
 

@@ -130,11 +130,35 @@ pub struct Returned {
     pub executors: Vec<Address>,
 }
 
-/// An app's code, ready to run: one module that imports only `hence`.
+/// An app's code, ready to run: ES modules that import `hence`, and each other by name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bundle {
+    /// The first is the one whose exports are the app's functions.
+    pub modules: Vec<Module>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Module {
+    /// Its source file's path from the app's folder.
+    pub name: String,
     pub code: String,
-    pub source_map: String,
+    /// In order of their place in `code`. Empty if `code` is the source.
+    pub mappings: Vec<Mapping>,
+}
+
+/// From this line and column of a module's code on, it came from `source_line`. All count from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mapping {
+    pub line: u32,
+    pub column: u32,
+    pub source_line: u32,
+}
+
+impl Bundle {
+    /// An app that is one file of plain JavaScript.
+    pub fn of(code: impl Into<String>) -> Bundle {
+        Bundle { modules: vec![Module { name: "index.js".into(), code: code.into(), mappings: Vec::new() }] }
+    }
 }
 
 /// The executors of an app that take new work.
