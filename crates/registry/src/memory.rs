@@ -1,0 +1,100 @@
+//! A registry for simulations, which can be taken down.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use wire::Moment;
+use wire::map::{CodeId, Map};
+use wire::message::invoke::Bundle;
+
+use crate::{Backend, Registry, Request, Response};
+
+const LATENCY: Duration = Duration::from_millis(3);
+
+/// Clones share one registry.
+#[derive(Clone)]
+pub struct Memory(Arc<Mutex<Contents>>);
+
+struct Contents {
+    map: Map,
+    code: BTreeMap<CodeId, Bundle>,
+    down: bool,
+}
+
+impl Memory {
+    pub fn new(map: Map) -> Memory {
+        Memory(Arc::new(Mutex::new(Contents { map, code: BTreeMap::new(), down: false })))
+    }
+
+    pub fn client(&self) -> Box<dyn Registry> {
+        Box::new(Client { registry: self.clone(), responses: VecDeque::new() })
+    }
+
+    /// A swap that is under way when it goes down takes effect, but is reported as failed.
+    pub fn set_down(&self, down: bool) {
+        self.contents().down = down;
+    }
+
+    /// The true map, even while the registry is down.
+    pub fn map(&self) -> Map {
+        self.contents().map.clone()
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().expect("nothing panics while holding it")
+    }
+
+    fn reach(&self) -> io::Result<MutexGuard<'_, Contents>> {
+        Some(self.contents()).filter(|contents| !contents.down).ok_or_else(|| io::Error::other("it is down"))
+    }
+}
+
+impl Backend for Memory {
+    fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
+        let contents = self.reach()?;
+        Ok((contents.map.version > version).then(|| contents.map.clone()))
+    }
+
+    fn replace(&self, expected: u64, map: &Map) -> io::Result<bool> {
+        let mut contents = self.reach()?;
+        let matches = contents.map.version == expected;
+        if matches {
+            contents.map = map.clone();
+        }
+        Ok(matches)
+    }
+
+    fn put_code(&self, id: CodeId, bundle: &Bundle) -> io::Result<()> {
+        self.reach()?.code.insert(id, bundle.clone());
+        Ok(())
+    }
+
+    fn code(&self, id: CodeId) -> io::Result<Option<Bundle>> {
+        Ok(self.reach()?.code.get(&id).cloned())
+    }
+}
+
+struct Client {
+    registry: Memory,
+    responses: VecDeque<(Moment, Response)>,
+}
+
+impl Registry for Client {
+    fn submit(&mut self, request: Request, now: Moment) {
+        self.responses.push_back((now + LATENCY, request.run(&self.registry)));
+    }
+
+    fn next(&mut self, now: Moment) -> Option<Response> {
+        let (_, response) = self.responses.pop_front_if(|(due, _)| *due <= now)?;
+        Some(match (response, self.registry.reach().err()) {
+            (Response::Swap(map, _), Some(error)) => Response::Swap(map, Err(error)),
+            (response, _) => response,
+        })
+    }
+
+    fn due(&self) -> Moment {
+        self.responses.front().map_or(Moment::NEVER, |(due, _)| *due)
+    }
+}
