@@ -33,3 +33,6 @@ pub use versions::Versions;
 
 /// An id, member, field or name. Short ones need no allocation.
 pub type Text = compact_str::CompactString;
+
+/// The longest id, member or field. A function that uses a longer one has broken a limit.
+pub const MAX_NAME_BYTES: usize = 16 << 10;

@@ -75,6 +75,8 @@ pub struct Node {
     pub url: Option<String>,
     /// It is to hold no ranges and no ledgers: it is being drained, or is a spare.
     pub draining: bool,
+    /// The controllers may set and clear `draining`, as disk use and load call for.
+    pub spare: bool,
 }
 
 /// Who keeps a ledger for a stretch of its life.
@@ -101,9 +103,36 @@ pub struct Range {
     /// The stores that answer for it. None leads.
     pub replicas: Vec<NodeId>,
     /// Stores that are copying it.
-    pub joining: Vec<NodeId>,
+    pub joining: Vec<Move>,
     /// Former replicas, which still answer for the snapshots that their successors lack.
     pub leaving: Vec<NodeId>,
+    /// The newest replica has no history below this.
+    pub handover: Time,
+}
+
+impl Range {
+    pub fn new(span: Span, replicas: Vec<NodeId>) -> Range {
+        Range { span, replicas, joining: Vec::new(), leaving: Vec::new(), handover: Time::ZERO }
+    }
+
+    /// Whether `node` must have a copy: it is a replica, or is to become one.
+    pub fn needs(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node) || self.joining.iter().any(|joining| joining.to == node)
+    }
+
+    /// Whether `node` has any part in it.
+    pub fn involves(&self, node: NodeId) -> bool {
+        self.needs(node) || self.leaving.contains(&node)
+    }
+}
+
+/// `to` takes the place of the replica `from` once it has a whole copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// The last version of the map before the move. What `to` said by then does not count.
+    pub after: u64,
 }
 
 /// A hash of a bundle of code.

@@ -23,6 +23,12 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// Each store's caches and recent history.
     pub store_memory_bytes: u64,
+    /// What one store should hold at most. Spares are brought in as stores near it.
+    pub store_disk_bytes: u64,
+    /// The keys that one store should read and write in a second, at most. Likewise.
+    pub store_operations: u32,
+    /// A larger range is split.
+    pub range_bytes: u64,
 }
 
 impl Default for Settings {
@@ -37,6 +43,9 @@ impl Default for Settings {
             repair_after: Duration::from_secs(10),
             cache_bytes: 256 << 20,
             store_memory_bytes: 1 << 30,
+            store_disk_bytes: 256 << 30,
+            store_operations: 400_000,
+            range_bytes: 4 << 30,
         }
     }
 }

@@ -7,6 +7,7 @@ pub mod fleet;
 pub mod invoke;
 pub mod publish;
 pub mod read;
+pub mod survey;
 pub mod watch;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ conversations! {
     Watch(watch::Watch),
     /// Relay and store.
     Read(read::Read),
+    /// A store, and another store or an operator.
+    Survey(survey::Survey),
     /// Any node and a controller.
     Control(control::Control),
     /// Controller and agent.
