@@ -88,6 +88,8 @@ pub struct Epoch {
     pub members: Vec<Member>,
     /// Earlier epochs stamped and closed nothing above this, and this one stamps only above it.
     pub start: Time,
+    /// The time of the last entry that counts from each of the last few epochs, the newest first.
+    pub ends: Vec<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,8 @@ pub struct Member {
     pub node: NodeId,
     /// Random, made when the disk was first used.
     pub disk: u64,
+    /// Random, made when the process started. No later process can pass for it.
+    pub run: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

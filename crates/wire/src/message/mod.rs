@@ -5,8 +5,10 @@ pub mod append;
 pub mod control;
 pub mod fleet;
 pub mod invoke;
+pub mod oversee;
 pub mod publish;
 pub mod read;
+pub mod replicate;
 pub mod survey;
 pub mod watch;
 
@@ -31,6 +33,10 @@ conversations! {
     Invoke(invoke::Invoke),
     /// Executor and ledger.
     Append(append::Append),
+    /// Two ledger nodes.
+    Replicate(replicate::Replicate),
+    /// An operator's command and a ledger node.
+    Oversee(oversee::Oversee),
     /// Ledger and follower.
     Publish(publish::Publish),
     /// Executor and relay.

@@ -1,0 +1,147 @@
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::{self, JoinHandle};
+
+use wire::Table;
+
+use super::{Chore, Disk};
+
+const OPEN_FILES: usize = 64;
+
+/// A real folder, with a thread for its chores.
+pub struct FolderDisk {
+    folder: PathBuf,
+    /// The files that were last committed to.
+    open: Table<String, File>,
+    worker: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    done: AtomicU64,
+    error: OnceLock<io::Error>,
+}
+
+impl FolderDisk {
+    /// Makes the folder if it is not there. Nothing else may write to it.
+    pub fn open(folder: impl Into<PathBuf>) -> io::Result<FolderDisk> {
+        let folder = std::path::absolute(folder.into())?;
+        let existing = folder.ancestors().position(Path::exists).unwrap_or(0);
+        fs::create_dir_all(&folder)?;
+        // A process that was killed may have left writes that can be read but are not yet synced.
+        for file in fs::read_dir(&folder)? {
+            sync(&file?.path())?;
+        }
+        folder.ancestors().take(existing + 2).try_for_each(sync)?;
+
+        let (sender, chores) = mpsc::channel();
+        let progress = Arc::new(Progress::default());
+        let (place, report) = (folder.clone(), progress.clone());
+        let thread = thread::Builder::new().name("ledger-chores".into()).spawn(move || {
+            for chore in chores {
+                if let Err(error) = perform(&place, chore) {
+                    return drop(report.error.set(error));
+                }
+                report.done.fetch_add(1, Ordering::Release);
+            }
+        })?;
+        Ok(FolderDisk { folder, open: Table::default(), worker: Some((sender, thread)), progress })
+    }
+}
+
+impl Disk for FolderDisk {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.folder)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.folder.join(name))?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut bytes = Vec::with_capacity(length.min(1 << 20));
+        file.take(length as u64).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if !self.open.contains_key(name) {
+            let path = self.folder.join(name);
+            let is_new = !path.exists();
+            let file = writable(&path)?;
+            if is_new {
+                sync(&self.folder)?;
+            }
+            if self.open.len() >= OPEN_FILES {
+                self.open.clear();
+            }
+            self.open.insert(name.into(), file);
+        }
+        let file = &self.open[name];
+        file.write_all_at(bytes, offset)?;
+        file.sync_data()
+    }
+
+    fn queue(&mut self, chore: Chore) {
+        if let Chore::Remove { name } | Chore::Prepare { reuse: Some(name), .. } = &chore {
+            self.open.remove(name);
+        }
+        if let Some((sender, _)) = &self.worker {
+            // The worker only stops on an error, which `chores_done` reports.
+            let _ = sender.send(chore);
+        }
+    }
+
+    fn chores_done(&mut self) -> io::Result<u64> {
+        match self.progress.error.get() {
+            Some(error) => Err(io::Error::new(error.kind(), error.to_string())),
+            None => Ok(self.progress.done.load(Ordering::Acquire)),
+        }
+    }
+}
+
+impl Drop for FolderDisk {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.worker.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn perform(folder: &Path, chore: Chore) -> io::Result<()> {
+    match chore {
+        Chore::Put { name, bytes } => {
+            let file = File::create(folder.join(name))?;
+            file.write_all_at(&bytes, 0)?;
+            file.sync_data()?;
+        }
+        Chore::Prepare { name, length, reuse } => {
+            let path = folder.join(name);
+            if let Some(old) = reuse {
+                fs::rename(folder.join(old), &path)?;
+            }
+            let file = writable(&path)?;
+            // A page at a time: larger writes make large folios, which every commit would then
+            // write back whole.
+            let zeros = [0; 4096];
+            for offset in (file.metadata()?.len()..length).step_by(zeros.len()) {
+                file.write_all_at(&zeros, offset)?;
+            }
+            file.sync_data()?;
+        }
+        Chore::Remove { name } => fs::remove_file(folder.join(name))?,
+    }
+    sync(folder)
+}
+
+fn writable(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).open(path)
+}
+
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

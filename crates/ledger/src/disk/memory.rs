@@ -1,0 +1,154 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use super::{Chore, Disk};
+
+/// A disk for simulations. Clones are handles on the same disk: give one to the node, and keep one
+/// to do it harm. Every method that takes a `draw` wants a random number.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+/// What a disk held at one moment.
+#[derive(Clone, Default)]
+pub struct Image(BTreeMap<String, Vec<u8>>);
+
+#[derive(Default)]
+struct State {
+    files: Image,
+    chores: VecDeque<Chore>,
+    done: u64,
+    /// Chores take a few turns each, so that crashes find some unfinished.
+    turns: u64,
+    failing: Option<u64>,
+    commits: u64,
+}
+
+impl MemoryDisk {
+    /// Call this between a node's death and its next start, whether or not the power went: all
+    /// that is not synced is lost or torn. A disk that was failing works again.
+    pub fn crash(&self, draw: u64) {
+        let mut state = self.state();
+        if let Some(Chore::Put { name, bytes }) = state.chores.pop_front() {
+            state.files.write(&name, 0, torn(&bytes, draw));
+        }
+        *state =
+            State { files: std::mem::take(&mut state.files), commits: state.commits, ..State::default() };
+    }
+
+    /// From now until `crash`, a commit writes some or all of its bytes and then fails. This is
+    /// also how to lose power in the middle of one.
+    pub fn fail(&self, draw: u64) {
+        self.state().failing = Some(draw);
+    }
+
+    pub fn image(&self) -> Image {
+        self.state().files.clone()
+    }
+
+    /// Puts an old disk in place, or with `Image::default()` an empty one. The node must be down.
+    pub fn restore(&self, image: Image) {
+        self.crash(0);
+        self.state().files = image;
+    }
+
+    pub fn wipe(&self) {
+        self.restore(Image::default());
+    }
+
+    /// Flips a bit in one file. The node may be running.
+    pub fn corrupt(&self, draw: u64) {
+        let mut state = self.state();
+        let count = state.files.0.len().max(1);
+        if let Some(file) = state.files.0.values_mut().nth(draw as usize % count) {
+            let used = file.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            if used > 0 {
+                file[(draw >> 16) as usize % used] ^= 1 << (draw >> 61);
+            }
+        }
+    }
+
+    /// How many commits there have been. A simulation can make each one cost time.
+    pub fn commits(&self) -> u64 {
+        self.state().commits
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.state().files.0.values().map(Vec::len).sum()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics while it holds the disk")
+    }
+}
+
+fn torn(bytes: &[u8], draw: u64) -> &[u8] {
+    &bytes[..bytes.len().min(draw as usize % (2 * bytes.len() + 1))]
+}
+
+impl Image {
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) {
+        let file = self.0.entry(name.into()).or_default();
+        let end = offset as usize + bytes.len();
+        file.resize(file.len().max(end), 0);
+        file[offset as usize..end].copy_from_slice(bytes);
+    }
+
+    fn take(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        self.0.remove(name).ok_or_else(|| missing(name))
+    }
+
+    fn perform(&mut self, chore: Chore) -> io::Result<()> {
+        match chore {
+            Chore::Put { name, bytes } => drop(self.0.insert(name, Arc::unwrap_or_clone(bytes))),
+            // Its length makes no difference here, but what a reused file still holds does.
+            Chore::Prepare { name, reuse, .. } => {
+                let stale = reuse.map(|old| self.take(&old)).transpose()?;
+                self.0.insert(name, stale.unwrap_or_default());
+            }
+            Chore::Remove { name } => drop(self.take(&name)?),
+        }
+        Ok(())
+    }
+}
+
+fn missing(name: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("there is no file {name}"))
+}
+
+impl Disk for MemoryDisk {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        Ok(self.state().files.0.keys().cloned().collect())
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let state = self.state();
+        let file = state.files.0.get(name).ok_or_else(|| missing(name))?;
+        let rest = file.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..length.min(rest.len())].to_vec())
+    }
+
+    fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.state();
+        state.commits += 1;
+        let failing = state.failing;
+        state.files.write(name, offset, failing.map_or(bytes, |draw| torn(bytes, draw)));
+        failing.map_or(Ok(()), |_| Err(io::ErrorKind::StorageFull.into()))
+    }
+
+    fn queue(&mut self, chore: Chore) {
+        self.state().chores.push_back(chore);
+    }
+
+    fn chores_done(&mut self) -> io::Result<u64> {
+        let mut state = self.state();
+        state.turns += 1;
+        if state.turns.is_multiple_of(2)
+            && let Some(chore) = state.chores.pop_front()
+        {
+            state.files.perform(chore)?;
+            state.done += 1;
+        }
+        Ok(state.done)
+    }
+}

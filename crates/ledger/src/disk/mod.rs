@@ -1,0 +1,48 @@
+//! The little that a ledger node asks of a disk: one flat folder of files.
+//!
+//! Only a commit waits for the disk. Everything else is a [`Chore`], done behind the node's back
+//! but strictly in order, so "write the receipts, then remove the records" needs no bookkeeping.
+
+mod folder;
+mod memory;
+
+use std::io;
+use std::sync::Arc;
+
+pub use folder::FolderDisk;
+pub use memory::{Image, MemoryDisk};
+
+pub trait Disk: Send {
+    fn list(&mut self) -> io::Result<Vec<String>>;
+
+    /// Up to `length` bytes; fewer if the file ends first.
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Makes the file if need be, writes, and syncs. After an error any part may have been written.
+    fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Each chore is synced before the next begins. A crash drops those that are left, and may
+    /// leave one half done.
+    fn queue(&mut self, chore: Chore);
+
+    /// How many chores have been finished, or the error that stopped them.
+    fn chores_done(&mut self) -> io::Result<u64>;
+}
+
+#[derive(Clone, Debug)]
+pub enum Chore {
+    Put {
+        name: String,
+        bytes: Arc<Vec<u8>>,
+    },
+    /// Makes a file whose blocks have all been written before, out of `reuse` if there is one.
+    /// Syncing a write to such a file touches no metadata, and takes a sixth of the CPU.
+    Prepare {
+        name: String,
+        length: u64,
+        reuse: Option<String>,
+    },
+    Remove {
+        name: String,
+    },
+}

@@ -1,0 +1,58 @@
+use std::time::Duration;
+
+/// Sizes and delays that affect cost and never correctness. Simulations shrink them, so that what
+/// is rare in production happens all the time.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The least time between commits while requests overlap, so that they share the syncs.
+    pub pace: Duration,
+    /// How far ahead of its clock a leader reserves. A failover moves time on by up to this much.
+    pub reservation: Duration,
+    /// A batch, a copied piece or a message to a follower takes no more entries once it is this big.
+    pub batch_bytes: usize,
+    pub segment_bytes: u64,
+    /// Saved entries kept in memory for followers and fetches.
+    pub recent_bytes: usize,
+    /// Receipts go to disk as a table once they are this big.
+    pub table_bytes: usize,
+    /// Records outlive the stores' need of them by this long, for relays that are a little behind.
+    pub trim_slack: Duration,
+    /// How long an epoch must have lasted before it is ended merely to improve its members.
+    pub calm: Duration,
+    /// How long a former member keeps its copy at the least, so that coming back is cheap.
+    pub linger: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            pace: Duration::from_millis(3),
+            reservation: Duration::from_millis(400),
+            batch_bytes: 2 << 20,
+            segment_bytes: 8 << 20,
+            recent_bytes: 2 << 20,
+            table_bytes: 1 << 20,
+            trim_slack: Duration::from_secs(3),
+            calm: Duration::from_secs(2),
+            linger: Duration::from_secs(20),
+        }
+    }
+}
+
+impl Tuning {
+    /// Small values, each picked by a few bits of `draw`.
+    pub fn drawn(draw: u64) -> Tuning {
+        let pick = |field: u32| (draw >> (4 * field)) % 4;
+        Tuning {
+            pace: Duration::from_millis(2 * pick(0)),
+            reservation: Duration::from_millis(150 << pick(1)),
+            batch_bytes: 128 << (3 * pick(2)),
+            segment_bytes: 1024 << (2 * pick(3)),
+            recent_bytes: 64 << (3 * pick(4)),
+            table_bytes: 512 << (2 * pick(5)),
+            trim_slack: Duration::from_millis(300 * pick(6)),
+            calm: Duration::from_millis(500 << pick(7)),
+            linger: Duration::from_millis(500 << pick(8)),
+        }
+    }
+}

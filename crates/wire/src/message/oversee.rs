@@ -1,0 +1,37 @@
+//! What an operator's commands ask of ledger nodes.
+
+use causal::{LedgerId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::replicate::{Horizon, Standing};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Oversee {
+    /// To every ledger node; there is no reply but the ledger going on. The nodes that this epoch
+    /// is waiting for are gone for good: do without them, and without whatever only they held.
+    Recover {
+        ledger: LedgerId,
+        epoch: u64,
+    },
+
+    Describe(LedgerId),
+    Described {
+        ledger: LedgerId,
+        standing: Standing,
+        saved: Time,
+        horizon: Horizon,
+    },
+
+    /// Asks a member to read back its records and receipts from `horizon` up to `through`.
+    Digest {
+        ledger: LedgerId,
+        horizon: Horizon,
+        through: Time,
+    },
+    /// A sum of their hashes, or `None` if it does not hold them all.
+    Digested {
+        ledger: LedgerId,
+        through: Time,
+        digest: Option<u64>,
+    },
+}

@@ -1,0 +1,210 @@
+//! What a ledger's members say to each other: saving batches, changing epoch, copying history.
+//!
+//! A ledger stamps no time twice, in any epoch, so a time names an entry and a place in the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{LedgerId, Time, View};
+use lattice::Record;
+use serde::{Deserialize, Serialize};
+
+use super::append::Claim;
+use super::invoke::Outcome;
+use crate::map::{Epoch, Member, NodeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replicate {
+    pub ledger: LedgerId,
+    pub from: NodeId,
+    pub step: Step,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// The registry holds this epoch, or a later one.
+    Epoch(Epoch),
+    /// A new leader's clock, for the other ledgers to keep up with.
+    Clock(Time),
+
+    /// From the leader, one at a time. An empty one is a heartbeat.
+    Batch(Batch),
+    Synced {
+        epoch: u64,
+        health: Health,
+    },
+
+    /// Asks for a `Standing`.
+    Probe,
+    /// Acknowledge nothing more in this epoch, and answer with a `Standing`. `sure` says that the
+    /// sender can bring about the next epoch unaided.
+    Seal {
+        epoch: Epoch,
+        sure: bool,
+    },
+    /// The end of a sealed epoch's log, for a member of the next. Answered with a `Standing`.
+    Tail(Batch),
+    Standing(Standing),
+
+    /// Asks any node for the newest part of a gap in the sender's history.
+    Ask(Part, Stretch),
+    /// `None` if this node lacks it too.
+    Copy(Option<Piece>, Horizon),
+}
+
+/// An attempt that a leader has stamped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub record: Arc<Record>,
+    pub claim: Claim,
+    pub guard: Option<u128>,
+    pub outcome: Outcome,
+    pub barrier: bool,
+}
+
+impl Entry {
+    pub fn time(&self) -> Time {
+        self.record.stamp().time()
+    }
+
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        64 + self.record.weight() + outcome_weight(&self.outcome)
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        let Record { origin, writes } = &*self.record;
+        let wrote = !writes.is_empty();
+        Receipt {
+            time: self.time(),
+            claim: self.claim,
+            guard: self.guard.filter(|_| wrote),
+            outcome: self.outcome.clone(),
+            token: if wrote { origin.token() } else { origin.view.clone() },
+            barrier: self.barrier,
+        }
+    }
+}
+
+/// What is left of an entry once its writes have been trimmed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub time: Time,
+    pub claim: Claim,
+    /// The guard that it wrote under. One that wrote nothing holds up no later attempt.
+    pub guard: Option<u128>,
+    pub outcome: Outcome,
+    pub token: View,
+    pub barrier: bool,
+}
+
+impl Receipt {
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        64 + outcome_weight(&self.outcome)
+    }
+}
+
+fn outcome_weight(outcome: &Outcome) -> usize {
+    match outcome {
+        Outcome::Returned(json) => json.len(),
+        Outcome::Threw(message) => message.len(),
+    }
+}
+
+/// The entries that follow the one at `after`, in the log of `epoch`'s leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub epoch: u64,
+    pub after: Time,
+    pub entries: Vec<Arc<Entry>>,
+    pub marks: Marks,
+}
+
+/// How far a ledger has come. Every field only rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Marks {
+    /// Entries up to here have been on three disks, and count for good.
+    pub saved: Time,
+    /// Once this is on three disks, the leader may stamp and close up to it.
+    pub reserved: Time,
+    pub horizon: Horizon,
+}
+
+/// What a ledger no longer has to hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// Records up to here are safe in the stores.
+    pub trimmed: Time,
+    /// Receipts up to here have had their life.
+    pub forgotten: Time,
+    /// The newest time in the UUIDv7 key of any forgotten receipt.
+    pub issued: Option<Time>,
+}
+
+impl Horizon {
+    pub fn join(&mut self, other: Horizon) {
+        self.trimmed = self.trimmed.max(other.trimmed);
+        self.forgotten = self.forgotten.max(other.forgotten);
+        self.issued = self.issued.max(other.issued);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// It holds every record and receipt above the horizon.
+    pub whole: bool,
+    /// The quickest of its last few syncs.
+    pub sync: Duration,
+}
+
+/// What a node holds of a ledger. All of it is synced.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub epoch: u64,
+    pub member: Member,
+    /// It will acknowledge nothing more in this epoch.
+    pub sealed: bool,
+    /// Its log's last entry.
+    pub last: Time,
+    pub reserved: Time,
+    pub health: Health,
+    /// It leads, and all three members are whole: former members may drop their copies.
+    pub all_whole: bool,
+}
+
+/// The two parts of a ledger's history. Receipts reach further back than records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    Records,
+    Receipts,
+}
+
+/// The times in `after < time <= through`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub after: Time,
+    pub through: Time,
+}
+
+impl Stretch {
+    pub fn contains(self, time: Time) -> bool {
+        self.after < time && time <= self.through
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.through <= self.after
+    }
+
+    /// The times that are in both.
+    pub fn within(self, other: Stretch) -> Stretch {
+        Stretch { after: self.after.max(other.after), through: self.through.min(other.through) }
+    }
+}
+
+/// Everything that was saved in a stretch, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Piece {
+    Records(Stretch, Vec<Arc<Entry>>),
+    Receipts(Stretch, Vec<Receipt>),
+}
