@@ -67,3 +67,20 @@ impl Span {
         self.first <= place && place <= self.last
     }
 }
+
+/// A key's 64-bit hash. Two keys may share one, so it finds a key but does not identify it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tag(pub u64);
+
+impl Tag {
+    #[inline]
+    pub fn of(family: Family, id: &str) -> Tag {
+        Tag(Place::of(id).0 ^ family.0)
+    }
+}
+
+impl Key {
+    pub fn tag(&self) -> Tag {
+        Tag::of(self.family, &self.id)
+    }
+}

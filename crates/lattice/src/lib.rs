@@ -9,6 +9,7 @@
 //! A [`Value`] may be a part of a large collection. It knows which [`Selector`]s it can answer, and
 //! stays right about that as deltas are applied to it.
 
+mod change;
 mod counter;
 mod deltas;
 mod elements;
@@ -20,12 +21,13 @@ mod set;
 mod value;
 mod versions;
 
+pub use change::Change;
 pub use counter::Count;
 pub use deltas::Deltas;
 pub use elements::Elements;
 pub use feed::Feed;
 pub use json::Json;
-pub use key::{Family, Key, Kind, Place, Span};
+pub use key::{Family, Key, Kind, Place, Span, Tag};
 pub use record::{Op, Origin, Record, Write};
 pub use set::Adds;
 pub use value::{Selector, Value};

@@ -21,6 +21,11 @@ pub struct Settings {
     pub repair_after: Duration,
     /// Each executor's cache.
     pub cache_bytes: u64,
+    /// The cache that a relay keeps when several executors share it.
+    pub relay_cache_bytes: u64,
+    /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
+    /// would be plain invalidation.
+    pub push_limit: u8,
     /// Each store's caches and recent history.
     pub store_memory_bytes: u64,
     /// What one store should hold at most. Spares are brought in as stores near it.
@@ -42,6 +47,8 @@ impl Default for Settings {
             suspect_after: Duration::from_millis(300),
             repair_after: Duration::from_secs(10),
             cache_bytes: 256 << 20,
+            relay_cache_bytes: 1 << 30,
+            push_limit: 32,
             store_memory_bytes: 1 << 30,
             store_disk_bytes: 256 << 30,
             store_operations: 400_000,

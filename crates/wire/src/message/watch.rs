@@ -1,6 +1,58 @@
 //! An executor reads through its relay, which from then on sends it the changes to those keys.
 
+use std::sync::Arc;
+
+use causal::Time;
+use lattice::{Change, Tag};
 use serde::{Deserialize, Serialize};
 
+use super::read::{Fill, Unable, Want};
+use crate::{Address, Settings};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Watch {}
+pub enum Watch {
+    /// At most once on a connection. An executor that comes from another relay says how far it had
+    /// got and what it caches.
+    Subscribe {
+        after: Option<Time>,
+        tags: Vec<Tag>,
+    },
+    /// `Changes` follow, from `after`. If that is not the time asked for, the relay could not
+    /// replay the gap and watches none of the tags.
+    Subscribed {
+        after: Time,
+    },
+    /// The relay has no frontier yet.
+    NotReady,
+    /// Sent before `Subscribed`, and again when it changes.
+    Directory(Arc<Directory>),
+    /// What has happened to the watched keys since the last of these. Sent every tick, whether or
+    /// not the frontier has moved.
+    Changes {
+        frontier: Time,
+        changes: Vec<Arc<Change>>,
+    },
+    Forget(Vec<Tag>),
+
+    Read {
+        id: u64,
+        snapshot: Time,
+        wants: Arc<[Want]>,
+    },
+    /// One result for each want. If the connection is subscribed, it gets every change to these
+    /// keys after `watched_after`.
+    Filled {
+        id: u64,
+        watched_after: Option<Time>,
+        results: Vec<Result<Fill, Unable>>,
+    },
+}
+
+/// The part of the cluster map that executors need.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directory {
+    pub settings: Settings,
+    /// Each ledger's members, the leader first.
+    pub ledgers: Vec<Vec<Address>>,
+    pub relays: Vec<Address>,
+}

@@ -1,0 +1,43 @@
+use causal::{Time, View};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Key, Op, Origin, Value};
+
+/// Everything that happened to one key over a stretch of time, joined where the lattice allows:
+/// ten thousand adds to a counter travel as one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub key: Key,
+    /// The times of the first and the last op. What the value was in between is not recorded.
+    pub first: Time,
+    pub last: Time,
+    ops: SmallVec<[(Op, Origin); 1]>,
+}
+
+impl Change {
+    pub fn new(key: Key, op: &Op, origin: &Origin) -> Change {
+        let time = origin.stamp.time();
+        let mut change = Change { key, first: time, last: time, ops: SmallVec::new() };
+        change.push(op, origin);
+        change
+    }
+
+    /// Adds the next op by stamp.
+    pub fn push(&mut self, op: &Op, origin: &Origin) {
+        self.last = origin.stamp.time();
+        match (self.ops.last_mut(), op) {
+            (Some((Op::Add(sum), _)), Op::Add(amount)) => *sum += *amount,
+            (Some((Op::Assign(held), _)), Op::Assign(value)) => held.clone_from(value),
+            (Some((Op::Raise(highest), _)), Op::Raise(number)) if number > highest => *highest = *number,
+            (Some((Op::Raise(_), _)), Op::Raise(_)) => {}
+            (_, Op::Insert(_) | Op::Remove(_) | Op::Revise(_)) => self.ops.push((op.clone(), origin.clone())),
+            // The other ops do not depend on what their writer saw.
+            _ => self.ops.push((op.clone(), Origin { stamp: origin.stamp, view: View::default() })),
+        }
+    }
+
+    pub fn apply_to(&self, value: &mut Value) {
+        self.ops.iter().for_each(|(op, origin)| value.apply(op, origin));
+    }
+}

@@ -1,0 +1,87 @@
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use follow::Advance;
+use hashbrown::HashTable;
+use lattice::{Change, Key, Record, Tag};
+
+const KEEP: Duration = Duration::from_secs(2);
+const MAX_BYTES: usize = 32 << 20;
+
+/// The last few seconds of records, for executors that come over from another relay.
+pub struct Recent {
+    /// Every record after this has passed through.
+    start: Time,
+    /// It holds every record after this.
+    after: Time,
+    frontier: Time,
+    records: VecDeque<(Arc<Record>, usize)>,
+    bytes: usize,
+}
+
+impl Recent {
+    pub fn new(after: Time) -> Recent {
+        Recent { start: after, after, frontier: after, records: VecDeque::new(), bytes: 0 }
+    }
+
+    pub fn start(&self) -> Time {
+        self.start
+    }
+
+    pub fn frontier(&self) -> Time {
+        self.frontier
+    }
+
+    pub fn push(&mut self, advance: Advance) {
+        // Counted from the old frontier, since the new one may have leapt.
+        let horizon = self.frontier - KEEP;
+        self.frontier = advance.frontier;
+        for record in advance.records {
+            let weight = record.weight();
+            self.bytes += weight;
+            self.records.push_back((record, weight));
+        }
+        while let Some((record, weight)) =
+            self.records.pop_front_if(|(record, _)| record.stamp().time() < horizon || self.bytes > MAX_BYTES)
+        {
+            self.after = record.stamp().time();
+            self.bytes -= weight;
+        }
+    }
+
+    /// Every record after `time`, if they are all still here.
+    pub fn after(&self, time: Time) -> Option<impl Iterator<Item = &Arc<Record>>> {
+        let first = self.records.partition_point(|(record, _)| record.stamp().time() <= time);
+        (time >= self.after).then(|| self.records.range(first..).map(|(record, _)| record))
+    }
+}
+
+/// Regroups records by key, leaving out the keys that nobody wants.
+pub fn changes<'a>(
+    records: impl Iterator<Item = &'a Arc<Record>>,
+    mut wanted: impl FnMut(Tag) -> bool,
+) -> Vec<Arc<Change>> {
+    let mut changes: Vec<Change> = Vec::new();
+    let mut positions = HashTable::<(Tag, usize)>::new();
+    for record in records {
+        for write in &record.writes {
+            for id in &write.ids {
+                let tag = Tag::of(write.family, id);
+                if !wanted(tag) {
+                    continue;
+                }
+                let same = |&(other, at): &(Tag, usize)| other == tag && changes[at].key.id == id;
+                if let Some(&(_, at)) = positions.find(tag.0, same) {
+                    changes[at].push(&write.op, &record.origin);
+                } else {
+                    positions.insert_unique(tag.0, (tag, changes.len()), |(tag, _)| tag.0);
+                    let key = Key { family: write.family, id: id.clone() };
+                    changes.push(Change::new(key, &write.op, &record.origin));
+                }
+            }
+        }
+    }
+    changes.into_iter().map(Arc::new).collect()
+}
