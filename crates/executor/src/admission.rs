@@ -1,0 +1,107 @@
+//! Gives a job its view, and starts it once everything in that view can be read.
+
+use std::time::Duration;
+
+use causal::{Time, View};
+use wire::message::invoke::Refusal;
+use wire::{Io, Moment};
+
+use crate::job::{Call, Job, JobId, RootKind, Run, Stage};
+use crate::overlay::{OwnWrites, Referenced};
+use crate::{Executor, claim};
+
+const MAX_JOBS: usize = 4096;
+/// A job that cannot start in this long may have better luck on another executor.
+const GIVE_UP: Duration = Duration::from_secs(1);
+/// A wall clock this close to cluster time is believed.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+
+impl Executor {
+    /// `ours` is whether it is for this app: another app's executor may have had this port before.
+    pub(crate) fn accept(&mut self, job: Box<Job>, ours: bool, io: &mut dyn Io) {
+        let id = self.work.new_id();
+        self.work.jobs.insert(id, job);
+        if !ours || self.draining || self.work.jobs.len() > MAX_JOBS {
+            return self.refuse(id, Refusal::Busy, io);
+        }
+        self.waiting.push(id);
+    }
+
+    /// Drops what a request has done, and runs it again on a view that holds `token`.
+    pub(crate) fn restart(&mut self, id: JobId, token: &View, now: Moment) {
+        self.stop_run(id);
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        job.scope.view.join(token);
+        (job.stage, job.since, job.run) = (Stage::Waiting, now, Run::default());
+        self.waiting.push(id);
+    }
+
+    pub(crate) fn admit_waiting(&mut self, io: &mut dyn Io) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        let now = io.now();
+        waiting.retain(|&id| {
+            let Some(since) = self.work.jobs.get(&id).map(|job| job.since) else { return false };
+            if self.admit(id, now, io).is_some() {
+                return false;
+            }
+            let hopeless = now.since(since) > GIVE_UP;
+            if hopeless {
+                self.refuse(id, Refusal::Unavailable, io);
+            }
+            !hopeless
+        });
+        self.waiting = waiting;
+    }
+
+    /// `None` if the job must wait. Whatever it waits for has been asked for.
+    fn admit(&mut self, id: JobId, now: Moment, io: &mut dyn Io) -> Option<()> {
+        let job = self.work.jobs.get_mut(&id)?;
+        let manifest = self.programs.manifest(job.scope.code, job.from, io);
+        let (manifest, directory) = manifest.zip(self.subscription.directory())?;
+
+        let frontier = self.work.cache.frontier();
+        let (is_request, view) = (job.is_request(), &mut job.scope.view);
+        if is_request {
+            view.raise(frontier);
+        }
+        let records = self.references.gather(view.references(), directory, io);
+        // Another executor's frontier is usually ahead by a moment. Waiting for ours keeps the cache
+        // in use; but if our relay is stuck, the stores can answer without it.
+        if view.snapshot() > frontier && self.subscription.worth_waiting(job.since, now) {
+            return None;
+        }
+        job.run.referenced = Referenced::new(records?);
+
+        // The gateway has checked the name against the same code.
+        let declared = manifest.functions.get(&job.root.function)?;
+        let (writes, depth, may_write) = match &mut job.root.kind {
+            RootKind::Request { .. } => {
+                job.scope.now = request_time(self.subscription.clock(now), io.wall()).max(view.ceiling());
+                job.scope.guard = declared.guard.as_ref().map(|name| claim::guard(name, &job.root.arguments));
+                (job.run.barrier, job.run.stats.calls) = (declared.barrier, 1);
+                (Vec::new(), 0, declared.mutation)
+            }
+            RootKind::Call { writes, depth, may_write } => (std::mem::take(writes), *depth, *may_write),
+        };
+        (job.stage, job.since, job.run.manifest) = (Stage::Running, now, Some(manifest));
+        let call = Call {
+            job: id,
+            caller: None,
+            callees: Vec::new(),
+            function: job.root.function.clone(),
+            arguments: job.root.arguments.clone(),
+            affinity: None,
+            depth,
+            may_write,
+            writes: OwnWrites::inheriting(writes),
+        };
+        let first_call = self.work.add_call(call);
+        self.work.jobs.get_mut(&id)?.run.first_call = first_call;
+        Some(())
+    }
+}
+
+/// The wall clock is the more exact, when it is not plainly wrong.
+fn request_time(cluster: Time, wall: Time) -> Time {
+    if wall.since(cluster).max(cluster.since(wall)) < CLOCK_TOLERANCE { wall } else { cluster }
+}

@@ -1,0 +1,96 @@
+//! The hashes that name a mutation and its guard. Every executor must derive the same ones, now and
+//! after an upgrade, so they are part of the disk format.
+
+use std::collections::BTreeMap;
+
+use causal::{LedgerId, Time};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use wire::message::append::{Attempt, Claim};
+
+fn hash(parts: &[&[u8]]) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
+    }
+    u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+}
+
+pub fn claim(app: &str, key: &str, guard: Option<u128>, function: &str, arguments: &str) -> Claim {
+    Claim {
+        key: hash(&[app.as_bytes(), &guard.unwrap_or(0).to_le_bytes(), key.as_bytes()]),
+        fingerprint: hash(&[function.as_bytes(), arguments.as_bytes()]) as u64,
+        issued: uuid_v7_time(key),
+    }
+}
+
+/// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however
+/// they are spelt; a missing one counts as `null`.
+pub fn guard(argument: &str, arguments: &str) -> u128 {
+    let fields: BTreeMap<Name, &RawValue> = serde_json::from_str(arguments).unwrap_or_default();
+    let text = fields.get(argument.as_bytes()).map_or("null", |value| value.get());
+    // What cannot be parsed (half a surrogate pair, 1e999) shares one guard, which is safe.
+    let mut value = serde_json::from_str(text).unwrap_or(Value::Null);
+    normalize(&mut value);
+    hash(&[argument.as_bytes(), value.to_string().as_bytes()])
+}
+
+/// As bytes, a field's name parses even if it is not valid Unicode.
+type Name = serde_bytes::ByteBuf;
+
+fn normalize(value: &mut Value) {
+    match value {
+        Value::Number(number) => *value = number.as_f64().map(|number| number + 0.0).into(),
+        Value::Array(items) => items.iter_mut().for_each(normalize),
+        Value::Object(fields) => {
+            fields.sort_keys();
+            fields.values_mut().for_each(normalize);
+        }
+        _ => {}
+    }
+}
+
+/// A guard as the ledgers know it, apart from every other app's.
+pub fn app_guard(app: &str, guard: u128) -> u128 {
+    hash(&[app.as_bytes(), &guard.to_le_bytes()])
+}
+
+pub fn ledger(attempt: &Attempt, ledgers: usize) -> LedgerId {
+    (attempt.guard.unwrap_or(attempt.claim.key) % ledgers as u128) as LedgerId
+}
+
+fn uuid_v7_time(key: &str) -> Option<Time> {
+    let shaped = |(at, byte): (usize, u8)| match at {
+        8 | 13 | 18 | 23 => byte == b'-',
+        14 => byte == b'7',
+        _ => byte.is_ascii_hexdigit(),
+    };
+    if key.len() != 36 || !key.bytes().enumerate().all(shaped) {
+        return None;
+    }
+    let hex = |text| u64::from_str_radix(text, 16).ok();
+    Some(Time::from_millis(hex(&key[..8])? << 16 | hex(&key[9..13])?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guard_depends_on_the_value_and_not_its_spelling() {
+        let same = |a, b| guard("g", a) == guard("g", b);
+        assert!(same(r#"{"g":"a","x":1}"#, r#"{ "\ud800": 2, "\u0067": "\u0061" }"#));
+        assert!(same(r#"{"g":{"a":1,"b":-0.0}}"#, r#"{"g":{"b":0,"a":1e0}}"#));
+        assert!(same(r#"{"g":"b","g":"a"}"#, r#"{"g":"a"}"#));
+        assert!(!same(r#"{"g":"1"}"#, r#"{"g":1}"#));
+        assert!(!same(r#"{"g":"a"}"#, r#"{"g":"b"}"#));
+    }
+
+    #[test]
+    fn only_a_uuid_v7_has_a_time() {
+        let time = Time::from_millis(0x0190_1234_abcd);
+        assert_eq!(uuid_v7_time("01901234-abcd-7000-8000-000000000000"), Some(time));
+        assert_eq!(uuid_v7_time("01901234-abcd-4000-8000-000000000000"), None);
+        assert_eq!(uuid_v7_time("order 7"), None);
+    }
+}

@@ -1,0 +1,110 @@
+//! Saves a mutation's outcome. The ledger keeps the first attempt under a key, so an attempt can be
+//! sent as often as it takes.
+//!
+//! Only what a function did gets here. A fault of the platform is a [`Refusal`], which is never
+//! saved (rule 8).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use lattice::{Origin, Record, Write};
+use wire::message::append::{Append, Attempt, Verdict};
+use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
+use wire::{Io, Moment, Peer};
+
+use crate::job::{JobId, RootKind, Stage};
+use crate::{Executor, claim};
+
+const SOON: Duration = Duration::from_millis(10);
+/// An attempt goes to a new leader at once. This is only for one lost without a sign.
+const UNANSWERED: Duration = Duration::from_secs(1);
+/// By then it is likelier that this executor is cut off than that the ledger is down.
+const GIVE_UP: Duration = Duration::from_secs(4);
+
+impl Executor {
+    pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get(&id) else { return };
+        let RootKind::Request { key: Some(key) } = &job.root.kind else {
+            return self.refuse(id, Refusal::Unavailable, io);
+        };
+        let attempt = Arc::new(Attempt {
+            claim: claim::claim(&self.app, key, job.scope.guard, &job.root.function, &job.root.arguments),
+            guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
+            view: job.scope.view.clone(),
+            barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
+            writes,
+            outcome,
+        });
+        // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
+        let (renamed, now) = (self.work.new_id(), io.now());
+        let Some(mut job) = self.work.jobs.remove(&id) else { return };
+        (job.stage, job.since) = (Stage::Committing { attempt, sent_to: None, again: now }, now);
+        self.work.jobs.insert(renamed, job);
+        self.submit(renamed, io);
+    }
+
+    /// Sends a job's attempt, if it is due or its ledger has a new leader.
+    pub(crate) fn submit(&mut self, id: JobId, io: &mut dyn Io) {
+        let now = io.now();
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        if now.since(job.since) > GIVE_UP {
+            return self.refuse(id, Refusal::Unavailable, io);
+        }
+        let Stage::Committing { attempt, sent_to, again } = &mut job.stage else { return };
+        let Some(directory) = self.subscription.directory() else { return };
+        let ledger = claim::ledger(attempt, directory.ledgers.len());
+        let Some(&leader) = directory.ledgers[usize::from(ledger)].first() else { return };
+        if now >= *again || *sent_to != Some(leader) {
+            io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.clone() }.into());
+            (*sent_to, *again) = (Some(leader), now + UNANSWERED);
+        }
+    }
+
+    pub(crate) fn lost_leader(&mut self, peer: Peer, now: Moment) {
+        for job in self.work.jobs.values_mut() {
+            if let Stage::Committing { sent_to, again, .. } = &mut job.stage
+                && sent_to.map(Peer::At) == Some(peer)
+            {
+                *again = now + SOON;
+            }
+        }
+    }
+
+    pub(crate) fn judged(&mut self, id: JobId, verdict: Verdict, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        let Stage::Committing { attempt, again, .. } = &mut job.stage else { return };
+        let (outcome, token, barrier) = match verdict {
+            Verdict::Saved(stamp) => {
+                let attempt = attempt.clone();
+                job.stage = Stage::Running;
+                self.saved(Arc::unwrap_or_clone(attempt), stamp)
+            }
+            Verdict::Earlier { outcome, mut token, barrier } => {
+                token.join(&job.scope.view);
+                (outcome, token, barrier)
+            }
+            Verdict::Behind(token) => return self.restart(id, &token, io.now()),
+            Verdict::NotNow => return *again = io.now() + SOON,
+            Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
+            Verdict::KeyExpired => return self.refuse(id, Refusal::KeyExpired, io),
+            Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
+        };
+        let Some(job) = self.remove_job(id) else { return };
+        let answer = Answer { outcome, token, barrier, stats: job.run.stats() };
+        io.send(job.from, Invoke::Reply { id: job.ticket, reply: Ok(answer) }.into());
+    }
+
+    /// Keeps the record at hand, since the session's next request will most likely come here.
+    fn saved(&mut self, attempt: Attempt, stamp: Stamp) -> (Outcome, View, Option<Time>) {
+        let Attempt { view, writes, outcome, barrier, .. } = attempt;
+        let barrier = barrier.then(|| stamp.time());
+        if writes.is_empty() {
+            return (outcome, view, barrier);
+        }
+        let origin = Origin { stamp, view };
+        let token = origin.token();
+        self.references.keep(Arc::new(Record { origin, writes }));
+        (outcome, token, barrier)
+    }
+}

@@ -1,0 +1,176 @@
+use std::time::Duration;
+
+use lattice::Text;
+use runtime::Limits;
+use wire::message::append::Append;
+use wire::message::invoke::{Invoke, Refusal};
+use wire::message::watch::Watch;
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use crate::job::{Job, JobId, Stage, Work};
+use crate::misses::Misses;
+use crate::programs::Programs;
+use crate::references::References;
+use crate::remote::Remote;
+use crate::subscription::Subscription;
+
+/// How often waiting work is looked at, to send again what has gone unanswered.
+const PATROL: Duration = Duration::from_millis(5);
+
+/// Takes a function's name, a level and a line.
+pub type Log = Box<dyn FnMut(&str, &str, &str)>;
+
+/// Starts a twin of this executor on another thread, with no limit on a slice, and says where it
+/// listens. Calls that compute for long are sent there, so that they hold up nobody else.
+pub type SlowLane = Box<dyn FnMut() -> Option<Address>>;
+
+pub struct Config {
+    pub app: Text,
+    /// As the roster names this executor.
+    pub address: Address,
+    /// The most preferred first.
+    pub relays: Vec<Address>,
+    pub seed: u64,
+    pub limits: Limits,
+    pub slow_lane: Option<SlowLane>,
+    pub log: Log,
+}
+
+pub struct Executor {
+    pub(crate) app: Text,
+    pub(crate) work: Work,
+    pub(crate) programs: Programs,
+    pub(crate) subscription: Subscription,
+    pub(crate) references: References,
+    pub(crate) misses: Misses,
+    pub(crate) remote: Remote,
+    /// Jobs in `Stage::Waiting`, oldest first.
+    pub(crate) waiting: Vec<JobId>,
+    pub(crate) draining: bool,
+    next_patrol: Moment,
+}
+
+impl Executor {
+    pub fn new(config: Config) -> Executor {
+        Executor {
+            work: Work::new(config.seed, config.log),
+            programs: Programs::new(config.app.clone(), config.limits),
+            subscription: Subscription::new(config.relays),
+            references: References::default(),
+            misses: Misses::default(),
+            remote: Remote::new(config.address, config.slow_lane),
+            app: config.app,
+            waiting: Vec::new(),
+            draining: false,
+            next_patrol: Moment(0),
+        }
+    }
+
+    /// Turns new work away from now on.
+    pub fn drain(&mut self) {
+        self.draining = true;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.work.jobs.is_empty()
+    }
+
+    /// Takes a job out, with all that it has under way.
+    pub(crate) fn remove_job(&mut self, id: JobId) -> Option<Box<Job>> {
+        self.stop_run(id);
+        self.work.jobs.remove(&id)
+    }
+
+    /// Ends a job without an outcome. Its sender may try it elsewhere.
+    pub(crate) fn refuse(&mut self, id: JobId, refusal: Refusal, io: &mut dyn Io) {
+        let Some(job) = self.remove_job(id) else { return };
+        let message = match job.is_request() {
+            true => Invoke::Reply { id: job.ticket, reply: Err(refusal) },
+            false => Invoke::Return { id: job.ticket, returned: None },
+        };
+        io.send(job.from, message.into());
+    }
+
+    fn jobs_where(&self, test: impl Fn(&Job) -> bool) -> Vec<JobId> {
+        self.work.jobs.iter().filter(|(_, job)| test(job)).map(|(&id, _)| id).collect()
+    }
+
+    fn invoked(&mut self, from: Peer, message: Invoke, io: &mut dyn Io) {
+        match message {
+            Invoke::Request(request) => {
+                let ours = request.app == self.app;
+                self.accept(Job::for_request(from, request, io.now()), ours, io);
+            }
+            Invoke::Call(call) => self.called(from, call, io),
+            Invoke::Return { id, returned } => self.returned(from, id, returned, io),
+            Invoke::Ping => io.send(from, Invoke::Pong.into()),
+            Invoke::Pong => self.remote.heard(from, io.now()),
+            Invoke::AskCode(code) => io.send(from, Invoke::Code(code, self.programs.bundle(code)).into()),
+            Invoke::Code(code, bundle) => self.programs.load(code, bundle, &mut self.work),
+            Invoke::AskRoster { .. } => self.remote.share_roster(from, io),
+            Invoke::Roster(roster) if roster.app == self.app => self.remote.learn(roster, &mut self.work),
+            Invoke::Roster(_) | Invoke::Reply { .. } => {}
+        }
+    }
+
+    fn patrol(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        for id in self.jobs_where(|job| now >= job.deadline) {
+            self.refuse(id, Refusal::TimedOut, io);
+        }
+        for id in self.jobs_where(|job| matches!(job.stage, Stage::Committing { .. })) {
+            self.submit(id, io);
+        }
+        self.patrol_misses(io);
+        self.patrol_remote(io);
+    }
+}
+
+impl Machine for Executor {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match message {
+            Message::Invoke(message) => self.invoked(from, message, io),
+            Message::Watch(Watch::Filled { id, watched_after, results }) => {
+                self.filled(from, id, watched_after, results, io);
+            }
+            Message::Watch(message) => self.subscription.receive(from, message, &mut self.work.cache, io),
+            Message::Append(Append::Verdict { id, verdict }) => self.judged(id, verdict, io),
+            Message::Append(Append::Fetched(stamp, record)) => self.references.fetched(stamp, record),
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        // Whoever sent these will send them elsewhere.
+        for id in self.jobs_where(|job| job.from == peer) {
+            self.remove_job(id);
+        }
+        self.subscription.lost(peer, io.now());
+        self.misses.lost(peer);
+        self.lost_leader(peer, io.now());
+        self.lost_callee(peer, io);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let busy = !self.is_idle();
+        if let Some(abandoned) = self.subscription.poll(busy, &mut self.work.cache, io) {
+            self.misses.lost(abandoned);
+        }
+        if io.now() >= self.next_patrol {
+            self.patrol(io);
+            self.references.drop_through(self.work.cache.frontier());
+            self.next_patrol = io.now() + PATROL;
+        }
+        self.admit_waiting(io);
+        self.run_ready(io);
+        self.send_misses(io);
+
+        if !self.work.ready.is_empty() {
+            io.now()
+        } else if self.is_idle() {
+            self.subscription.deadline()
+        } else {
+            self.next_patrol
+        }
+    }
+}

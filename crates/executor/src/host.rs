@@ -1,0 +1,158 @@
+//! What a function's `ctx` does.
+
+use causal::Stamp;
+use lattice::{Family, Json, Key, Origin, Selector, Tag, Value, Write};
+use runtime::{Host, Memo};
+use wire::message::read::Want;
+
+use crate::claim;
+use crate::job::{Call, CallId, Work};
+use crate::overlay::OwnWrites;
+
+pub const MAX_WRITE_BYTES: usize = 8 << 20;
+pub const TOO_MANY_WRITES: &str = "a request may write at most 8 MiB";
+const MAX_DEPTH: u32 = 32;
+const MAX_CALLS: u32 = 20_000;
+
+/// A cached value's JavaScript form.
+#[derive(Default)]
+pub struct Decoded(Memo);
+
+impl cache::Memo for Decoded {
+    fn weight(value: &Value) -> usize {
+        Memo::weight(value)
+    }
+}
+
+impl Host for Work {
+    fn read(
+        &mut self,
+        call_id: CallId,
+        mark: u32,
+        family: Family,
+        id: &str,
+        selector: &Selector,
+    ) -> Option<(&Value, Option<&Memo>)> {
+        let call = self.calls.get_mut(&call_id)?;
+        let job = self.jobs.get_mut(&call.job)?;
+        let (run, view) = (&mut job.run, &job.scope.view);
+        let name = (Tag::of(family, id), family, id);
+        let cached = self.cache.get(name.0, family, id, view.snapshot());
+
+        let overlaid = (mark > 0 || !run.referenced.is_empty()) && {
+            call.writes.index();
+            run.referenced.ops(name).next().is_some() || call.writes.ops(0..mark, name).next().is_some()
+        };
+        if !overlaid && let Some((value, memo)) = cached.filter(|(value, _)| value.answers(selector)) {
+            run.found += 1;
+            return Some((value, memo.map(|memo| &memo.0)));
+        }
+
+        let fetched = run.fetched.get(name);
+        let needed = if overlaid {
+            let unsaved = Origin { stamp: Stamp::UNSAVED, view: view.clone() };
+            let own = &mut call.writes;
+            let resumed = own.folded.take(name).filter(|(_, folded)| *folded <= mark).map(|(mut value, folded)| {
+                own.ops(folded..mark, name).for_each(|op| value.apply(op, &unsaved));
+                value
+            });
+            let ops = run.referenced.ops(name).chain(own.ops(0..mark, name).map(|op| (op, &unsaved)));
+            let folded = resumed.filter(|value| value.answers(selector)).ok_or(()).or_else(|()| {
+                let needed = selector.before(ops.clone().map(|(op, _)| op));
+                let mut bases = cached.map(|(value, _)| value).into_iter().chain(fetched);
+                let Some(base) = bases.find(|base| needed.iter().all(|selector| base.answers(selector))) else {
+                    return Err(needed);
+                };
+                let mut value = base.clone();
+                if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
+                    feed.widen(*limit);
+                }
+                ops.for_each(|(op, origin)| value.apply(op, origin));
+                Ok(value)
+            });
+            match folded {
+                Ok(value) => {
+                    run.found += 1;
+                    return Some((&own.folded.put(name, (value, mark)).0, None));
+                }
+                Err(needed) => needed.into(),
+            }
+        } else if let Some(value) = fetched.filter(|value| value.answers(selector)) {
+            run.found += 1;
+            return Some((value, None));
+        } else {
+            smallvec::SmallVec::from_buf([selector.clone()])
+        };
+
+        let lacking = needed.into_iter().filter(|selector| fetched.is_none_or(|value| !value.answers(selector)));
+        run.wants.extend(lacking.map(|selector| Want { key: Key { family, id: id.into() }, selector }));
+        if run.missing.last() != Some(&call_id) {
+            run.missing.push(call_id);
+            self.missed.push(call.job);
+        }
+        None
+    }
+
+    fn mark(&self, call: CallId) -> u32 {
+        self.calls.get(&call).map_or(0, |call| call.writes.mark())
+    }
+
+    fn write(&mut self, call: CallId, write: Write) -> Result<(), String> {
+        let call = self.calls.get_mut(&call).filter(|call| call.may_write).ok_or("a query cannot write")?;
+        call.writes.extend([write], MAX_WRITE_BYTES).then_some(()).ok_or_else(|| TOO_MANY_WRITES.into())
+    }
+
+    fn call(
+        &mut self,
+        caller_id: CallId,
+        function: &str,
+        arguments: Json,
+        affinity: Option<&str>,
+    ) -> Result<CallId, String> {
+        let caller = self.calls.get(&caller_id).ok_or("the call is over")?;
+        let job = self.jobs.get_mut(&caller.job).ok_or("the request is over")?;
+        let declared = job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(function));
+        let declared = declared.ok_or_else(|| format!("{function} is not an exported function"))?;
+        if caller.depth >= MAX_DEPTH {
+            return Err(format!("calls may be at most {MAX_DEPTH} deep"));
+        }
+        if job.run.stats.calls >= MAX_CALLS {
+            return Err(format!("a request may make at most {MAX_CALLS} calls"));
+        }
+        if let Some(argument) = &declared.guard
+            && job.scope.guard != Some(claim::guard(argument, &arguments))
+        {
+            return Err(format!("{function} guards on `{argument}`, and this request does not hold that guard"));
+        }
+        job.run.barrier |= declared.barrier;
+        job.run.stats.calls += 1;
+        let callee = Call {
+            job: caller.job,
+            caller: Some(caller_id),
+            callees: Vec::new(),
+            function: function.into(),
+            arguments,
+            affinity: affinity.map(Into::into),
+            depth: caller.depth + 1,
+            may_write: caller.may_write && declared.mutation,
+            writes: OwnWrites::inheriting(caller.writes.all().to_vec()),
+        };
+        Ok(self.add_call(callee))
+    }
+
+    fn now(&self, call: CallId) -> u64 {
+        let job = self.calls.get(&call).and_then(|call| self.jobs.get(&call.job));
+        job.map_or(0, |job| job.scope.now.as_millis())
+    }
+
+    fn random(&mut self) -> u64 {
+        let (seed, counter) = (self.random, self.new_id());
+        xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed)
+    }
+
+    fn log(&mut self, call: CallId, level: &str, line: &str) {
+        if let Some(call) = self.calls.get(&call) {
+            (self.log)(&call.function, level, line);
+        }
+    }
+}

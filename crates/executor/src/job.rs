@@ -1,0 +1,173 @@
+//! The work under way: jobs, and the calls within them.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use cache::Cache;
+use causal::Time;
+use lattice::{Json, Text, Write};
+use wire::map::Manifest;
+use wire::message::append::Attempt;
+use wire::message::invoke::{Outcome, Request, Scope, Stats};
+use wire::message::read::Want;
+use wire::{Address, Moment, Peer, Table};
+
+use crate::executor::Log;
+use crate::host::Decoded;
+use crate::overlay::{OwnWrites, Parts, Referenced};
+
+pub type JobId = u64;
+pub use runtime::CallId;
+
+/// A request from a gateway, or a call from another executor's request.
+pub struct Job {
+    pub from: Peer,
+    /// The sender's name for it.
+    pub ticket: u64,
+    pub root: Root,
+    pub scope: Scope,
+    pub deadline: Moment,
+    pub stage: Stage,
+    /// When it entered the stage, or in `Running` last got anywhere with its reads.
+    pub since: Moment,
+    /// How often its snapshot has expired under it.
+    pub restarts: u8,
+    pub run: Run,
+}
+
+/// The job's first call.
+pub struct Root {
+    pub function: Text,
+    pub arguments: Json,
+    pub kind: RootKind,
+}
+
+pub enum RootKind {
+    Request { key: Option<Text> },
+    Call { writes: Vec<Write>, depth: u32, may_write: bool },
+}
+
+pub enum Stage {
+    /// For code, a frontier or the session's records.
+    Waiting,
+    Running,
+    Committing { attempt: Arc<Attempt>, sent_to: Option<Address>, again: Moment },
+}
+
+/// What one attempt at a job has gathered.
+#[derive(Default)]
+pub struct Run {
+    pub manifest: Option<Rc<Manifest>>,
+    pub first_call: CallId,
+    pub referenced: Referenced,
+    /// Its misses, kept because the cache may not keep them.
+    pub fetched: Parts,
+    /// Misses that have not been sent yet, and the calls that wait for misses.
+    pub wants: Vec<Want>,
+    pub missing: Vec<CallId>,
+    /// The read under way, if any.
+    pub read: Option<u64>,
+    pub barrier: bool,
+    /// Reads answered here, whether at once or after a miss.
+    pub found: u32,
+    pub missed: u32,
+    /// Its calls here, and everything about those elsewhere.
+    pub stats: Stats,
+    pub other_executors: Vec<Address>,
+}
+
+/// One run of one function.
+pub struct Call {
+    pub job: JobId,
+    pub caller: Option<CallId>,
+    pub callees: Vec<CallId>,
+    pub function: Text,
+    pub arguments: Json,
+    pub affinity: Option<Text>,
+    pub depth: u32,
+    pub may_write: bool,
+    pub writes: OwnWrites,
+}
+
+/// A reason to enter a function.
+pub enum Wake {
+    /// Decide where it runs, and start it.
+    Place(CallId),
+    Start(CallId),
+    Resume(CallId),
+    Settle { caller: CallId, callee: CallId, outcome: Outcome },
+}
+
+/// Everything that a running function can reach.
+pub struct Work {
+    pub cache: Cache<Decoded>,
+    pub jobs: Table<JobId, Box<Job>>,
+    pub calls: Table<CallId, Call>,
+    pub ready: VecDeque<Wake>,
+    /// Jobs that may have misses to send.
+    pub missed: Vec<JobId>,
+    pub log: Log,
+    pub random: u64,
+    last_id: u64,
+}
+
+impl Job {
+    pub fn new(from: Peer, ticket: u64, root: Root, scope: Scope, now: Moment, deadline: Moment) -> Box<Job> {
+        let (stage, run) = (Stage::Waiting, Run::default());
+        Box::new(Job { from, ticket, root, scope, deadline, stage, since: now, restarts: 0, run })
+    }
+
+    pub fn for_request(from: Peer, request: Request, now: Moment) -> Box<Job> {
+        let Request { id, code, function, arguments, token, key, roster, time_left, .. } = request;
+        let scope = Scope { code, view: token, now: Time::ZERO, guard: None, roster };
+        let root = Root { function, arguments, kind: RootKind::Request { key } };
+        Job::new(from, id, root, scope, now, now + time_left)
+    }
+
+    pub fn is_request(&self) -> bool {
+        matches!(self.root.kind, RootKind::Request { .. })
+    }
+}
+
+impl Run {
+    pub fn stats(&self) -> Stats {
+        Stats {
+            calls: self.stats.calls,
+            executors: 1 + self.other_executors.len() as u32,
+            hits: self.stats.hits + self.found.saturating_sub(self.missed),
+            misses: self.stats.misses + self.missed,
+        }
+    }
+}
+
+impl Work {
+    pub fn new(seed: u64, log: Log) -> Work {
+        Work {
+            cache: Cache::new(seed.rotate_left(32)),
+            jobs: Table::default(),
+            calls: Table::default(),
+            ready: VecDeque::new(),
+            missed: Vec::new(),
+            log,
+            random: seed,
+            last_id: 0,
+        }
+    }
+
+    /// For a job, a call or a read.
+    pub fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn add_call(&mut self, call: Call) -> CallId {
+        let id = self.new_id();
+        if let Some(caller) = call.caller.and_then(|caller| self.calls.get_mut(&caller)) {
+            caller.callees.push(id);
+        }
+        self.calls.insert(id, call);
+        self.ready.push_back(Wake::Place(id));
+        id
+    }
+}

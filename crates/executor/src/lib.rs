@@ -1,0 +1,29 @@
+//! An executor runs one app's functions, each request on one view.
+//!
+//! A request's life:
+//!
+//! 1. [`admission`] picks its view: the cache's frontier, or the session's floor if that is higher,
+//!    and the session's own records above that ([`references`]).
+//! 2. [`steps`] runs its calls. They read the cache through [`host`], with their own writes laid
+//!    over it ([`overlay`]). What they miss goes to the relay in one message ([`misses`]), and a call
+//!    with an affinity goes to another executor, view and all ([`remote`]).
+//! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
+//!
+//! Until step 3 nothing has happened that anyone else can see, and the ledger takes only one
+//! attempt. So any of this may be dropped and begun again, here or elsewhere, at any moment.
+
+mod admission;
+mod claim;
+mod commit;
+mod executor;
+mod host;
+mod job;
+mod misses;
+mod overlay;
+mod programs;
+mod references;
+mod remote;
+mod steps;
+mod subscription;
+
+pub use executor::{Config, Executor, Log, SlowLane};

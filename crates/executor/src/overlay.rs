@@ -1,0 +1,162 @@
+//! The writes that lie above a request's snapshot: its session's recent records, then its own.
+//!
+//! They are never put in the cache. A read of a key that they touch takes the value at the snapshot
+//! and folds them over a copy, so each counts exactly once (rule 12).
+
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use lattice::{Family, Key, Op, Origin, Record, Tag, Value, Write};
+use smallvec::SmallVec;
+use wire::Table;
+
+/// Where in a list of writes each tag appears: the write, and which of its ids.
+#[derive(Default)]
+struct Index {
+    places: Table<Tag, SmallVec<[(u32, u32); 2]>>,
+    indexed: usize,
+}
+
+impl Index {
+    /// Most writes are never read back, so they are indexed only when a read comes.
+    fn catch_up(&mut self, writes: &[Write]) {
+        for (write, at) in writes.iter().zip(0..).skip(self.indexed) {
+            for (id, which) in write.ids.iter().zip(0..) {
+                self.places.entry(Tag::of(write.family, id)).or_default().push((at, which));
+            }
+        }
+        self.indexed = writes.len();
+    }
+
+    /// The ops on a key among `writes[range]`.
+    fn ops<'a>(
+        &'a self,
+        writes: &'a [Write],
+        range: std::ops::Range<u32>,
+        (tag, family, id): Name<'a>,
+    ) -> impl Iterator<Item = &'a Op> + Clone {
+        let places = self.places.get(&tag).map_or(&[][..], |places| places);
+        let first = places.partition_point(|&(at, _)| at < range.start);
+        places[first..].iter().take_while(move |&&(at, _)| at < range.end).filter_map(move |&(at, which)| {
+            let write = &writes[at as usize];
+            (write.family == family && write.ids[which as usize] == id).then_some(&write.op)
+        })
+    }
+}
+
+/// A key, borrowed.
+pub type Name<'a> = (Tag, Family, &'a str);
+
+/// The records that a view names above its snapshot, in stamp order.
+#[derive(Default)]
+pub struct Referenced(Vec<(Arc<Record>, Index)>);
+
+impl Referenced {
+    pub fn new(records: Vec<Arc<Record>>) -> Referenced {
+        let indexed = |record: Arc<Record>| {
+            let mut index = Index::default();
+            index.catch_up(&record.writes);
+            (record, index)
+        };
+        Referenced(records.into_iter().map(indexed).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn ops<'a>(&'a self, name: Name<'a>) -> impl Iterator<Item = (&'a Op, &'a Origin)> + Clone {
+        self.0.iter().flat_map(move |(record, index)| {
+            index.ops(&record.writes, 0..u32::MAX, name).map(|op| (op, &record.origin))
+        })
+    }
+}
+
+/// The writes that a call sees: its callers' up to the call, then its own and its callees'.
+#[derive(Default)]
+pub struct OwnWrites {
+    writes: Vec<Write>,
+    inherited: usize,
+    weight: usize,
+    index: Index,
+    /// Values with the overlay folded in up to a mark, so that a loop of writes and reads on one
+    /// key does not fold from the start each time.
+    pub folded: Parts<(Value, u32)>,
+}
+
+impl OwnWrites {
+    pub fn inheriting(writes: Vec<Write>) -> OwnWrites {
+        let weight = writes.iter().map(Write::weight).sum();
+        OwnWrites { inherited: writes.len(), weight, writes, ..OwnWrites::default() }
+    }
+
+    pub fn mark(&self) -> u32 {
+        self.writes.len() as u32
+    }
+
+    pub fn all(&self) -> &[Write] {
+        &self.writes
+    }
+
+    pub fn inherited(&self) -> &[Write] {
+        &self.writes[..self.inherited]
+    }
+
+    pub fn into_own(mut self) -> Vec<Write> {
+        self.writes.drain(..self.inherited);
+        self.writes
+    }
+
+    /// Adds all of the writes, or none if they would take the total past `limit`.
+    pub fn extend(&mut self, writes: impl AsRef<[Write]> + IntoIterator<Item = Write>, limit: usize) -> bool {
+        let weight = self.weight + writes.as_ref().iter().map(Write::weight).sum::<usize>();
+        if weight <= limit {
+            self.weight = weight;
+            self.writes.extend(writes);
+        }
+        weight <= limit
+    }
+
+    /// Must come before `ops`.
+    pub fn index(&mut self) {
+        self.index.catch_up(&self.writes);
+    }
+
+    pub fn ops<'a>(&'a self, range: std::ops::Range<u32>, name: Name<'a>) -> impl Iterator<Item = &'a Op> + Clone {
+        self.index.ops(&self.writes, range, name)
+    }
+}
+
+/// A small table by key.
+pub struct Parts<T = Value>(HashTable<(Tag, Key, T)>);
+
+impl<T> Default for Parts<T> {
+    fn default() -> Self {
+        Parts(HashTable::new())
+    }
+}
+
+fn is<T>((_, key, _): &(Tag, Key, T), (_, family, id): Name) -> bool {
+    key.family == family && key.id == id
+}
+
+impl<T> Parts<T> {
+    #[inline]
+    pub fn get(&self, name: Name) -> Option<&T> {
+        self.0.find(name.0.0, |held| is(held, name)).map(|held| &held.2)
+    }
+
+    pub fn take(&mut self, name: Name) -> Option<T> {
+        Some(self.0.find_entry(name.0.0, |held| is(held, name)).ok()?.remove().0.2)
+    }
+
+    /// The key must not be here already.
+    pub fn put(&mut self, (tag, family, id): Name, value: T) -> &T {
+        let held = (tag, Key { family, id: id.into() }, value);
+        &self.0.insert_unique(tag.0, held, |held| held.0.0).into_mut().2
+    }
+
+    pub fn reserve(&mut self, more: usize) {
+        self.0.reserve(more, |held| held.0.0);
+    }
+}

@@ -1,0 +1,78 @@
+//! The versions of the app's code that are loaded. A request names its version by hash and runs on
+//! that alone, wherever its calls go, so a deploy restarts nothing and mixes nothing.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lattice::Text;
+use runtime::{Limits, Runtime};
+use wire::map::{CodeId, Manifest};
+use wire::message::invoke::{Bundle, Invoke};
+use wire::{Io, Moment, Peer};
+
+use crate::job::Work;
+
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+struct Program {
+    code: CodeId,
+    bundle: Arc<Bundle>,
+    manifest: Rc<Manifest>,
+    runtime: Runtime,
+}
+
+pub struct Programs {
+    app: Text,
+    limits: Limits,
+    /// The newest last.
+    loaded: Vec<Program>,
+    asked: Vec<(CodeId, Moment)>,
+}
+
+impl Programs {
+    pub fn new(app: Text, limits: Limits) -> Programs {
+        Programs { app, limits, loaded: Vec::new(), asked: Vec::new() }
+    }
+
+    fn find(&self, code: CodeId) -> Option<&Program> {
+        self.loaded.iter().rfind(|program| program.code == code)
+    }
+
+    pub fn runtime(&mut self, code: CodeId) -> Option<&mut Runtime> {
+        self.loaded.iter_mut().rfind(|program| program.code == code).map(|program| &mut program.runtime)
+    }
+
+    pub fn bundle(&self, code: CodeId) -> Option<Arc<Bundle>> {
+        self.find(code).map(|program| program.bundle.clone())
+    }
+
+    /// If the code is not loaded, asks `source` for it.
+    pub fn manifest(&mut self, code: CodeId, source: Peer, io: &mut dyn Io) -> Option<Rc<Manifest>> {
+        if let Some(program) = self.find(code) {
+            return Some(program.manifest.clone());
+        }
+        let now = io.now();
+        self.asked.retain(|&(_, at)| now.since(at) < ASK_AGAIN);
+        if self.asked.iter().all(|&(asked, _)| asked != code) {
+            self.asked.push((code, now));
+            io.send(source, Invoke::AskCode(code).into());
+        }
+        None
+    }
+
+    pub fn load(&mut self, code: CodeId, bundle: Option<Arc<Bundle>>, work: &mut Work) {
+        let Some(bundle) = bundle.filter(|_| self.find(code).is_none()) else { return };
+        // The one before stays, since gateways do not all switch at the same instant.
+        let previous = self.loaded.last().map(|program| program.code);
+        let needed = |code| Some(code) == previous || work.jobs.values().any(|job| job.scope.code == code);
+        self.loaded.retain(|program| needed(program.code));
+        match Runtime::load(&self.app, &bundle, self.limits) {
+            Ok(runtime) => {
+                let manifest = Rc::new(runtime.manifest().clone());
+                self.loaded.push(Program { code, bundle, manifest, runtime });
+            }
+            Err(error) => (work.log)("", "error", &format!("the deployed code does not load: {error}")),
+        }
+    }
+}

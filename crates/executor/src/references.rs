@@ -1,0 +1,80 @@
+//! The records that tokens name above the frontier. With them a session reads its own writes at
+//! once, even while a stalled ledger holds the frontier back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time};
+use lattice::Record;
+use wire::message::append::Append;
+use wire::message::watch::Directory;
+use wire::{Io, Moment, Peer};
+
+const MAX_BYTES: usize = 32 << 20;
+/// All three members have the record, so a slow one is not waited for.
+const NEXT_MEMBER: Duration = Duration::from_millis(10);
+const SLOWEST_RETRY: u32 = 10;
+
+struct Search {
+    asked: u32,
+    again: Moment,
+}
+
+#[derive(Default)]
+pub struct References {
+    records: BTreeMap<Stamp, Arc<Record>>,
+    bytes: usize,
+    searches: BTreeMap<Stamp, Search>,
+    /// Counts on from one search to the next, so that they begin with a member that answers.
+    member: usize,
+}
+
+impl References {
+    pub fn keep(&mut self, record: Arc<Record>) {
+        // Making room first lets even a view of sixteen of the largest records be gathered in the end.
+        while self.bytes > MAX_BYTES && self.records.len() > causal::MAX_REFERENCES {
+            self.drop_oldest();
+        }
+        self.bytes += record.weight();
+        self.bytes -= self.records.insert(record.stamp(), record).map_or(0, |twin| twin.weight());
+    }
+
+    /// The records, if all are here. Otherwise asks their ledgers for the rest.
+    pub fn gather(&mut self, stamps: &[Stamp], directory: &Directory, io: &mut dyn Io) -> Option<Vec<Arc<Record>>> {
+        for &stamp in stamps.iter().filter(|stamp| !self.records.contains_key(stamp)) {
+            let search = self.searches.entry(stamp).or_insert(Search { asked: 0, again: Moment(0) });
+            let members = directory.ledgers.get(usize::from(stamp.ledger())).filter(|all| !all.is_empty());
+            if let Some(members) = members.filter(|_| io.now() >= search.again) {
+                self.member += usize::from(search.asked > 0);
+                search.asked += 1;
+                search.again = io.now() + NEXT_MEMBER * search.asked.min(SLOWEST_RETRY);
+                let member = members[(self.member + search.asked as usize / 4) % members.len()];
+                io.send(Peer::At(member), Append::Fetch(stamp).into());
+            }
+        }
+        stamps.iter().map(|stamp| self.records.get(stamp).cloned()).collect()
+    }
+
+    pub fn fetched(&mut self, stamp: Stamp, record: Option<Arc<Record>>) {
+        if let Some(record) = record.filter(|record| record.stamp() == stamp) {
+            self.searches.remove(&stamp);
+            self.keep(record);
+        }
+    }
+
+    /// New requests start at the frontier, so they need nothing at or below it.
+    pub fn drop_through(&mut self, frontier: Time) {
+        while self.records.first_key_value().is_some_and(|(stamp, _)| stamp.time() <= frontier - CALLS_LAG) {
+            self.drop_oldest();
+        }
+        self.searches.retain(|stamp, _| stamp.time() > frontier - CALLS_LAG);
+    }
+
+    fn drop_oldest(&mut self) {
+        self.bytes -= self.records.pop_first().map_or(0, |(_, record)| record.weight());
+    }
+}
+
+/// Calls from other executors bring views that are a little older.
+const CALLS_LAG: Duration = Duration::from_millis(200);

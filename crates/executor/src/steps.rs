@@ -1,0 +1,124 @@
+//! Enters functions, and passes what they return up to their callers.
+
+use lattice::Write;
+use runtime::Step;
+use wire::Io;
+use wire::message::invoke::{Answer, Invoke, Outcome, Returned};
+
+use crate::Executor;
+use crate::host::{MAX_WRITE_BYTES, TOO_MANY_WRITES};
+use crate::job::{CallId, JobId, RootKind, Wake};
+use crate::overlay::OwnWrites;
+
+/// After this many steps the turn ends, so that answers leave and new messages are seen.
+const STEPS_A_TURN: usize = 64;
+
+impl Executor {
+    pub(crate) fn run_ready(&mut self, io: &mut dyn Io) {
+        for _ in 0..STEPS_A_TURN {
+            let Some(wake) = self.work.ready.pop_front() else { return };
+            let Some((id, step)) = self.step(wake, io) else { continue };
+            match step {
+                Step::Waiting => {}
+                Step::Done(outcome) => {
+                    let Some(call) = self.work.calls.get_mut(&id) else { continue };
+                    let writes = std::mem::take(&mut call.writes).into_own();
+                    self.finish_call(id, outcome, writes, io);
+                }
+                Step::OverSlice => return self.move_to_slow_lane(id, io),
+            }
+        }
+    }
+
+    fn step(&mut self, wake: Wake, io: &mut dyn Io) -> Option<(CallId, Step)> {
+        let (Wake::Place(id) | Wake::Start(id) | Wake::Resume(id) | Wake::Settle { caller: id, .. }) = wake;
+        if matches!(wake, Wake::Place(_)) && self.place_elsewhere(id, io) || self.remote.has(id) {
+            return None;
+        }
+        let call = self.work.calls.get(&id)?;
+        let runtime = self.programs.runtime(self.work.jobs.get(&call.job)?.scope.code)?;
+        let step = match wake {
+            Wake::Place(_) | Wake::Start(_) => {
+                let (function, arguments) = (call.function.clone(), call.arguments.clone());
+                runtime.start(id, &function, &arguments, &mut self.work)
+            }
+            Wake::Resume(_) => runtime.resume(id, &mut self.work),
+            Wake::Settle { callee, outcome, .. } => runtime.settle(id, callee, outcome, &mut self.work),
+        };
+        Some((id, step))
+    }
+
+    fn move_to_slow_lane(&mut self, id: CallId, io: &mut dyn Io) {
+        self.drop_callees(id);
+        if let Some(call) = self.work.calls.get_mut(&id) {
+            call.writes = OwnWrites::inheriting(call.writes.inherited().to_vec());
+            self.send_to_slow_lane(id, io);
+        }
+    }
+
+    /// A call is over, here or elsewhere. `writes` are its own and its callees'.
+    pub(crate) fn finish_call(&mut self, id: CallId, mut outcome: Outcome, mut writes: Vec<Write>, io: &mut dyn Io) {
+        self.drop_callees(id);
+        let Some(call) = self.work.calls.remove(&id) else { return };
+        if matches!(outcome, Outcome::Threw(_)) {
+            writes.clear();
+        }
+        let Some(caller) = call.caller else { return self.finish_job(call.job, outcome, writes, io) };
+        if let Some(held) = self.work.calls.get_mut(&caller)
+            && !held.writes.extend(writes, MAX_WRITE_BYTES)
+        {
+            outcome = Outcome::Threw(TOO_MANY_WRITES.into());
+        }
+        // First in line: the caller must not see a callee's writes before it has seen it return.
+        self.work.ready.push_front(Wake::Settle { caller, callee: id, outcome });
+    }
+
+    fn finish_job(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get(&id) else { return };
+        let declared = job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(&job.root.function));
+        if job.is_request() && declared.is_some_and(|function| function.mutation) {
+            return self.commit(id, outcome, writes, io);
+        }
+        let Some(job) = self.remove_job(id) else { return };
+        let (id, stats) = (job.ticket, job.run.stats());
+        let message = match job.root.kind {
+            RootKind::Request { .. } => {
+                Invoke::Reply { id, reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats }) }
+            }
+            RootKind::Call { .. } => {
+                let mut executors = job.run.other_executors;
+                executors.push(self.remote.address);
+                let returned = Returned { outcome, writes, barrier: job.run.barrier, stats, executors };
+                Invoke::Return { id, returned: Some(returned) }
+            }
+        };
+        io.send(job.from, message.into());
+    }
+
+    /// Ends a job as if its first call had thrown.
+    pub(crate) fn fail_run(&mut self, job: JobId, outcome: Outcome, io: &mut dyn Io) {
+        self.stop_run(job);
+        self.finish_job(job, outcome, Vec::new(), io);
+    }
+
+    /// Ends every call of a job.
+    pub(crate) fn stop_run(&mut self, job: JobId) {
+        if let Some(first) = self.work.jobs.get(&job).map(|job| job.run.first_call) {
+            self.drop_call(first);
+        }
+    }
+
+    fn drop_callees(&mut self, id: CallId) {
+        let callees = self.work.calls.get_mut(&id).map(|call| std::mem::take(&mut call.callees));
+        callees.into_iter().flatten().for_each(|callee| self.drop_call(callee));
+    }
+
+    fn drop_call(&mut self, id: CallId) {
+        self.drop_callees(id);
+        let Some(call) = self.work.calls.remove(&id) else { return };
+        self.remote.forget(id);
+        if let Some(runtime) = self.work.jobs.get(&call.job).and_then(|job| self.programs.runtime(job.scope.code)) {
+            runtime.abandon(id);
+        }
+    }
+}
