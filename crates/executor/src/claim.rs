@@ -28,7 +28,7 @@ pub fn claim(app: &str, key: &str, guard: Option<u128>, function: &str, argument
 /// they are spelt; a missing one counts as `null`.
 pub fn guard(argument: &str, arguments: &str) -> u128 {
     let fields: BTreeMap<Name, &RawValue> = serde_json::from_str(arguments).unwrap_or_default();
-    let text = fields.get(argument.as_bytes()).map_or("null", |value| value.get());
+    let text = fields.get(serde_bytes::Bytes::new(argument.as_bytes())).map_or("null", |value| value.get());
     // What cannot be parsed (half a surrogate pair, 1e999) shares one guard, which is safe.
     let mut value = serde_json::from_str(text).unwrap_or(Value::Null);
     normalize(&mut value);

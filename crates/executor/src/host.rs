@@ -52,15 +52,17 @@ impl Host for Work {
         let needed = if overlaid {
             let unsaved = Origin { stamp: Stamp::UNSAVED, view: view.clone() };
             let own = &mut call.writes;
-            let resumed = own.folded.take(name).filter(|(_, folded)| *folded <= mark).map(|(mut value, folded)| {
-                own.ops(folded..mark, name).for_each(|op| value.apply(op, &unsaved));
-                value
-            });
+            let resumed =
+                own.folded.take(name).filter(|(_, folded)| *folded <= mark).map(|(mut value, folded)| {
+                    own.ops(folded..mark, name).for_each(|op| value.apply(op, &unsaved));
+                    value
+                });
             let ops = run.referenced.ops(name).chain(own.ops(0..mark, name).map(|op| (op, &unsaved)));
             let folded = resumed.filter(|value| value.answers(selector)).ok_or(()).or_else(|()| {
                 let needed = selector.before(ops.clone().map(|(op, _)| op));
                 let mut bases = cached.map(|(value, _)| value).into_iter().chain(fetched);
-                let Some(base) = bases.find(|base| needed.iter().all(|selector| base.answers(selector))) else {
+                let Some(base) = bases.find(|base| needed.iter().all(|selector| base.answers(selector)))
+                else {
                     return Err(needed);
                 };
                 let mut value = base.clone();
@@ -84,7 +86,8 @@ impl Host for Work {
             smallvec::SmallVec::from_buf([selector.clone()])
         };
 
-        let lacking = needed.into_iter().filter(|selector| fetched.is_none_or(|value| !value.answers(selector)));
+        let lacking =
+            needed.into_iter().filter(|selector| fetched.is_none_or(|value| !value.answers(selector)));
         run.wants.extend(lacking.map(|selector| Want { key: Key { family, id: id.into() }, selector }));
         if run.missing.last() != Some(&call_id) {
             run.missing.push(call_id);
@@ -122,7 +125,9 @@ impl Host for Work {
         if let Some(argument) = &declared.guard
             && job.scope.guard != Some(claim::guard(argument, &arguments))
         {
-            return Err(format!("{function} guards on `{argument}`, and this request does not hold that guard"));
+            return Err(format!(
+                "{function} guards on `{argument}`, and this request does not hold that guard"
+            ));
         }
         job.run.barrier |= declared.barrier;
         job.run.stats.calls += 1;

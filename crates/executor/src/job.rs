@@ -52,7 +52,11 @@ pub enum Stage {
     /// For code, a frontier or the session's records.
     Waiting,
     Running,
-    Committing { attempt: Arc<Attempt>, sent_to: Option<Address>, again: Moment },
+    Committing {
+        attempt: Arc<Attempt>,
+        sent_to: Option<Address>,
+        again: Moment,
+    },
 }
 
 /// What one attempt at a job has gathered.
@@ -96,7 +100,11 @@ pub enum Wake {
     Place(CallId),
     Start(CallId),
     Resume(CallId),
-    Settle { caller: CallId, callee: CallId, outcome: Outcome },
+    Settle {
+        caller: CallId,
+        callee: CallId,
+        outcome: Outcome,
+    },
 }
 
 /// Everything that a running function can reach.

@@ -64,15 +64,24 @@ impl Executor {
             if job.run.read.is_some() || job.run.wants.is_empty() {
                 continue;
             }
-            let (wants, snapshot): (Arc<[Want]>, _) = (job.run.wants.drain(..).collect(), job.scope.view.snapshot());
+            let (wants, snapshot): (Arc<[Want]>, _) =
+                (job.run.wants.drain(..).collect(), job.scope.view.snapshot());
             job.run.read = Some(id);
             job.run.missed += wants.len() as u32;
             let watched_by = self.subscription.relay(0).filter(|&relay| self.subscription.feeds_from(relay));
             if watched_by.is_some() {
                 wants.iter().for_each(|want| self.work.cache.expect(&want.key));
             }
-            let read =
-                Read { job: job_id, snapshot, wants, watched_by, last_sent_to: None, attempts: 0, begun: now, again: now };
+            let read = Read {
+                job: job_id,
+                snapshot,
+                wants,
+                watched_by,
+                last_sent_to: None,
+                attempts: 0,
+                begun: now,
+                again: now,
+            };
             self.misses.reads.insert(id, read);
             self.send_read(id, io);
         }
@@ -103,7 +112,8 @@ impl Executor {
 
     pub(crate) fn patrol_misses(&mut self, io: &mut dyn Io) {
         let now = io.now();
-        let due: Vec<_> = self.misses.reads.iter().filter(|(_, read)| now >= read.again).map(|(&id, _)| id).collect();
+        let due: Vec<_> =
+            self.misses.reads.iter().filter(|(_, read)| now >= read.again).map(|(&id, _)| id).collect();
         for id in due {
             let read = &self.misses.reads[&id];
             let awaited = self.work.jobs.get(&read.job).is_some_and(|job| job.run.read == Some(id));
@@ -133,13 +143,18 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         self.resend_lost(io);
-        let Some(read) = self.misses.reads.get_mut(&id).filter(|read| read.wants.len() == results.len()) else {
+        let Some(read) = self.misses.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())
+        else {
             return;
         };
         let failed = |why| results.iter().any(|result| result.as_ref().err() == Some(&why));
         if failed(Unable::Expired) || failed(Unable::TooLarge) {
             let Some(job) = self.abandon_read(id) else { return };
-            return if failed(Unable::TooLarge) { self.read_too_much(job, io) } else { self.expired(job, io) };
+            return if failed(Unable::TooLarge) {
+                self.read_too_much(job, io)
+            } else {
+                self.expired(job, io)
+            };
         }
         if results.iter().any(Result::is_err) {
             return read.again = read.again.min(io.now() + SOON * read.attempts);
@@ -148,8 +163,10 @@ impl Executor {
         let Some(read) = self.misses.reads.remove(&id) else { return };
         let took = io.now().since(read.begun).min(SOONEST_HEDGE * 4);
         self.misses.round_trip = (self.misses.round_trip * 31 + took) / 32;
-        let watched_after = watched_after.filter(|_| read.watched_by == Some(from) && self.subscription.feeds_from(from));
-        let mut run = self.work.jobs.get_mut(&read.job).map(|job| &mut job.run).filter(|run| run.read == Some(id));
+        let watched_after =
+            watched_after.filter(|_| read.watched_by == Some(from) && self.subscription.feeds_from(from));
+        let mut run =
+            self.work.jobs.get_mut(&read.job).map(|job| &mut job.run).filter(|run| run.read == Some(id));
         run.iter_mut().for_each(|run| run.fetched.reserve(results.len()));
         for (Want { key, .. }, fill) in read.wants.iter().zip(results.into_iter().flatten()) {
             if let Some(run) = &mut run {

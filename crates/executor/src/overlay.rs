@@ -122,7 +122,11 @@ impl OwnWrites {
         self.index.catch_up(&self.writes);
     }
 
-    pub fn ops<'a>(&'a self, range: std::ops::Range<u32>, name: Name<'a>) -> impl Iterator<Item = &'a Op> + Clone {
+    pub fn ops<'a>(
+        &'a self,
+        range: std::ops::Range<u32>,
+        name: Name<'a>,
+    ) -> impl Iterator<Item = &'a Op> + Clone {
         self.index.ops(&self.writes, range, name)
     }
 }

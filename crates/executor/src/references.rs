@@ -41,7 +41,12 @@ impl References {
     }
 
     /// The records, if all are here. Otherwise asks their ledgers for the rest.
-    pub fn gather(&mut self, stamps: &[Stamp], directory: &Directory, io: &mut dyn Io) -> Option<Vec<Arc<Record>>> {
+    pub fn gather(
+        &mut self,
+        stamps: &[Stamp],
+        directory: &Directory,
+        io: &mut dyn Io,
+    ) -> Option<Vec<Arc<Record>>> {
         for &stamp in stamps.iter().filter(|stamp| !self.records.contains_key(stamp)) {
             let search = self.searches.entry(stamp).or_insert(Search { asked: 0, again: Moment(0) });
             let members = directory.ledgers.get(usize::from(stamp.ledger())).filter(|all| !all.is_empty());

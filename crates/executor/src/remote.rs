@@ -125,7 +125,9 @@ impl Executor {
         let now = io.now();
         let usable = |to: &Address| self.remote.shunned.get(to).is_none_or(|&until| now >= until);
         let choice = roster.choices(affinity).find(usable);
-        let Some(to) = choice.filter(|&to| to != self.remote.address && attempts < MAX_ATTEMPTS) else { return false };
+        let Some(to) = choice.filter(|&to| to != self.remote.address && attempts < MAX_ATTEMPTS) else {
+            return false;
+        };
         self.remote.callees.entry(to).or_default();
         self.send_call(id, to, attempts, io);
         true
@@ -170,13 +172,18 @@ impl Executor {
 
     pub(crate) fn returned(&mut self, from: Peer, id: CallId, returned: Option<Returned>, io: &mut dyn Io) {
         self.remote.heard(from, io.now());
-        let Some(to) = self.remote.sent.get(&id).map(|sent| sent.to).filter(|&to| Peer::At(to) == from) else { return };
+        let Some(to) = self.remote.sent.get(&id).map(|sent| sent.to).filter(|&to| Peer::At(to) == from)
+        else {
+            return;
+        };
         let Some(Returned { outcome, writes, barrier, stats, executors }) = returned else {
             self.remote.shunned.insert(to, io.now() + SHUN_DEAD);
             return self.send_again(id, io);
         };
         self.remote.forget(id);
-        let Some(job) = self.work.calls.get(&id).and_then(|call| self.work.jobs.get_mut(&call.job)) else { return };
+        let Some(job) = self.work.calls.get(&id).and_then(|call| self.work.jobs.get_mut(&call.job)) else {
+            return;
+        };
         let run = &mut job.run;
         run.barrier |= barrier;
         run.stats.calls += stats.calls;
@@ -225,7 +232,10 @@ impl Executor {
 
         let mut owing = Table::default();
         for sent in remote.sent.values() {
-            owing.entry(sent.to).and_modify(|since: &mut Moment| *since = sent.at.min(*since)).or_insert(sent.at);
+            owing
+                .entry(sent.to)
+                .and_modify(|since: &mut Moment| *since = sent.at.min(*since))
+                .or_insert(sent.at);
         }
         remote.callees.retain(|address, _| owing.contains_key(address));
         let mut frozen = Vec::new();

@@ -57,7 +57,13 @@ impl Executor {
     }
 
     /// A call is over, here or elsewhere. `writes` are its own and its callees'.
-    pub(crate) fn finish_call(&mut self, id: CallId, mut outcome: Outcome, mut writes: Vec<Write>, io: &mut dyn Io) {
+    pub(crate) fn finish_call(
+        &mut self,
+        id: CallId,
+        mut outcome: Outcome,
+        mut writes: Vec<Write>,
+        io: &mut dyn Io,
+    ) {
         self.drop_callees(id);
         let Some(call) = self.work.calls.remove(&id) else { return };
         if matches!(outcome, Outcome::Threw(_)) {
@@ -75,16 +81,18 @@ impl Executor {
 
     fn finish_job(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get(&id) else { return };
-        let declared = job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(&job.root.function));
+        let declared =
+            job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(&job.root.function));
         if job.is_request() && declared.is_some_and(|function| function.mutation) {
             return self.commit(id, outcome, writes, io);
         }
         let Some(job) = self.remove_job(id) else { return };
         let (id, stats) = (job.ticket, job.run.stats());
         let message = match job.root.kind {
-            RootKind::Request { .. } => {
-                Invoke::Reply { id, reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats }) }
-            }
+            RootKind::Request { .. } => Invoke::Reply {
+                id,
+                reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats }),
+            },
             RootKind::Call { .. } => {
                 let mut executors = job.run.other_executors;
                 executors.push(self.remote.address);
@@ -117,7 +125,9 @@ impl Executor {
         self.drop_callees(id);
         let Some(call) = self.work.calls.remove(&id) else { return };
         self.remote.forget(id);
-        if let Some(runtime) = self.work.jobs.get(&call.job).and_then(|job| self.programs.runtime(job.scope.code)) {
+        if let Some(runtime) =
+            self.work.jobs.get(&call.job).and_then(|job| self.programs.runtime(job.scope.code))
+        {
             runtime.abandon(id);
         }
     }

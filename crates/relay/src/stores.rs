@@ -17,7 +17,7 @@ pub struct Stores {
 impl Stores {
     /// Every store that may be able to answer for a range.
     pub fn candidates(range: &Range) -> impl Iterator<Item = NodeId> {
-        range.replicas.iter().chain(&range.leaving).chain(&range.joining).copied()
+        range.replicas.iter().chain(&range.leaving).copied().chain(range.joining.iter().map(|step| step.to))
     }
 
     /// Lower is better. Each zone has a replica of each range and relays of its own, so keeping to

@@ -41,6 +41,7 @@ pub enum Invoke {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub id: u64,
+    pub app: Text,
     pub code: CodeId,
     pub function: Text,
     /// Well-formed: the gateway has checked.
@@ -97,6 +98,7 @@ pub enum Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub id: u64,
+    pub app: Text,
     pub function: Text,
     pub arguments: Json,
     pub scope: Scope,
