@@ -140,7 +140,7 @@ impl Links {
         self.dialled.insert(address, token);
         match self.failures.get(&address) {
             Some(&(failed, pause)) if failed + pause > now() => {
-                drop(self.timers.insert((failed + pause, token)))
+                self.timers.insert((failed + pause, token));
             }
             _ => self.dial(token, address),
         }

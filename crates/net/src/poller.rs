@@ -22,8 +22,6 @@ pub struct Event {
     /// There is something to read, if only an error or the end.
     pub readable: bool,
     pub writable: bool,
-    /// The connection is gone in both directions.
-    pub broken: bool,
 }
 
 /// A set of sockets to wait for. A socket leaves it by being dropped.
@@ -66,7 +64,7 @@ impl Poller {
             // SAFETY: the kernel filled in the first `count`.
             let libc::epoll_event { events, u64: token } = unsafe { event.assume_init() };
             let broken = events & (libc::EPOLLERR | libc::EPOLLHUP) as u32 != 0;
-            Event { token, readable: broken || events & READ != 0, writable: events & WRITE != 0, broken }
+            Event { token, readable: broken || events & READ != 0, writable: events & WRITE != 0 }
         }));
         Ok(())
     }

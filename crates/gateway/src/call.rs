@@ -1,0 +1,127 @@
+//! What a client asks, and the checks that it must pass before any executor hears of it.
+
+use std::sync::Arc;
+
+use causal::Signer;
+use lattice::{Json, Text};
+use wire::Table;
+use wire::map::Map;
+use wire::message::invoke::{Outcome, Request, Stats};
+
+use crate::Problem;
+
+/// Deeper arguments would spend a function's stack before it ran.
+const MAX_NESTING: usize = 512;
+
+/// The caller's name for a call: below 2^56, and not used again.
+pub type Ticket = u64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Call<'a> {
+    pub app: &'a str,
+    pub function: &'a str,
+    /// The app's key.
+    pub bearer: &'a str,
+    /// JSON. Empty stands for `{}`.
+    pub arguments: &'a str,
+    /// Tokens, separated by commas.
+    pub session: Option<&'a str>,
+    /// The idempotency key.
+    pub key: Option<&'a str>,
+    pub affinity: Option<&'a str>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Served {
+    pub outcome: Outcome,
+    pub token: String,
+    pub stats: Stats,
+}
+
+pub type Response = Result<Served, Problem>;
+
+/// The map, and what is worked out from it once so that calls need not.
+pub(crate) struct Directory {
+    pub map: Arc<Map>,
+    pub signer: Signer,
+    /// From the hash of a key to its app.
+    keys: Table<[u8; 32], Text>,
+}
+
+impl Directory {
+    pub fn new(map: Arc<Map>) -> Directory {
+        let keys =
+            map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
+        Directory { signer: Signer::new(&map.secret), keys: keys.collect(), map }
+    }
+
+    /// The request that a call stands for. `make_key` is for a mutation that comes without one.
+    pub fn check(&self, call: &Call, make_key: impl FnOnce() -> Text) -> Result<Request, Problem> {
+        let name =
+            self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
+        let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
+        if name != call.app {
+            return Err(Problem::Forbidden);
+        }
+        let function = app.manifest.functions.get(call.function).ok_or(Problem::NoSuchFunction)?;
+        let request = Request {
+            id: 0,
+            app: name.clone(),
+            code: app.code,
+            function: call.function.into(),
+            arguments: check_arguments(call.arguments)?,
+            token: self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)?,
+            key: function.mutation.then(|| call.key.map_or_else(make_key, Text::from)),
+            roster: 0,
+            time_left: self.map.settings.request_limit,
+        };
+        if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }
+    }
+}
+
+fn check_arguments(text: &str) -> Result<Json, Problem> {
+    if text.is_empty() {
+        return Ok("{}".into());
+    }
+    serde_json::from_str::<serde::de::IgnoredAny>(text)
+        .map_err(|error| Problem::BadJson(format!("the body is not JSON: {error}")))?;
+    if text.len() > 2 * MAX_NESTING && nesting(text) > MAX_NESTING {
+        return Err(Problem::BadJson(format!("the body is nested more than {MAX_NESTING} deep")));
+    }
+    Ok(text.into())
+}
+
+/// Of well-formed JSON.
+fn nesting(json: &str) -> usize {
+    let (mut depth, mut deepest, mut quoted) = (0, 0, false);
+    let mut bytes = json.bytes();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => drop(bytes.next()),
+            b'"' => quoted = !quoted,
+            b'[' | b'{' if !quoted => (depth, deepest) = (depth + 1, deepest.max(depth + 1)),
+            b']' | b'}' if !quoted => depth -= 1,
+            _ => {}
+        }
+    }
+    deepest
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_are_well_formed_and_not_too_deep() {
+        let nested = |depth| "[".repeat(depth) + &"]".repeat(depth);
+        for good in
+            ["", " null ", r#"{"a": [1, "\"]"]}"#, &nested(MAX_NESTING), &format!("{:?}", nested(9999))]
+        {
+            assert!(check_arguments(good).is_ok(), "{good}");
+        }
+        for bad in [" ", "{", "{} {}", "{'a': 1}", "[1,]", "NaN", &nested(MAX_NESTING + 1), &nested(1 << 20)]
+        {
+            assert!(check_arguments(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! How busy and how alive each executor is, as far as its answers show, and which to use.
+//!
+//! Requests in flight are a poor measure of load: a thousand writes waiting for a ledger cost an
+//! executor nothing. But it starts requests in order, so an answer proves that all those sent
+//! earlier have been taken up. Its *load* is the number sent since. A pong proves the same, and is
+//! asked for when the load is high or the executor is silent. One that owes nothing is left alone.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use wire::message::invoke::{Invoke, Roster};
+use wire::{Address, Io, Moment, Peer, Table};
+
+/// At this load an executor is sent no more, and requests wait here, where any executor can get them.
+const WINDOW: usize = 64;
+/// How much more load an affinity puts up with, to stay where its data is cached.
+const LOYALTY: usize = 12;
+/// Counts as load on an executor that is slow to answer a ping, or has lately been unable to serve.
+const DOUBT: usize = 32;
+/// How far to look for room, so that a full fleet costs no more to search than a small one.
+const CANDIDATES: usize = 24;
+
+const PING_AFTER: Duration = Duration::from_millis(30);
+const DOUBT_AFTER: Duration = Duration::from_millis(25);
+const FROZEN_AFTER: Duration = Duration::from_millis(100);
+/// Only sending shows that the other end has dropped a connection.
+const PING_AGAIN: Duration = Duration::from_millis(500);
+const DOUBT_LASTS: Duration = Duration::from_millis(100);
+const FIRST_REST: Duration = Duration::from_millis(2);
+const LONGEST_REST: Duration = Duration::from_millis(40);
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+/// Stands for a ping among the ids of requests.
+const PING: u64 = u64::MAX;
+
+#[derive(Default)]
+struct Executor {
+    /// Sent, and not known to have been taken up.
+    unconfirmed: VecDeque<u64>,
+    /// Requests that count on its answer.
+    owed: u32,
+    silent_since: Moment,
+    /// When the first and the last of the pings in this silence were sent.
+    pinged: Option<(Moment, Moment)>,
+    /// Its connection was lost, so it gets only pings until it answers one.
+    lost: bool,
+    rest: Duration,
+    resting_until: Moment,
+    doubted_until: Moment,
+}
+
+impl Executor {
+    fn unanswered_for(&self, now: Moment) -> Duration {
+        self.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first))
+    }
+
+    fn ping(&mut self, address: Address, now: Moment, io: &mut dyn Io) {
+        match &mut self.pinged {
+            Some((_, last)) if now.since(*last) < PING_AGAIN => return,
+            Some((_, last)) => *last = now,
+            None => self.pinged = Some((now, now)),
+        }
+        if !self.unconfirmed.contains(&PING) {
+            self.unconfirmed.push_back(PING);
+        }
+        io.send(Peer::At(address), Invoke::Ping.into());
+    }
+
+    fn rest(&mut self, now: Moment) {
+        if now >= self.resting_until {
+            self.rest = (self.rest * 2).clamp(FIRST_REST, LONGEST_REST);
+            self.resting_until = now + self.rest;
+        }
+    }
+}
+
+/// What an executor said.
+pub enum Word {
+    Answer(u64),
+    Busy(u64),
+    Unavailable(u64),
+    Pong,
+}
+
+#[derive(Default)]
+pub struct Executors(Table<Address, Executor>);
+
+impl Executors {
+    /// Where a request should go, if anywhere has room. `avoid` has just failed it.
+    pub fn choose(
+        &mut self,
+        roster: &Roster,
+        affinity: Option<&str>,
+        avoid: Option<Address>,
+        now: Moment,
+        io: &mut dyn Io,
+    ) -> Option<Address> {
+        let (random, count) = (io.random(), roster.slots.len());
+        let mut weigh = |address| {
+            let load = self.load(address, now, io)?;
+            Some((address, load + if avoid == Some(address) { WINDOW } else { 0 }))
+        };
+        let Some(affinity) = affinity else {
+            let mut first_from = |start: u32| {
+                let slots = (start as usize..).take(count.min(CANDIDATES));
+                slots.filter_map(|slot| roster.slots[slot % count]).find_map(&mut weigh)
+            };
+            let two = [first_from(random as u32), first_from((random >> 32) as u32)];
+            return two.into_iter().flatten().min_by_key(|&(_, load)| load).map(|(address, _)| address);
+        };
+        // A hot affinity looks further and further, and so spreads over as many executors as it
+        // needs. When all are equally busy, nothing is gained by moving, and none moves.
+        let mut candidates = roster.choices(affinity).take(CANDIDATES).filter_map(weigh);
+        let mut best = candidates.next()?;
+        while best.1 > LOYALTY
+            && let Some(next) = candidates.next()
+        {
+            if best.1 > LOYALTY + next.1 + next.1.min(LOYALTY) {
+                best = next;
+            }
+        }
+        Some(best.0)
+    }
+
+    /// `None` if it can take nothing now. Being wanted is what gets a lost executor tried again.
+    fn load(&mut self, address: Address, now: Moment, io: &mut dyn Io) -> Option<usize> {
+        let Some(executor) = self.0.get_mut(&address) else { return Some(0) };
+        if now < executor.resting_until {
+            return None;
+        }
+        let (load, unanswered) = (executor.unconfirmed.len(), executor.unanswered_for(now));
+        if executor.lost || unanswered >= FROZEN_AFTER {
+            executor.ping(address, now, io);
+            return None;
+        }
+        if load >= WINDOW / 2 && !executor.unconfirmed.contains(&PING) {
+            executor.ping(address, now, io);
+        }
+        let doubted = unanswered >= DOUBT_AFTER || now < executor.doubted_until;
+        (load < WINDOW).then_some(load + if doubted { DOUBT } else { 0 })
+    }
+
+    /// Whether it is slow to answer a ping.
+    pub fn is_silent(&self, address: Address, now: Moment) -> bool {
+        self.0.get(&address).is_some_and(|executor| executor.unanswered_for(now) >= DOUBT_AFTER)
+    }
+
+    pub fn sent(&mut self, address: Address, id: u64, now: Moment) {
+        let executor = self.0.entry(address).or_default();
+        if executor.owed == 0 {
+            executor.silent_since = now;
+        }
+        executor.owed += 1;
+        executor.unconfirmed.push_back(id);
+    }
+
+    /// A request no longer counts on this executor.
+    pub fn release(&mut self, address: Address) {
+        if let Some(executor) = self.0.get_mut(&address) {
+            executor.owed -= 1;
+        }
+    }
+
+    pub fn heard(&mut self, address: Address, word: Word, now: Moment) {
+        let Some(executor) = self.0.get_mut(&address) else { return };
+        (executor.silent_since, executor.pinged, executor.lost) = (now, None, false);
+        let id = match word {
+            Word::Answer(id) => {
+                executor.rest = Duration::ZERO;
+                id
+            }
+            Word::Busy(id) => {
+                executor.rest(now);
+                id
+            }
+            Word::Unavailable(id) => {
+                executor.doubted_until = now + DOUBT_LASTS;
+                id
+            }
+            Word::Pong => PING,
+        };
+        if let Some(place) = executor.unconfirmed.iter().position(|&other| other == id) {
+            executor.unconfirmed.drain(..=place);
+        }
+    }
+
+    /// Returns whether any request was counting on it.
+    pub fn lost(&mut self, address: Address, now: Moment) -> bool {
+        let Some(executor) = self.0.get_mut(&address) else { return false };
+        (executor.lost, executor.pinged, executor.silent_since) = (true, None, now);
+        executor.unconfirmed.clear();
+        executor.rest(now);
+        executor.owed > 0
+    }
+
+    /// Pings those that owe an answer and are silent. Returns those that seem to be frozen.
+    pub fn watch(&mut self, now: Moment, io: &mut dyn Io) -> Vec<Address> {
+        let mut frozen = Vec::new();
+        self.0.retain(|&address, executor| {
+            let silence = now.since(executor.silent_since);
+            if executor.owed > 0 && silence >= PING_AFTER {
+                executor.ping(address, now, io);
+                if executor.unanswered_for(now) >= FROZEN_AFTER {
+                    frozen.push(address);
+                }
+            }
+            executor.owed > 0 || executor.pinged.is_some() || silence < FORGET_AFTER
+        });
+        frozen
+    }
+}

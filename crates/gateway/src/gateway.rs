@@ -1,0 +1,243 @@
+//! A call's way through: checked, started under a lease, routed, and held if it was a barrier.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use causal::Time;
+use compact_str::format_compact;
+use follow::{Identity, Uplink};
+use lattice::Text;
+use wire::map::Role;
+use wire::message::control::{Control, Report};
+use wire::message::invoke::{Answer, Invoke};
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use crate::call::Directory;
+use crate::code::Code;
+use crate::leases::Leases;
+use crate::meter::Meter;
+use crate::routing::{Job, Router};
+use crate::{Call, Problem, Response, Served, Ticket};
+
+/// How long calls wait for a lapsed lease. After that, clients do better to try another gateway.
+const WAIT_FOR_LEASE: Duration = Duration::from_millis(1500);
+const MAX_UNSTARTED: usize = 10_000;
+const MAX_UNSTARTED_BYTES: usize = 64 << 20;
+
+/// A barrier's answer, which no client may have until every gateway's floor has reached `time`.
+struct Held {
+    ticket: Ticket,
+    job: Job,
+    answer: Answer,
+    time: Time,
+}
+
+pub struct Gateway {
+    uplink: Uplink,
+    directory: Option<Directory>,
+    /// Random. It names this process to controllers, and begins the keys that it makes.
+    incarnation: Option<u64>,
+    keys_made: u64,
+    leases: Leases,
+    unleased_since: Option<Moment>,
+    unstarted: Vec<(Ticket, Job)>,
+    unstarted_bytes: usize,
+    router: Router,
+    barriers: Vec<Held>,
+    code: Code,
+    responses: VecDeque<(Ticket, Response)>,
+    meter: Meter,
+}
+
+impl Gateway {
+    pub fn new(identity: Identity) -> Gateway {
+        Gateway {
+            uplink: Uplink::new(identity, Role::Gateway),
+            directory: None,
+            incarnation: None,
+            keys_made: 0,
+            leases: Leases::default(),
+            unleased_since: None,
+            unstarted: Vec::new(),
+            unstarted_bytes: 0,
+            router: Router::default(),
+            barriers: Vec::new(),
+            code: Code::default(),
+            responses: VecDeque::new(),
+            meter: Meter::default(),
+        }
+    }
+
+    /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
+    pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
+        let (now, incarnation) = (io.now(), self.incarnation(io));
+        // Not a UUIDv7, whose time a ledger would hold against this host's wall clock.
+        let make_key = || {
+            self.keys_made += 1;
+            format_compact!("{incarnation:016x}~{:x}", self.keys_made)
+        };
+        let checked =
+            self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| known.check(&call, make_key));
+        match checked {
+            Ok(request) => {
+                let (affinity, deadline) = (call.affinity.map(Text::from), now + request.time_left);
+                self.start(ticket, Job { request, affinity, arrived: now, deadline }, now, io);
+            }
+            Err(problem) => self.respond(ticket, Err(problem), Duration::ZERO),
+        }
+    }
+
+    /// The client has probably gone, so its call is not worth a long wait for an executor.
+    pub fn abandon(&mut self, ticket: Ticket) {
+        self.router.abandon(ticket);
+    }
+
+    pub fn next_response(&mut self) -> Option<(Ticket, Response)> {
+        self.responses.pop_front()
+    }
+
+    /// Why a call would not be started now, if it would not.
+    pub fn readiness(&self, now: Moment) -> Result<(), Problem> {
+        self.directory.as_ref().ok_or(Problem::Starting)?;
+        self.leases.floor(now).map(drop).ok_or(Problem::NoLease)
+    }
+
+    fn incarnation(&mut self, io: &mut dyn Io) -> u64 {
+        *self.incarnation.get_or_insert_with(|| io.random())
+    }
+
+    /// The floor is taken once. A barrier that is cleared later was answered after this call began.
+    fn start(&mut self, ticket: Ticket, mut job: Job, now: Moment, io: &mut dyn Io) {
+        if let Some(floor) = self.leases.floor(now) {
+            job.request.token.raise(floor);
+            return self.router.start(ticket, job, now, io);
+        }
+        let bytes = self.unstarted_bytes + job.request.arguments.len();
+        let waited = now.since(*self.unleased_since.get_or_insert(now));
+        if waited < WAIT_FOR_LEASE && self.unstarted.len() < MAX_UNSTARTED && bytes <= MAX_UNSTARTED_BYTES {
+            self.unstarted_bytes = bytes;
+            self.unstarted.push((ticket, job));
+        } else {
+            self.respond(ticket, Err(Problem::NoLease), now.since(job.arrived));
+        }
+    }
+
+    fn start_those_waiting(&mut self, now: Moment, io: &mut dyn Io) {
+        let Some(since) = self.unleased_since else { return };
+        if self.leases.floor(now).is_some() {
+            self.unleased_since = None;
+        } else if now.since(since) < WAIT_FOR_LEASE {
+            return;
+        }
+        self.unstarted_bytes = 0;
+        for (ticket, job) in std::mem::take(&mut self.unstarted) {
+            self.start(ticket, job, now, io);
+        }
+    }
+
+    fn answer_those_finished(&mut self, now: Moment) {
+        let mut finished = std::mem::take(&mut self.router.finished);
+        for (ticket, job, result) in finished.drain(..) {
+            match result {
+                Ok(answer @ Answer { barrier: Some(time), .. }) => {
+                    self.barriers.push(Held { ticket, job, answer, time })
+                }
+                result => self.answer(ticket, &job, result, now),
+            }
+        }
+        self.router.finished = finished;
+
+        let cleared = self.leases.cleared();
+        let over: Vec<Held> =
+            self.barriers.extract_if(.., |held| held.time <= cleared || now >= held.job.deadline).collect();
+        for Held { ticket, job, answer, time } in over {
+            self.answer(ticket, &job, if time <= cleared { Ok(answer) } else { Err(Problem::TimedOut) }, now);
+        }
+    }
+
+    fn answer(&mut self, ticket: Ticket, job: &Job, result: Result<Answer, Problem>, now: Moment) {
+        let signer = &self.directory.as_ref().expect("the call was checked against it").signer;
+        let response = result.map(|answer| {
+            let mut token = String::with_capacity(64);
+            signer.sign(&answer.token, &mut token);
+            Served { outcome: answer.outcome, token, stats: answer.stats }
+        });
+        self.respond(ticket, response, now.since(job.arrived));
+    }
+
+    fn respond(&mut self, ticket: Ticket, response: Response, latency: Duration) {
+        self.meter.record(&response, latency);
+        self.responses.push_back((ticket, response));
+    }
+
+    fn follow_map(&mut self, io: &mut dyn Io) {
+        let map = self.uplink.map().expect("it has just come").clone();
+        self.leases.follow(&map);
+        self.code.follow(&map, io);
+        for (name, _) in map.apps.iter().filter(|(_, app)| app.scale.max == 0) {
+            self.router.stop(name);
+        }
+        self.directory = Some(Directory::new(map));
+    }
+
+    fn heartbeat(&mut self, now: Moment, io: &mut dyn Io) -> Moment {
+        let ready = self.readiness(now);
+        self.uplink.poll(io, || {
+            let (running, queued) = self.router.counts();
+            let mut gauges = self.meter.gauges(now);
+            gauges.extend([
+                ("resent_total".into(), self.router.resent as f64),
+                ("requests_running".into(), (running - queued.min(running)) as f64),
+                ("requests_queued".into(), queued as f64),
+                ("barriers_held".into(), self.barriers.len() as f64),
+            ]);
+            let waiting_for =
+                ready.err().map(|_| "leases from most controllers: start any that are down".to_owned());
+            Report { gauges, waiting_for: waiting_for.into_iter().collect(), ..Report::default() }
+        })
+    }
+}
+
+impl Machine for Gateway {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match (from, message) {
+            (Peer::At(executor), Message::Invoke(Invoke::Reply { id, reply })) => {
+                self.router.reply(executor, id, reply, io.now());
+            }
+            (Peer::At(executor), Message::Invoke(Invoke::Pong)) => self.router.pong(executor, io.now()),
+            (_, Message::Invoke(Invoke::AskCode(code))) => self.code.ask(from, code, self.uplink.map(), io),
+            (_, Message::Invoke(Invoke::Code(code, bundle))) => self.code.receive(code, bundle, io),
+            (_, Message::Invoke(Invoke::AskRoster { app })) => {
+                io.send(from, Invoke::Roster(self.router.roster(&app)).into())
+            }
+            (_, Message::Invoke(Invoke::Roster(roster))) => self.router.set_roster(roster),
+            (Peer::At(controller), Message::Control(Control::Grant { council, asked, floor, cleared })) => {
+                self.leases.grant(controller, council, asked, floor, cleared, io.now());
+            }
+            (_, Message::Control(message)) => {
+                let has_new_map = self.uplink.receive(from, message, io);
+                if has_new_map {
+                    self.follow_map(io);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        if let Peer::At(address) = peer {
+            self.router.lost(address, io.now());
+        }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let (now, incarnation) = (io.now(), self.incarnation(io));
+        self.start_those_waiting(now, io);
+        let routing =
+            self.router.poll(now, io, |demand, io| self.uplink.broadcast(Control::Demand(demand), io));
+        self.answer_those_finished(now);
+        // Renewals come so often that they also time the waits for leases and barriers.
+        let renewal = self.leases.poll(incarnation, !self.barriers.is_empty(), io);
+        routing.min(renewal).min(self.code.poll(self.uplink.controllers(), io)).min(self.heartbeat(now, io))
+    }
+}

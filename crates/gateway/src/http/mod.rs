@@ -1,0 +1,246 @@
+//! HTTP in front of a [`Gateway`], on the gateway's own thread and `epoll` set.
+//!
+//! No client can take the service from the rest. Each gets one read and one request a turn, and
+//! when connections or memory run short, those that have sat the longest and proved the least go.
+
+mod connection;
+mod request;
+mod response;
+
+use std::io;
+use std::time::Duration;
+
+use net::tls::Acceptor;
+use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Stream};
+use slab::Slab;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use crate::{Call, Gateway, Problem, Ticket};
+use connection::Connection;
+use request::{Request, unescape};
+use response::{Head, JSON};
+
+const LISTENER: u64 = u64::MAX;
+/// A ticket is a serial number, then this many bits of its connection's slot.
+const SLOT_BITS: u32 = 17;
+const SERIAL_BITS: u32 = 56 - SLOT_BITS;
+/// For requests that are partly received and responses that are partly sent, all together.
+const MAX_HELD_BYTES: usize = 256 << 20;
+const ACCEPTS_A_TURN: usize = 64;
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Server {
+    gateway: Gateway,
+    listener: Listener,
+    https: Option<Acceptor>,
+    poller: Poller,
+    scratch: Scratch,
+    connections: Slab<Connection>,
+    max_connections: usize,
+    held_bytes: usize,
+    /// Slots with a pipelined request to go on to.
+    resumable: Vec<usize>,
+    serial: u64,
+    next_check: Moment,
+}
+
+impl Server {
+    /// `poller` is that of the driver that will run it.
+    pub fn new(
+        gateway: Gateway,
+        mut listener: Listener,
+        https: Option<Acceptor>,
+        poller: &Poller,
+    ) -> io::Result<Server> {
+        listener.watch(poller, LISTENER)?;
+        Ok(Server {
+            gateway,
+            listener,
+            https,
+            poller: poller.clone(),
+            scratch: Scratch::default(),
+            connections: Slab::new(),
+            // The other files are for executors.
+            max_connections: (net::raise_file_limit() / 4 * 3).min(1 << SLOT_BITS) as usize,
+            held_bytes: 0,
+            resumable: Vec::new(),
+            serial: 0,
+            next_check: Moment(0),
+        })
+    }
+
+    fn accept(&mut self, now: Moment) {
+        for _ in 0..ACCEPTS_A_TURN {
+            let Some(socket) = self.listener.accept() else { return };
+            if self.connections.len() >= self.max_connections {
+                let room = self.max_connections - self.max_connections.div_ceil(32);
+                self.evict(
+                    |connection| connection.ticket().is_none(),
+                    |server| server.connections.len() <= room,
+                );
+            }
+            let token = FIRST_HOST_TOKEN + self.connections.vacant_key() as u64;
+            if self.connections.len() < self.max_connections
+                && let Ok(stream) =
+                    Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
+            {
+                self.connections.insert(Connection::new(stream, now));
+            }
+        }
+    }
+
+    /// Closes the least deserving of the eligible connections until there is enough room.
+    fn evict(&mut self, eligible: impl Fn(&Connection) -> bool, enough: impl Fn(&Server) -> bool) {
+        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection));
+        let mut candidates: Vec<_> =
+            candidates.map(|(slot, connection)| (connection.proven, connection.since(), slot)).collect();
+        candidates.sort_unstable();
+        for (_, _, slot) in candidates {
+            if enough(self) {
+                break;
+            }
+            self.close(slot);
+        }
+    }
+
+    fn close(&mut self, slot: usize) {
+        let connection = self.connections.remove(slot);
+        self.held_bytes -= connection.held_bytes();
+        if let Some(ticket) = connection.ticket() {
+            self.gateway.abandon(ticket);
+        }
+    }
+
+    /// Lets a connection take a step, and keeps the books after it.
+    fn step(
+        &mut self,
+        slot: usize,
+        step: impl FnOnce(&mut Connection, &mut Gateway, &mut Scratch, Ticket) -> io::Result<()>,
+    ) {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        self.serial = (self.serial + 1) % (1 << SERIAL_BITS);
+        self.held_bytes -= connection.held_bytes();
+        let result =
+            step(connection, &mut self.gateway, &mut self.scratch, self.serial << SLOT_BITS | slot as u64);
+        self.held_bytes += connection.held_bytes();
+        match connection.ticket() {
+            _ if result.is_err() => self.close(slot),
+            Some(ticket) if connection.has_ended() => self.gateway.abandon(ticket),
+            _ if connection.can_resume() => self.resumable.push(slot),
+            _ => {}
+        }
+        if self.held_bytes > MAX_HELD_BYTES {
+            // At least one is above the mean, and an ordinary request is far below it.
+            let large = self.held_bytes / self.connections.len() / 2;
+            self.evict(
+                |connection| connection.held_bytes() >= large,
+                |server| server.held_bytes <= MAX_HELD_BYTES / 8 * 7,
+            );
+        }
+    }
+}
+
+/// Starts a call and returns its ticket, or writes the response to anything else.
+fn handle(
+    request: Request,
+    out: &mut Vec<u8>,
+    gateway: &mut Gateway,
+    ticket: Ticket,
+    io: &mut dyn Io,
+) -> Option<Ticket> {
+    let target = request.path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once("/call/"));
+    let problem = match (request.method, request.path, target) {
+        ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
+            Ok(arguments) => {
+                let call = Call {
+                    app: &unescape(app),
+                    function: &unescape(function),
+                    bearer: request.bearer,
+                    arguments,
+                    session: request.session.as_deref(),
+                    key: request.key.as_deref(),
+                    affinity: request.affinity.as_deref(),
+                };
+                gateway.call(ticket, call, io);
+                return Some(ticket);
+            }
+            Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
+        },
+        ("OPTIONS", ..) => {
+            response::write_preflight(out, request.manner);
+            return None;
+        }
+        (_, _, Some(_)) => Problem::WrongMethod,
+        ("GET" | "HEAD", "/health", _) => match gateway.readiness(io.now()) {
+            Ok(()) => {
+                Head::new(out, 200, request.manner).body(JSON, r#"{"ready":true}"#);
+                return None;
+            }
+            Err(problem) => problem,
+        },
+        _ => Problem::NoSuchPath,
+    };
+    response::write_problem(out, &problem, request.manner);
+    None
+}
+
+impl Host for Server {
+    fn ready(&mut self, event: Event, io: &mut dyn Io) {
+        let now = io.now();
+        if event.token == LISTENER {
+            return self.accept(now);
+        }
+        self.step((event.token - FIRST_HOST_TOKEN) as usize, |connection, gateway, scratch, ticket| {
+            if event.writable {
+                connection.write(now)?;
+            }
+            // If the slot has changed hands in this turn, this read merely finds nothing.
+            if event.readable {
+                connection.read(scratch, now, |request, out| handle(request, out, gateway, ticket, io))?;
+            }
+            Ok(())
+        });
+    }
+}
+
+impl Machine for Server {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.gateway.receive(from, message, io);
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.gateway.lost(peer, io);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        let mut resumable = std::mem::take(&mut self.resumable);
+        resumable.sort_unstable();
+        resumable.dedup();
+        for slot in resumable {
+            self.step(slot, |connection, gateway, _, ticket| {
+                connection.resume(now, |request, out| handle(request, out, gateway, ticket, io))
+            });
+        }
+        let deadline = self.gateway.poll(io);
+        // Executors can be at work while the responses are written.
+        io.flush();
+        while let Some((ticket, response)) = self.gateway.next_response() {
+            self.step((ticket % (1 << SLOT_BITS)) as usize, |connection, _, _, _| {
+                if connection.ticket() != Some(ticket) {
+                    return Ok(());
+                }
+                connection.proven |= response.is_ok();
+                connection.respond(now, |out, manner| response::write(out, &response, manner))
+            });
+        }
+        if now >= self.next_check {
+            self.next_check = now + CHECK_EVERY;
+            let checked = self.connections.iter().filter(|(_, connection)| connection.is_overdue(now));
+            for slot in checked.map(|(slot, _)| slot).collect::<Vec<_>>() {
+                self.step(slot, |connection, _, _, _| connection.time_out(now));
+            }
+        }
+        if self.resumable.is_empty() { deadline.min(self.listener.poll(now)) } else { now }
+    }
+}

@@ -1,0 +1,293 @@
+//! HTTP/1.1 requests, from bytes that may come in any pieces.
+//!
+//! `httparse` reads the head. What is left to do here is framing, and it is strict: a request whose
+//! length could be read in two ways is refused, so that no proxy in front can be made to disagree.
+
+use std::borrow::Cow;
+use std::mem::MaybeUninit;
+
+use httparse::Status;
+
+use crate::Problem;
+
+pub const MAX_BODY: usize = 4 << 20;
+const MAX_HEAD: usize = 32 << 10;
+const MAX_HEADERS: usize = 100;
+const MAX_CHUNK_LINE: usize = 1024;
+
+/// How to answer a request, apart from what to say.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Manner {
+    pub keep_alive: bool,
+    /// It must be told that the connection stays open.
+    pub http_1_0: bool,
+    /// It came from a browser, which needs leave to read the answer.
+    pub has_origin: bool,
+    pub head_only: bool,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Request<'a> {
+    pub method: &'a str,
+    /// Without the query.
+    pub path: &'a str,
+    pub bearer: &'a str,
+    pub session: Option<Cow<'a, str>>,
+    pub key: Option<Cow<'a, str>>,
+    pub affinity: Option<Cow<'a, str>>,
+    pub manner: Manner,
+    pub body: Cow<'a, [u8]>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Parsed<'a> {
+    /// With the number of bytes that it took.
+    Whole(Request<'a>, usize),
+    /// The client may be waiting for a `100 Continue`.
+    Partial {
+        wants_continue: bool,
+    },
+    Refused(Problem, Manner),
+}
+
+/// What has been made of a request so far, so that one sent in many pieces costs no more to read.
+#[derive(Default)]
+pub struct Parser {
+    /// Nothing new can be said of fewer bytes than this.
+    needs: usize,
+    /// No head ends within this many.
+    searched: usize,
+    /// Of a chunked body: what it holds so far, and how many of its bytes gave that.
+    dechunked: Vec<u8>,
+    consumed: usize,
+    continued: bool,
+}
+
+#[derive(Default)]
+struct Framing {
+    length: Option<usize>,
+    chunked: bool,
+    expects_continue: bool,
+}
+
+impl Parser {
+    /// `bytes` begin with the request, and with all that the last call was given if that was partial.
+    pub fn parse<'a>(&mut self, bytes: &'a [u8]) -> Parsed<'a> {
+        let mut request = Request::default();
+        match self.fill(bytes, &mut request) {
+            Ok(Status::Complete(length)) => {
+                *self = Parser::default();
+                Parsed::Whole(request, length)
+            }
+            Ok(Status::Partial) => Parsed::Partial { wants_continue: std::mem::take(&mut self.continued) },
+            Err(problem) => Parsed::Refused(problem, Manner { keep_alive: false, ..request.manner }),
+        }
+    }
+
+    /// Whether it has seen part of a request, and waits for the rest.
+    pub fn has_begun(&self) -> bool {
+        self.needs > 0 || self.searched > 0
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.dechunked.len()
+    }
+
+    fn fill<'a>(&mut self, bytes: &'a [u8], request: &mut Request<'a>) -> Result<Status<usize>, Problem> {
+        let may_end_head =
+            self.searched == 0 || bytes[self.searched..].contains(&b'\n') || bytes.len() > MAX_HEAD;
+        if bytes.len() < self.needs || !may_end_head {
+            return Ok(Status::Partial);
+        }
+        let Some((head, framing)) = read_head(&bytes[..bytes.len().min(MAX_HEAD)], request)? else {
+            self.searched = bytes.len();
+            return if bytes.len() < MAX_HEAD { Ok(Status::Partial) } else { Err(Problem::HeadTooLarge) };
+        };
+        self.continued = framing.expects_continue && self.needs == 0;
+        (self.searched, self.needs) = (0, head + framing.length.unwrap_or(0));
+        if framing.chunked {
+            let Some(length) = self.dechunk(&bytes[head..], head)? else { return Ok(Status::Partial) };
+            request.body = std::mem::take(&mut self.dechunked).into();
+            return Ok(Status::Complete(head + length));
+        }
+        let Some(body) = bytes.get(head..self.needs) else { return Ok(Status::Partial) };
+        request.body = body.into();
+        Ok(Status::Complete(self.needs))
+    }
+
+    /// The length of the whole chunked body, if it is all here.
+    fn dechunk(&mut self, body: &[u8], head: usize) -> Result<Option<usize>, Problem> {
+        const MALFORMED: Problem = Problem::BadRequest("the chunked body is malformed");
+        loop {
+            let rest = &body[self.consumed..];
+            if rest.first().is_some_and(|first| !first.is_ascii_hexdigit()) {
+                return Err(MALFORMED);
+            }
+            let line =
+                httparse::parse_chunk_size(&rest[..rest.len().min(MAX_CHUNK_LINE)]).map_err(|_| MALFORMED)?;
+            let Status::Complete((line, size)) = line else {
+                return if rest.len() < MAX_CHUNK_LINE { Ok(None) } else { Err(MALFORMED) };
+            };
+            // The framing is bounded too, or a body of tiny chunks could be of any length.
+            if size > (MAX_BODY - self.dechunked.len()) as u64 || self.consumed > 3 * MAX_BODY {
+                return Err(Problem::BodyTooLarge);
+            }
+            if size == 0 {
+                let trailers = &rest[line..rest.len().min(line + MAX_CHUNK_LINE)];
+                return match httparse::parse_headers(trailers, &mut [httparse::EMPTY_HEADER; 16]) {
+                    Ok(Status::Complete((length, _))) => Ok(Some(self.consumed + line + length)),
+                    Ok(Status::Partial) if trailers.len() < MAX_CHUNK_LINE => Ok(None),
+                    _ => Err(MALFORMED),
+                };
+            }
+            let end = line + size as usize + 2;
+            let Some(chunk) = rest.get(line..end) else {
+                self.needs = head + self.consumed + end;
+                return Ok(None);
+            };
+            self.dechunked.extend_from_slice(chunk.strip_suffix(b"\r\n").ok_or(MALFORMED)?);
+            self.consumed += end;
+        }
+    }
+}
+
+/// The head's length and what it says of the body, if it is all here.
+fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(usize, Framing)>, Problem> {
+    let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
+    let mut head = httparse::Request::new(&mut []);
+    let length = match head.parse_with_uninit_headers(bytes, &mut headers) {
+        Ok(Status::Complete(length)) => length,
+        Ok(Status::Partial) => return Ok(None),
+        Err(httparse::Error::TooManyHeaders) => return Err(Problem::HeadTooLarge),
+        Err(_) => return Err(Problem::BadRequest("this is not HTTP/1.1")),
+    };
+    let target = head.path.unwrap_or_default();
+    request.method = head.method.unwrap_or_default();
+    request.path = target.split_once('?').map_or(target, |(path, _)| path);
+    let http_1_0 = head.version == Some(0);
+    request.manner =
+        Manner { keep_alive: !http_1_0, http_1_0, has_origin: false, head_only: request.method == "HEAD" };
+
+    let mut framing = Framing::default();
+    for &httparse::Header { name, value } in head.headers.iter() {
+        let is = |expected: &str| name.eq_ignore_ascii_case(expected);
+        let has = |word: &[u8]| {
+            value.split(|&byte| byte == b',').any(|item| item.trim_ascii().eq_ignore_ascii_case(word))
+        };
+        if is("content-length") {
+            let length = number(value).filter(|&length| framing.length.is_none_or(|other| other == length));
+            framing.length = Some(length.ok_or(Problem::BadRequest("Content-Length is not one number"))?);
+        } else if is("transfer-encoding") {
+            if framing.chunked || !value.eq_ignore_ascii_case(b"chunked") {
+                return Err(Problem::BadRequest("the only Transfer-Encoding taken is chunked"));
+            }
+            framing.chunked = true;
+        } else if is("authorization") {
+            let parts = str::from_utf8(value).ok().and_then(|value| value.split_once(' '));
+            request.bearer = parts
+                .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+                .map_or("", |(_, key)| key.trim_ascii());
+        } else if is("hence-session") {
+            let tokens = text(value).unwrap_or_default();
+            request.session =
+                Some(request.session.take().map_or(tokens.clone(), |earlier| earlier + "," + tokens));
+        } else if is("idempotency-key") {
+            request.key = text(value);
+        } else if is("hence-affinity") {
+            request.affinity = text(value);
+        } else if is("connection") {
+            request.manner.keep_alive = !has(b"close") && (request.manner.keep_alive || has(b"keep-alive"));
+        } else if is("expect") {
+            framing.expects_continue = has(b"100-continue") && !http_1_0;
+        } else if is("origin") {
+            request.manner.has_origin = true;
+        }
+    }
+    match framing.length {
+        Some(_) if framing.chunked => Err(Problem::BadRequest("a chunked body has no Content-Length")),
+        Some(length) if length > MAX_BODY => Err(Problem::BodyTooLarge),
+        _ => Ok(Some((length, framing))),
+    }
+}
+
+fn number(digits: &[u8]) -> Option<usize> {
+    let step = |number: usize, &digit: &u8| {
+        digit.is_ascii_digit().then(|| number.saturating_mul(10).saturating_add((digit - b'0').into()))
+    };
+    digits.iter().try_fold(0, step).filter(|_| !digits.is_empty())
+}
+
+/// What is not UTF-8 is read as Latin-1, as browsers write it, so that different keys stay different.
+fn text(value: &[u8]) -> Option<Cow<'_, str>> {
+    let latin_1 = |_| value.iter().copied().map(char::from).collect::<String>().into();
+    (!value.is_empty()).then(|| str::from_utf8(value).map_or_else(latin_1, Cow::Borrowed))
+}
+
+/// Undoes a path segment's percent-encoding.
+pub fn unescape(segment: &str) -> Cow<'_, str> {
+    percent_encoding::percent_decode_str(segment).decode_utf8_lossy()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const PLAIN: &[u8] = b"POST /a?b HTTP/1.1\r\nAuthorization: bearer k\r\nHence-Session: s\r\nhence-session: t\r\nContent-Length: 7\r\n\r\n[1,2,3]";
+    const CHUNKED: &[u8] = b"POST /a HTTP/1.1\r\nAuthorization: Bearer k\r\nHence-Session: s,t\r\nTransfer-Encoding: chunked\r\n\r\n3;x=y\r\n[1,\r\n4\r\n2,3]\r\n0\r\nTrailer: 1\r\n\r\n";
+
+    /// The first verdict on bytes that come `step` at a time.
+    fn in_pieces(bytes: &[u8], step: usize) -> Option<Parsed<'_>> {
+        let mut parser = Parser::default();
+        let ends = (step..bytes.len()).step_by(step).chain([bytes.len()]);
+        ends.map(|end| parser.parse(&bytes[..end])).find(|parsed| !matches!(parsed, Parsed::Partial { .. }))
+    }
+
+    #[test]
+    fn a_request_ends_where_it_should_however_it_is_cut() {
+        for (text, step) in
+            [PLAIN, CHUNKED].into_iter().flat_map(|text| (1..400).map(move |step| (text, step)))
+        {
+            let twice = text.repeat(2);
+            let Some(Parsed::Whole(request, length)) = in_pieces(&twice, step) else { panic!("step {step}") };
+            assert_eq!((length, request.path, request.bearer), (text.len(), "/a", "k"));
+            assert_eq!((request.session.as_deref(), &*request.body), (Some("s,t"), &b"[1,2,3]"[..]));
+        }
+    }
+
+    #[test]
+    fn doubtful_lengths_are_refused() {
+        for (rest, status) in [
+            ("Content-Length: 1\r\nContent-Length: 2\r\n\r\n", 400),
+            ("Content-Length: +1\r\n\r\n", 400),
+            ("Content-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400),
+            ("Transfer-Encoding: gzip, chunked\r\n\r\n", 400),
+            ("Transfer-Encoding: chunked\r\n\r\n1\r\nabc\r\n", 400),
+            ("Transfer-Encoding: chunked\r\n\r\n\r\n\r\n", 400),
+            ("Transfer-Encoding: chunked\r\n\r\nffffffffffffffff\r\n", 413),
+            ("Content-Length: 99999999999999999999999\r\n\r\n", 413),
+            (&format!("A: {}", "a".repeat(MAX_HEAD)), 431),
+        ] {
+            let text = format!("POST / HTTP/1.1\r\n{rest}");
+            let Some(Parsed::Refused(problem, _)) = in_pieces(text.as_bytes(), 7) else { panic!("{rest}") };
+            assert_eq!(problem.status(), status, "{rest}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn damaged_requests_get_one_verdict_however_they_are_cut(
+            text in prop::sample::select(vec![PLAIN, CHUNKED]),
+            damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), prop::sample::select(&b"\r\n0f:; "[..])]), 1..4),
+            step in 1..40usize,
+        ) {
+            let mut text = [text, b"\n"].concat();
+            damage.into_iter().for_each(|(place, byte)| *place.get_mut(&mut text[..]) = byte);
+            text.push(b'\n');
+            prop_assert_eq!(in_pieces(&text, step), in_pieces(&text, text.len()));
+        }
+    }
+}

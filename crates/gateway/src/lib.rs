@@ -1,0 +1,22 @@
+//! Where calls come in. A gateway holds nothing that matters: when one dies, clients use another.
+//!
+//! [`Gateway`] is the protocol, a [`wire::Machine`] that takes [`Call`]s and gives responses. It
+//! checks each call, starts it under a barrier lease, places it on an executor, and places it again
+//! if that one dies or freezes. [`Server`] puts HTTP in front of it on the same thread, so a request
+//! costs two reads, two writes and no hand-off.
+
+mod backlog;
+mod call;
+mod code;
+mod executors;
+mod gateway;
+mod http;
+mod leases;
+mod meter;
+mod problem;
+mod routing;
+
+pub use call::{Call, Response, Served, Ticket};
+pub use gateway::Gateway;
+pub use http::Server;
+pub use problem::Problem;

@@ -1,0 +1,67 @@
+/// Every way in which a call can end without its function's outcome.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Problem {
+    BadRequest(&'static str),
+    BadJson(String),
+    BadToken,
+    KeyFromFuture,
+    Unauthorized,
+    Forbidden,
+    NoSuchPath,
+    NoSuchApp,
+    NoSuchFunction,
+    WrongMethod,
+    TooSlow,
+    KeyReused,
+    KeyExpired,
+    BodyTooLarge,
+    HeadTooLarge,
+    Overloaded,
+    Starting,
+    NoLease,
+    Stopped,
+    NoExecutor,
+    Unavailable,
+    TimedOut,
+}
+
+impl Problem {
+    pub fn status(&self) -> u16 {
+        self.describe().0
+    }
+
+    /// Whether sending the call again, with the same idempotency key, may succeed.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.status(), 408 | 429 | 500..)
+    }
+
+    /// The HTTP status, the `code` and the `detail`.
+    #[rustfmt::skip]
+    pub fn describe(&self) -> (u16, &'static str, &str) {
+        use Problem::*;
+        match self {
+            BadRequest(why) => (400, "bad_request", why),
+            BadJson(why) => (400, "bad_json", why),
+            BadToken => (400, "bad_token", "Hence-Session holds a token that this cluster did not issue"),
+            KeyFromFuture => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
+            Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`"),
+            Forbidden => (403, "forbidden", "this key is not for that app"),
+            NoSuchPath => (404, "not_found", "calls go to POST /v1/apps/{app}/call/{function}"),
+            NoSuchApp => (404, "no_such_app", "no app of that name is deployed"),
+            NoSuchFunction => (404, "no_such_function", "the app exports no function of that name"),
+            WrongMethod => (405, "method_not_allowed", "calls are sent with POST"),
+            TooSlow => (408, "request_timeout", "the request took too long to arrive"),
+            KeyReused => (409, "key_reused", "this idempotency key was first used with other arguments"),
+            KeyExpired => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),
+            BodyTooLarge => (413, "body_too_large", "a body may be 4 MiB at most"),
+            HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),
+            Overloaded => (429, "overloaded", "the app has more calls than its executors can run"),
+            Starting => (503, "starting", "this gateway has not heard from a controller yet"),
+            NoLease => (503, "no_lease", "this gateway cannot reach most of the controllers: try another"),
+            Stopped => (503, "stopped", "the app may have no executors: raise its limit with `hence scale`"),
+            NoExecutor => (503, "no_executor", "no executor of the app can be reached"),
+            Unavailable => (503, "unavailable", "no executor could finish the call: see `hence status`"),
+            TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
+        }
+    }
+}
