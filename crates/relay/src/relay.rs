@@ -165,7 +165,8 @@ impl Machine for Relay {
             }
             Message::Publish(message) => self.follower.receive(message, io),
             Message::Control(message) => {
-                if self.uplink.receive(from, message, io) {
+                let changed = self.uplink.receive(from, message, io);
+                if changed {
                     self.learn_map(io);
                 }
             }

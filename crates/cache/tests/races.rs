@@ -1,0 +1,97 @@
+//! Fills race with the stream of changes in every order; the cache must never give a wrong value.
+//!
+//! Counter `k` gains 1 at every time that is a multiple of `k`, so its value at any time is known.
+
+use std::sync::Arc;
+
+use causal::{Stamp, Time, View};
+use hence_cache::{Cache, Limits};
+use lattice::{Change, Count, Family, Key, Kind, Op, Origin, Value};
+use proptest::prelude::*;
+use wire::message::read::Fill;
+
+const KEYS: std::ops::RangeInclusive<u64> = 1..=9;
+
+#[derive(Clone, Debug)]
+enum Event {
+    Advance(u64),
+    Ask(u64),
+    /// The oldest question is answered at a snapshot this far from where the watch began, by a store
+    /// whose frontier is this far past that.
+    Answer(i64, u64),
+}
+
+fn events() -> impl Strategy<Value = Vec<Event>> {
+    let event = prop_oneof![
+        (1..4u64).prop_map(Event::Advance),
+        KEYS.prop_map(Event::Ask),
+        (-6..6i64, 0..6u64).prop_map(|(offset, lead)| Event::Answer(offset, lead)),
+    ];
+    prop::collection::vec(event, 0..200)
+}
+
+fn key(k: u64) -> Key {
+    Key { family: Family::new("app", "counts", Kind::Counter), id: k.to_string().into() }
+}
+
+fn truth(k: u64, time: u64) -> Value {
+    Value::Counter(Count((time / k).into()))
+}
+
+fn change(k: u64, after: u64, through: u64) -> Option<Arc<Change>> {
+    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let mut times = (after + 1..=through).filter(|time| time % k == 0);
+    let mut change = Change::new(key(k), &Op::Add(Count(1)), &origin(times.next()?));
+    times.for_each(|time| change.push(&Op::Add(Count(1)), &origin(time)));
+    Some(Arc::new(change))
+}
+
+proptest! {
+    #[test]
+    fn a_hit_is_the_value_at_its_snapshot(events in events(), bytes in 1000..4000usize, unread_changes in 0..4u8) {
+        let (mut cache, mut frontier, mut asked) = (Cache::<()>::new(0), 100, Vec::new());
+        cache.limits = Limits { bytes, unread_changes };
+        cache.reset(Time(frontier));
+        for event in events {
+            match event {
+                Event::Advance(step) => {
+                    let watched = KEYS.filter(|&k| cache.watches(key(k).tag()));
+                    let changes: Vec<_> = watched.filter_map(|k| change(k, frontier, frontier + step)).collect();
+                    frontier += step;
+                    cache.advance(Time(frontier), &changes);
+                }
+                Event::Ask(k) => {
+                    cache.expect(&key(k));
+                    asked.insert(0, (k, frontier));
+                }
+                Event::Answer(offset, lead) => {
+                    let Some((k, watched_after)) = asked.pop() else { continue };
+                    let snapshot = watched_after.saturating_add_signed(offset);
+                    let since = snapshot / k * k;
+                    let through = Time((snapshot + lead).min(since + k - 1));
+                    let fill = Fill { value: truth(k, snapshot), since: Time(since), through };
+                    cache.fill(&key(k), Some((fill, Time(watched_after))));
+                }
+            }
+            prop_assert!(cache.bytes() <= bytes);
+            for (k, snapshot) in KEYS.flat_map(|k| (frontier - 12..frontier + 6).map(move |time| (k, time))) {
+                let key = key(k);
+                if let Some((value, _)) = cache.get(key.tag(), key.family, &key.id, Time(snapshot)) {
+                    prop_assert_eq!(value, &truth(k, snapshot), "key {} at {}", k, snapshot);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
+    let (mut cache, key) = (Cache::<()>::new(0), key(1));
+    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8 };
+    cache.reset(Time(10));
+    cache.expect(&key);
+    cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
+    cache.advance(Time(15), change(1, 10, 15).as_slice());
+    let at = |time| cache.get(key.tag(), key.family, &key.id, Time(time)).map(|(value, _)| value.clone());
+    assert_eq!([at(10), at(12), at(15), at(16)], [Some(truth(1, 10)), None, Some(truth(1, 15)), None]);
+}

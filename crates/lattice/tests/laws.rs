@@ -1,0 +1,222 @@
+//! One law checker for all seven kinds, on random histories of concurrent writers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use causal::{Stamp, Time, View};
+use hence_lattice::*;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+const NAMES: [&str; 6] = ["", "a", "a\0", "ab", "b", "c"];
+const KEEP: u64 = 12;
+
+fn op(kind: Kind, choice: u8, serial: usize) -> Op {
+    let json = Json::from(serial.to_string().as_str());
+    let (name, positive) = (Text::from(NAMES[usize::from(choice) % NAMES.len()]), choice < 170);
+    match kind {
+        Kind::Register => Op::Assign(positive.then_some(json)),
+        Kind::Versions => Op::Revise(json),
+        Kind::Counter => Op::Add(Count::from_number(f64::from(choice) / 10.0 - 9.0).unwrap()),
+        Kind::Max => Op::Raise(f64::from(choice) - 99.0),
+        Kind::Set if positive => Op::Insert(name),
+        Kind::Set => Op::Remove(name),
+        Kind::Map => Op::AssignField(name, positive.then_some(json)),
+        Kind::Feed => Op::Append { entry: json, keep: KEEP },
+    }
+}
+
+/// Records on one key in stamp order. Each writer has seen an earlier cut, and perhaps one record
+/// above it together with all that this had seen.
+fn histories() -> impl Strategy<Value = (Kind, Vec<Arc<Record>>)> {
+    let steps = prop::collection::vec(any::<(u8, Index, Option<Index>)>(), 1..30);
+    (prop::sample::select(&Kind::ALL[..]), steps).prop_map(|(kind, steps)| {
+        let mut records: Vec<Arc<Record>> = Vec::new();
+        for (serial, (choice, cut, reference)) in steps.into_iter().enumerate() {
+            let mut view = View::at(Time(cut.index(serial + 1) as u64));
+            if let Some(reference) = reference.filter(|_| serial > 0) {
+                view.join(&reference.get(&records).origin.token());
+            }
+            let origin = Origin { stamp: Stamp::new(Time(serial as u64 + 1), choice.into()), view };
+            let write =
+                Write { family: Family::new("app", "f", kind), op: op(kind, choice, serial), ids: ["id".into()].into() };
+            records.push(Arc::new(Record { origin, writes: vec![write] }));
+        }
+        (kind, records)
+    })
+}
+
+fn fold(mut value: Value, records: &[Arc<Record>]) -> Value {
+    records.iter().for_each(|record| value.apply(&record.writes[0].op, &record.origin));
+    value
+}
+
+fn join(a: &Deltas, b: &Deltas) -> Deltas {
+    let mut both = a.clone();
+    b.clone().take_through(Time::MAX).into_iter().for_each(|record| both.merge(record));
+    both
+}
+
+/// What a function would be told.
+fn answer(value: &Value, selector: &Selector) -> Vec<String> {
+    fn of<T>(elements: &Elements<T>, selector: &Selector, show: fn(&T) -> &str) -> Vec<String> {
+        match selector {
+            Selector::Element(name) => elements.get(name).map(|it| show(it).into()).into_iter().collect(),
+            Selector::Page { after, limit } => {
+                elements.page(after.as_deref(), *limit).map(|(name, it)| format!("{name}={}", show(it))).collect()
+            }
+            _ => vec![elements.size().unwrap().to_string()],
+        }
+    }
+    assert!(value.answers(selector), "{value:?} does not answer {selector:?}");
+    match (value, selector) {
+        (Value::Register(value), _) => value.iter().map(|json| json.to_string()).collect(),
+        (Value::Versions(versions), _) => versions.values().map(|json| json.to_string()).collect(),
+        (Value::Counter(count), _) => vec![count.to_number().to_string()],
+        (Value::Max(max), _) => max.iter().map(f64::to_string).collect(),
+        (Value::Set(set), _) => of(set, selector, |_| ""),
+        (Value::Map(map), _) => of(map, selector, |json| json),
+        (Value::Feed(feed), _) => feed.newest(u32::MAX).map(|json| json.to_string()).collect(),
+    }
+}
+
+/// The contract's rule for each kind, stated on the set of writes with no folding at all.
+fn specified(kind: Kind, records: &[Arc<Record>]) -> Vec<String> {
+    let ops = || records.iter().map(|record| (&record.writes[0].op, &record.origin));
+    let overridden = |origin: &Origin, by: &dyn Fn(&Op) -> bool| {
+        ops().any(|(op, later)| by(op) && later.view.contains(origin.stamp))
+    };
+    let (mut listed, mut members, mut fields) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+    let (mut tenths, mut highest) = (0, f64::MIN);
+    for (op, origin) in ops() {
+        match op {
+            Op::Assign(value) => listed = value.iter().map(|json| json.to_string()).collect(),
+            Op::Revise(json) if !overridden(origin, &|_| true) => listed.push(json.to_string()),
+            Op::Add(amount) => tenths += (amount.to_number() * 10.0).round() as i64,
+            Op::Raise(number) => highest = highest.max(*number),
+            Op::Insert(name) if !overridden(origin, &|op| *op == Op::Remove(name.clone())) => {
+                members.insert(name);
+            }
+            Op::AssignField(name, value) => drop(fields.insert(name, value)),
+            Op::Append { entry, .. } => listed.insert(0, entry.to_string()),
+            _ => {}
+        }
+    }
+    match kind {
+        Kind::Counter => vec![(tenths as f64 / 10.0).to_string()],
+        Kind::Max => vec![highest.to_string()],
+        Kind::Set => members.iter().map(|name| format!("{name}=")).collect(),
+        Kind::Map => fields.iter().filter_map(|(name, json)| Some(format!("{name}={}", &**json.as_ref()?))).collect(),
+        Kind::Feed => listed.into_iter().take(KEEP as usize).collect(),
+        Kind::Register | Kind::Versions => listed,
+    }
+}
+
+fn whole(kind: Kind) -> Value {
+    match kind {
+        Kind::Feed => Value::Feed(Box::new(Feed::new(0, u32::MAX, Vec::new()))),
+        _ => Value::empty(kind),
+    }
+}
+
+const EVERYTHING: Selector = Selector::Page { after: None, limit: u32::MAX };
+
+/// The least that a store may send for a selector.
+fn part<T: Clone>(all: &Elements<T>, selector: &Selector) -> Box<Elements<T>> {
+    Box::new(match selector {
+        Selector::Element(name) => Elements::one(name, all.get(name).cloned()),
+        Selector::Page { after, limit } => {
+            let page: Vec<_> = all.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone())).collect();
+            let short = page.len() < *limit as usize;
+            Elements::stretch(after.as_deref(), page, short)
+        }
+        _ => Elements::sized(all.size().unwrap()),
+    })
+}
+
+fn selectors() -> impl Strategy<Value = Selector> {
+    let name = || prop::sample::select(&NAMES[..]).prop_map(Text::from);
+    prop_oneof![
+        Just(Selector::Size),
+        name().prop_map(Selector::Element),
+        (prop::option::of(name()), 0..4u32).prop_map(|(after, limit)| Selector::Page { after, limit }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn merging_is_commutative_associative_and_idempotent((_, records) in histories(), masks: [u32; 3]) {
+        let [a, b, c] = masks.map(|mask| {
+            let mut deltas = Deltas::default();
+            records.iter().zip(0..).filter(|(_, bit)| mask >> bit & 1 == 1).for_each(|(it, _)| deltas.merge(it.clone()));
+            deltas
+        });
+        prop_assert_eq!(join(&a, &b), join(&b, &a));
+        prop_assert_eq!(join(&join(&a, &b), &c), join(&a, &join(&b, &c)));
+        prop_assert_eq!(join(&a, &a), a);
+    }
+
+    #[test]
+    fn any_delivery_gives_the_value_that_the_contract_names(
+        (kind, records) in histories(),
+        deliveries in prop::collection::vec(any::<(Index, bool)>(), 0..60),
+    ) {
+        let (mut deltas, mut value, mut delivered) = (Deltas::default(), whole(kind), BTreeSet::new());
+        let scattered = deliveries.iter().map(|(which, folds)| (which.index(records.len()), *folds));
+        for (at, folds) in scattered.chain((0..records.len()).rev().map(|at| (at, true))) {
+            deltas.merge(records[at].clone());
+            delivered.insert(at);
+            if folds {
+                let frontier = (0..).find(|at| !delivered.contains(at)).unwrap();
+                value = fold(value, &deltas.take_through(Time(frontier as u64)));
+            }
+        }
+        prop_assert_eq!(answer(&value, &EVERYTHING), specified(kind, &records));
+    }
+
+    #[test]
+    fn a_joined_change_does_what_its_ops_do((kind, records) in histories(), split: Index) {
+        let (before, after) = records.split_at(split.index(records.len()));
+        let key = Key { family: after[0].writes[0].family, id: "id".into() };
+        let mut change = Change::new(key, &after[0].writes[0].op, &after[0].origin);
+        after[1..].iter().for_each(|record| change.push(&record.writes[0].op, &record.origin));
+        let mut value = fold(whole(kind), before);
+        change.apply_to(&mut value);
+        prop_assert_eq!(value, fold(whole(kind), &records));
+    }
+
+    #[test]
+    fn a_part_of_a_collection_answers_as_the_whole_does(
+        (kind, records) in histories(),
+        split: Index,
+        wanted in selectors(),
+        others in prop::collection::vec(selectors(), 0..4),
+    ) {
+        let (before, after) = records.split_at(split.index(records.len()));
+        let base = fold(whole(kind), before);
+        let needed = wanted.before(after.iter().map(|record| &record.writes[0].op));
+        let mut parts = others.iter().chain(&needed).filter_map(|selector| match &base {
+            Value::Set(set) => Some(Value::Set(part(set, selector))),
+            Value::Map(map) => Some(Value::Map(part(map, selector))),
+            _ => None,
+        });
+        let Some(mut partial) = parts.next() else { return Ok(()) };
+        parts.for_each(|part| partial.absorb(part));
+        let (partial, all) = (fold(partial, after), fold(base.clone(), after));
+        for selector in others.iter().filter(|selector| partial.answers(selector)).chain([&wanted]) {
+            prop_assert_eq!(answer(&partial, selector), answer(&all, selector));
+        }
+    }
+}
+
+#[test]
+fn counts_are_exact() {
+    let count = |number| Count::from_number(number).unwrap();
+    assert_eq!((count(0.1) + count(0.2)).to_number(), 0.3);
+    for whole in [9_007_199.0, 9_007_200.0, -9_007_201.0, 1e15 + 1.0, 9_007_199_254_740_991.0] {
+        assert_eq!(count(whole).to_number(), whole);
+    }
+    assert_eq!(Count::from_number(f64::NAN), None);
+}
