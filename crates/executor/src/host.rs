@@ -1,8 +1,8 @@
 //! What a function's `ctx` does.
 
-use causal::Stamp;
-use lattice::{Family, Json, Key, Origin, Selector, Tag, Value, Write};
+use lattice::{Family, Json, Key, Selector, Tag, Value, Write};
 use runtime::{Host, Memo};
+use smallvec::smallvec;
 use wire::message::read::Want;
 
 use crate::claim;
@@ -39,55 +39,28 @@ impl Host for Work {
         let name = (Tag::of(family, id), family, id);
         let cached = self.cache.get(name.0, family, id, view.snapshot());
 
-        let overlaid = (mark > 0 || !run.referenced.is_empty()) && {
-            call.writes.index();
-            run.referenced.ops(name).next().is_some() || call.writes.ops(0..mark, name).next().is_some()
-        };
+        let overlaid =
+            (mark > 0 || !run.referenced.is_empty()) && call.writes.touches(name, mark, &run.referenced);
         if !overlaid && let Some((value, memo)) = cached.filter(|(value, _)| value.answers(selector)) {
             run.found += 1;
             return Some((value, memo.map(|memo| &memo.0)));
         }
 
         let fetched = run.fetched.get(name);
-        let needed = if overlaid {
-            let unsaved = Origin { stamp: Stamp::UNSAVED, view: view.clone() };
-            let own = &mut call.writes;
-            let resumed =
-                own.folded.take(name).filter(|(_, folded)| *folded <= mark).map(|(mut value, folded)| {
-                    own.ops(folded..mark, name).for_each(|op| value.apply(op, &unsaved));
-                    value
-                });
-            let ops = run.referenced.ops(name).chain(own.ops(0..mark, name).map(|op| (op, &unsaved)));
-            let folded = resumed.filter(|value| value.answers(selector)).ok_or(()).or_else(|()| {
-                let needed = selector.before(ops.clone().map(|(op, _)| op));
-                let mut bases = cached.map(|(value, _)| value).into_iter().chain(fetched);
-                let Some(base) = bases.find(|base| needed.iter().all(|selector| base.answers(selector)))
-                else {
-                    return Err(needed);
-                };
-                let mut value = base.clone();
-                if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
-                    feed.widen(*limit);
-                }
-                ops.for_each(|(op, origin)| value.apply(op, origin));
-                Ok(value)
-            });
-            match folded {
-                Ok(value) => {
-                    run.found += 1;
-                    return Some((&own.folded.put(name, (value, mark)).0, None));
-                }
-                Err(needed) => needed.into(),
-            }
-        } else if let Some(value) = fetched.filter(|value| value.answers(selector)) {
-            run.found += 1;
-            return Some((value, None));
+        let found = if overlaid {
+            let bases = cached.map(|(value, _)| value).into_iter().chain(fetched);
+            call.writes.fold(name, mark, selector, (view, &run.referenced), bases)
         } else {
-            smallvec::SmallVec::from_buf([selector.clone()])
+            fetched.filter(|value| value.answers(selector)).ok_or_else(|| smallvec![selector.clone()])
         };
-
-        let lacking =
-            needed.into_iter().filter(|selector| fetched.is_none_or(|value| !value.answers(selector)));
+        let needed = match found {
+            Ok(value) => {
+                run.found += 1;
+                return Some((value, None));
+            }
+            Err(needed) => needed,
+        };
+        let lacking = needed.into_iter().filter(|part| fetched.is_none_or(|value| !value.answers(part)));
         run.wants.extend(lacking.map(|selector| Want { key: Key { family, id: id.into() }, selector }));
         if run.missing.last() != Some(&call_id) {
             run.missing.push(call_id);

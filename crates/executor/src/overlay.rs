@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use causal::{Stamp, View};
 use hashbrown::HashTable;
-use lattice::{Family, Key, Op, Origin, Record, Tag, Value, Write};
+use lattice::{Family, Key, Op, Origin, Record, Selector, Tag, Value, Write};
 use smallvec::SmallVec;
 use wire::Table;
 
@@ -65,7 +66,7 @@ impl Referenced {
         self.0.is_empty()
     }
 
-    pub fn ops<'a>(&'a self, name: Name<'a>) -> impl Iterator<Item = (&'a Op, &'a Origin)> + Clone {
+    fn ops<'a>(&'a self, name: Name<'a>) -> impl Iterator<Item = (&'a Op, &'a Origin)> + Clone {
         self.0.iter().flat_map(move |(record, index)| {
             index.ops(&record.writes, 0..u32::MAX, name).map(|op| (op, &record.origin))
         })
@@ -81,7 +82,7 @@ pub struct OwnWrites {
     index: Index,
     /// Values with the overlay folded in up to a mark, so that a loop of writes and reads on one
     /// key does not fold from the start each time.
-    pub folded: Parts<(Value, u32)>,
+    folded: Parts<(Value, u32)>,
 }
 
 impl OwnWrites {
@@ -117,17 +118,39 @@ impl OwnWrites {
         weight <= limit
     }
 
-    /// Must come before `ops`.
-    pub fn index(&mut self) {
+    /// Whether the key is written by a referenced record, or here before `mark`.
+    pub fn touches(&mut self, name: Name, mark: u32, referenced: &Referenced) -> bool {
         self.index.catch_up(&self.writes);
+        referenced.ops(name).next().is_some() || self.index.ops(&self.writes, 0..mark, name).next().is_some()
     }
 
-    pub fn ops<'a>(
-        &'a self,
-        range: std::ops::Range<u32>,
-        name: Name<'a>,
-    ) -> impl Iterator<Item = &'a Op> + Clone {
-        self.index.ops(&self.writes, range, name)
+    /// A key's value with those writes folded over one of `bases`, its known parts at the snapshot.
+    /// If none of them is enough to answer `selector` afterwards, says what would be.
+    pub fn fold<'a>(
+        &mut self,
+        name: Name,
+        mark: u32,
+        selector: &Selector,
+        (view, referenced): (&View, &Referenced),
+        mut bases: impl Iterator<Item = &'a Value>,
+    ) -> Result<&Value, SmallVec<[Selector; 1]>> {
+        let unsaved = Origin { stamp: Stamp::UNSAVED, view: view.clone() };
+        let own = |range| self.index.ops(&self.writes, range, name).map(|op| (op, &unsaved));
+        if let Some((mut value, folded)) = self.folded.take(name).filter(|(_, folded)| *folded <= mark) {
+            own(folded..mark).for_each(|(op, origin)| value.apply(op, origin));
+            if value.answers(selector) {
+                return Ok(&self.folded.put(name, (value, mark)).0);
+            }
+        }
+        let ops = referenced.ops(name).chain(own(0..mark));
+        let needed = selector.before(ops.clone().map(|(op, _)| op));
+        let base = bases.find(|base| needed.iter().all(|part| base.answers(part)));
+        let mut value = base.ok_or(needed)?.clone();
+        if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
+            feed.widen(*limit);
+        }
+        ops.for_each(|(op, origin)| value.apply(op, origin));
+        Ok(&self.folded.put(name, (value, mark)).0)
     }
 }
 

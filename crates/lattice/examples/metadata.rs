@@ -28,7 +28,11 @@ fn main() {
         // As small as a clock can be: a four-byte writer and a one-byte count.
         let clock = vec![([0u8; 4], 1u8); writers as usize];
         let [register, counter, set] = values.each_ref().map(size);
-        let (plain, dependent) = (size(&(&text, &clock)), size(&(&text, &clock, vec![([0u8; 16], &clock); 10])));
-        println!("{writers:7} {register:9} {counter:8} {set:11} {:6} | {plain:12} {dependent:20}", token.len());
+        let (plain, dependent) =
+            (size(&(&text, &clock)), size(&(&text, &clock, vec![([0u8; 16], &clock); 10])));
+        println!(
+            "{writers:7} {register:9} {counter:8} {set:11} {:6} | {plain:12} {dependent:20}",
+            token.len()
+        );
     }
 }

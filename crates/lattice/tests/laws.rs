@@ -38,8 +38,11 @@ fn histories() -> impl Strategy<Value = (Kind, Vec<Arc<Record>>)> {
                 view.join(&reference.get(&records).origin.token());
             }
             let origin = Origin { stamp: Stamp::new(Time(serial as u64 + 1), choice.into()), view };
-            let write =
-                Write { family: Family::new("app", "f", kind), op: op(kind, choice, serial), ids: ["id".into()].into() };
+            let write = Write {
+                family: Family::new("app", "f", kind),
+                op: op(kind, choice, serial),
+                ids: ["id".into()].into(),
+            };
             records.push(Arc::new(Record { origin, writes: vec![write] }));
         }
         (kind, records)
@@ -62,9 +65,10 @@ fn answer(value: &Value, selector: &Selector) -> Vec<String> {
     fn of<T>(elements: &Elements<T>, selector: &Selector, show: fn(&T) -> &str) -> Vec<String> {
         match selector {
             Selector::Element(name) => elements.get(name).map(|it| show(it).into()).into_iter().collect(),
-            Selector::Page { after, limit } => {
-                elements.page(after.as_deref(), *limit).map(|(name, it)| format!("{name}={}", show(it))).collect()
-            }
+            Selector::Page { after, limit } => elements
+                .page(after.as_deref(), *limit)
+                .map(|(name, it)| format!("{name}={}", show(it)))
+                .collect(),
             _ => vec![elements.size().unwrap().to_string()],
         }
     }
@@ -106,7 +110,9 @@ fn specified(kind: Kind, records: &[Arc<Record>]) -> Vec<String> {
         Kind::Counter => vec![(tenths as f64 / 10.0).to_string()],
         Kind::Max => vec![highest.to_string()],
         Kind::Set => members.iter().map(|name| format!("{name}=")).collect(),
-        Kind::Map => fields.iter().filter_map(|(name, json)| Some(format!("{name}={}", &**json.as_ref()?))).collect(),
+        Kind::Map => {
+            fields.iter().filter_map(|(name, json)| Some(format!("{name}={}", &**json.as_ref()?))).collect()
+        }
         Kind::Feed => listed.into_iter().take(KEEP as usize).collect(),
         Kind::Register | Kind::Versions => listed,
     }
@@ -126,7 +132,8 @@ fn part<T: Clone>(all: &Elements<T>, selector: &Selector) -> Box<Elements<T>> {
     Box::new(match selector {
         Selector::Element(name) => Elements::one(name, all.get(name).cloned()),
         Selector::Page { after, limit } => {
-            let page: Vec<_> = all.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone())).collect();
+            let page: Vec<_> =
+                all.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone())).collect();
             let short = page.len() < *limit as usize;
             Elements::stretch(after.as_deref(), page, short)
         }
