@@ -65,6 +65,10 @@ impl Uplink {
             Control::Map(map) if map.version > self.map_version() => {
                 self.identity.controllers = map.with_role(Role::Controller).map(|(_, at)| at).collect();
                 self.map = Some(map);
+                if self.role == Role::Gateway {
+                    // An operator's command waits to hear that gateways have its map.
+                    self.next_heartbeat = io.now();
+                }
                 return true;
             }
             Control::Pulse(pulse) => {

@@ -66,6 +66,11 @@ impl Span {
     pub fn contains(self, place: Place) -> bool {
         self.first <= place && place <= self.last
     }
+
+    /// The part of all places that it covers.
+    pub fn fraction(self) -> f64 {
+        ((self.last.0 - self.first.0) as f64 + 1.0) / 2f64.powi(64)
+    }
 }
 
 /// A key's 64-bit hash. Two keys may share one, so it finds a key but does not identify it.

@@ -85,7 +85,7 @@ pub enum Request {
 
 #[derive(Debug)]
 pub enum Response {
-    Read(io::Result<Option<Map>>),
+    Read(io::Result<Option<Arc<Map>>>),
     Swap(Arc<Map>, io::Result<bool>),
     PutCode(CodeId, io::Result<()>),
     GetCode(CodeId, io::Result<Option<Bundle>>),
@@ -94,7 +94,9 @@ pub enum Response {
 impl Request {
     fn run(self, backend: &dyn Backend) -> Response {
         match self {
-            Request::Read { newer_than } => Response::Read(backend.newer_than(newer_than)),
+            Request::Read { newer_than } => {
+                Response::Read(backend.newer_than(newer_than).map(|map| map.map(Arc::new)))
+            }
             Request::Swap(map) => Response::Swap(map.clone(), backend.swap(&map)),
             Request::PutCode(id, bundle) => Response::PutCode(id, backend.put_code(id, &bundle)),
             Request::GetCode(id) => Response::GetCode(id, backend.code(id)),

@@ -1,0 +1,272 @@
+//! An agent's executors, each through its life:
+//!
+//! ```text
+//! Starting ──ready──► Serving ──unassigned──► Leaving ──a moment later──► drained ──► gone
+//!                      ▲   │ dies, or is frozen and killed
+//!                      └───┘ started again at the same address
+//! ```
+//!
+//! A replacement keeps the address, so a death is no news to controllers or gateways: a gateway
+//! sees its connection break, and soon dials again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use lattice::Text;
+use wire::message::fleet::{Assignment, Seat, Stage};
+use wire::message::invoke::Invoke;
+use wire::{Address, Io, Moment, Peer};
+
+use super::{Launch, Launcher};
+
+/// More would only compete for the cores with executors that are serving.
+const STARTING_AT_ONCE: usize = 8;
+const START_LIMIT: Duration = Duration::from_secs(20);
+/// Time for gateways to hear that an executor has left the roster, before it refuses them.
+const NOTICE: Duration = Duration::from_secs(1);
+/// A process that dies younger than this is not replaced until it would have been this old.
+const SHORTEST_LIFE: Duration = Duration::from_millis(100);
+const PING_EVERY: Duration = Duration::from_secs(2);
+/// Counted, not timed, so that an agent that was itself frozen blames nobody. An executor that
+/// uses CPU time may only be overloaded, and is given longer.
+const PINGS_UNTIL_FROZEN: u32 = 4;
+const PINGS_UNTIL_STUCK: u32 = 30;
+
+struct Executor {
+    app: Text,
+    seat: Seat,
+    /// The launcher's id for it, from `start` until `Exited`.
+    process: Option<u64>,
+    launched: Moment,
+    /// The relay that was best for it when it started.
+    relay: Option<Address>,
+    /// It is to leave once another executor serves its slot.
+    outdated: bool,
+    /// When it is next to be launched, pinged, drained or killed.
+    due: Moment,
+    drained: bool,
+    cpu: Duration,
+    cpu_at_ping: Duration,
+    unanswered_pings: u32,
+}
+
+pub struct Crew {
+    launcher: Box<dyn Launcher>,
+    host: IpAddr,
+    /// The longest unused first, so that an old roster is unlikely to name a new executor.
+    free_ports: VecDeque<u16>,
+    executors: BTreeMap<u16, Executor>,
+    launches: u64,
+    /// Starts that have failed in a row, and when to try the next.
+    failures: u32,
+    start_after: Moment,
+    pub replacements: u64,
+    /// The seats have changed since the last roll.
+    pub changed: bool,
+}
+
+/// A process's id ends in its port.
+fn port_of(id: u64) -> u16 {
+    id as u16
+}
+
+impl Crew {
+    pub fn new(host: IpAddr, ports: Vec<u16>, launcher: Box<dyn Launcher>) -> Crew {
+        Crew {
+            launcher,
+            host,
+            free_ports: ports.into(),
+            executors: BTreeMap::new(),
+            launches: 0,
+            failures: 0,
+            start_after: Moment(0),
+            replacements: 0,
+            changed: true,
+        }
+    }
+
+    pub fn launcher(&mut self) -> &mut dyn Launcher {
+        &mut *self.launcher
+    }
+
+    pub fn room(&self) -> usize {
+        self.free_ports.len() + self.executors.len()
+    }
+
+    pub fn count(&self) -> usize {
+        self.executors.len()
+    }
+
+    pub fn cannot_start(&self) -> bool {
+        self.failures > 2 * STARTING_AT_ONCE as u32
+    }
+
+    pub fn seats(&self) -> BTreeMap<Text, Vec<Seat>> {
+        let mut seats = BTreeMap::<Text, Vec<Seat>>::new();
+        for executor in self.executors.values() {
+            seats.entry(executor.app.clone()).or_default().push(executor.seat);
+        }
+        seats
+    }
+
+    pub fn seat_of(&self, id: u64) -> Option<(&Text, Seat)> {
+        self.executors.get(&port_of(id)).map(|executor| (&executor.app, executor.seat))
+    }
+
+    pub fn ready(&mut self, id: u64, pid: u32, io: &mut dyn Io) {
+        let Some(executor) = self.executors.get_mut(&port_of(id)) else { return };
+        executor.seat.pid = Some(pid);
+        executor.cpu = self.launcher.cpu(id);
+        if executor.seat.stage != Stage::Leaving {
+            (executor.seat.stage, executor.due) = (Stage::Serving, io.now() + PING_EVERY);
+        }
+        (self.failures, self.changed) = (0, true);
+    }
+
+    pub fn exited(&mut self, id: u64, io: &mut dyn Io) {
+        let Some(executor) = self.executors.get_mut(&port_of(id)) else { return };
+        io.close(Peer::At(executor.seat.address));
+        self.changed = true;
+        let was_ready = executor.seat.pid.take().is_some();
+        if was_ready && executor.seat.stage == Stage::Serving {
+            (executor.process, executor.due) = (None, executor.launched + SHORTEST_LIFE);
+            self.replacements += 1;
+            return;
+        }
+        if !was_ready {
+            // Most likely the port is in use. The slot gets the next one, after a growing pause.
+            self.failures += 1;
+            self.start_after = io.now() + Duration::from_millis(u64::from(self.failures.min(32)).pow(2));
+        }
+        self.executors.remove(&port_of(id));
+        self.free_ports.push_back(port_of(id));
+    }
+
+    pub fn pong(&mut self, from: Address) {
+        if let Some(executor) = self.executors.get_mut(&from.port()) {
+            executor.unanswered_pings = 0;
+        }
+    }
+
+    /// By app, the CPU time used since this was last asked.
+    pub fn cpu_used(&mut self) -> BTreeMap<Text, Duration> {
+        let mut used = BTreeMap::<Text, Duration>::new();
+        for executor in self.executors.values_mut() {
+            if let (Some(id), Some(_)) = (executor.process, executor.seat.pid) {
+                let total = self.launcher.cpu(id).max(executor.cpu);
+                *used.entry(executor.app.clone()).or_default() += total - executor.cpu;
+                executor.cpu = total;
+            }
+        }
+        used
+    }
+
+    /// An executor is told its relays once. So when relays come and go, executors whose best one
+    /// has changed are replaced, one at a time. Says if there may be more.
+    pub fn renew_one(&mut self, best_relay: impl Fn(u32) -> Option<Address>) -> bool {
+        let mut serving =
+            self.executors.values_mut().filter(|executor| executor.seat.stage == Stage::Serving);
+        let found =
+            serving.find(|executor| executor.outdated || executor.relay != best_relay(executor.seat.slot));
+        found.map(|executor| executor.outdated = true).is_some()
+    }
+
+    /// Sends away the executors that are not assigned, and seats the slots that have none.
+    pub fn follow(&mut self, assignment: &Assignment, now: Moment) {
+        let (mut seated, mut served) = (BTreeSet::new(), BTreeSet::new());
+        for Executor { app, seat, .. } in self.executors.values().filter(|executor| !executor.outdated) {
+            if seat.stage != Stage::Leaving {
+                seated.insert((app.clone(), seat.slot));
+            }
+            if seat.stage == Stage::Serving {
+                served.insert((app.clone(), seat.slot));
+            }
+        }
+        for executor in self.executors.values_mut().filter(|executor| executor.seat.stage != Stage::Leaving) {
+            let Executor { app, seat, outdated, .. } = executor;
+            let assigned = assignment.get(app).is_some_and(|slots| slots.contains(&seat.slot));
+            if !assigned || (*outdated && served.contains(&(app.clone(), seat.slot))) {
+                (seat.stage, executor.due, self.changed) = (Stage::Leaving, now + NOTICE, true);
+            }
+        }
+
+        let starting =
+            self.executors.values().filter(|executor| executor.seat.stage == Stage::Starting).count();
+        let slots = assignment.iter().flat_map(|(app, slots)| slots.iter().map(|&slot| (app.clone(), slot)));
+        for (app, slot) in
+            slots.filter(|slot| !seated.contains(slot)).take(STARTING_AT_ONCE.saturating_sub(starting))
+        {
+            let Some(port) = self.free_ports.pop_front() else { break };
+            let address = Address::new(self.host, port);
+            let executor = Executor {
+                app,
+                seat: Seat { slot, address, pid: None, stage: Stage::Starting },
+                process: None,
+                launched: now,
+                relay: None,
+                outdated: false,
+                due: self.start_after,
+                drained: false,
+                cpu: Duration::ZERO,
+                cpu_at_ping: Duration::ZERO,
+                unanswered_pings: 0,
+            };
+            self.executors.insert(port, executor);
+        }
+    }
+
+    /// Does what is due, and returns when the next launch is: all else can wait for a regular turn.
+    pub fn tend(
+        &mut self,
+        relays: impl Fn(u32) -> (Option<Address>, Vec<Address>),
+        drain_limit: Duration,
+        io: &mut dyn Io,
+    ) -> Moment {
+        let now = io.now();
+        let never_launched = |_: &u16, executor: &mut Executor| {
+            executor.seat.stage == Stage::Leaving && executor.process.is_none()
+        };
+        self.free_ports.extend(self.executors.extract_if(.., never_launched).map(|(port, _)| port));
+
+        for (&port, executor) in self.executors.iter_mut().filter(|(_, executor)| now >= executor.due) {
+            let Seat { slot, address, pid, stage } = executor.seat;
+            let wait = match (executor.process, stage, pid) {
+                (None, ..) => {
+                    self.launches += 1;
+                    let (id, (best, relays)) = (self.launches << 16 | u64::from(port), relays(slot));
+                    self.launcher.start(id, Launch { app: executor.app.clone(), listen: address, relays });
+                    (executor.process, executor.launched, executor.relay) = (Some(id), now, best);
+                    executor.unanswered_pings = 0;
+                    START_LIMIT
+                }
+                (Some(id), Stage::Leaving, _) if !executor.drained => {
+                    self.launcher.drain(id);
+                    executor.drained = true;
+                    drain_limit
+                }
+                (Some(_), Stage::Serving, Some(_)) if !executor.seems_frozen() => {
+                    io.send(Peer::At(address), Invoke::Ping.into());
+                    executor.unanswered_pings += 1;
+                    executor.cpu_at_ping = executor.cpu;
+                    PING_EVERY
+                }
+                (Some(id), ..) => {
+                    tracing::warn!("killing the executor at {address}, which does not respond");
+                    self.launcher.kill(id);
+                    START_LIMIT
+                }
+            };
+            executor.due = now + wait;
+        }
+        let waiting = self.executors.values().filter(|executor| executor.process.is_none());
+        waiting.map(|executor| executor.due).min().unwrap_or(Moment::NEVER)
+    }
+}
+
+impl Executor {
+    fn seems_frozen(&self) -> bool {
+        self.unanswered_pings
+            >= if self.cpu == self.cpu_at_ping { PINGS_UNTIL_FROZEN } else { PINGS_UNTIL_STUCK }
+    }
+}

@@ -1,0 +1,45 @@
+use std::time::Duration;
+
+use lattice::Text;
+use wire::Address;
+
+/// All that an agent needs of whatever runs executors: processes here, but it could be a container
+/// scheduler. No call blocks, and each `start` is followed in the end by one `Exited`.
+pub trait Launcher: Send {
+    fn start(&mut self, id: u64, launch: Launch);
+
+    /// Tells it to refuse new requests, finish those that it has, and exit.
+    fn drain(&mut self, id: u64);
+
+    fn kill(&mut self, id: u64);
+
+    /// The CPU time that it has used since it started.
+    fn cpu(&mut self, id: u64) -> Duration;
+
+    fn next(&mut self) -> Option<Launched>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Launch {
+    pub app: Text,
+    pub listen: Address,
+    /// Best first.
+    pub relays: Vec<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Launched {
+    /// It is listening.
+    Ready {
+        id: u64,
+        pid: u32,
+    },
+    Printed {
+        id: u64,
+        line: String,
+    },
+    /// Its port is free again.
+    Exited {
+        id: u64,
+    },
+}

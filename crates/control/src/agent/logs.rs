@@ -1,0 +1,41 @@
+//! The newest lines that each app's executors have printed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lattice::Text;
+use wire::message::admin::{LogLine, Reply};
+
+const BYTES_AN_APP: usize = 1 << 20;
+
+#[derive(Default)]
+struct Log {
+    lines: VecDeque<LogLine>,
+    bytes: usize,
+    dropped: u64,
+}
+
+#[derive(Default)]
+pub struct Logs(BTreeMap<Text, Log>);
+
+fn weight(line: &LogLine) -> usize {
+    size_of::<LogLine>() + line.text.len()
+}
+
+impl Logs {
+    pub fn add(&mut self, app: &Text, line: LogLine) {
+        let log = self.0.entry(app.clone()).or_default();
+        log.bytes += weight(&line);
+        log.lines.push_back(line);
+        while let Some(oldest) = log.lines.pop_front_if(|_| log.bytes > BYTES_AN_APP) {
+            (log.bytes, log.dropped) = (log.bytes - weight(&oldest), log.dropped + 1);
+        }
+    }
+
+    pub fn read(&self, app: &str, after: u64) -> Reply {
+        let Some(log) = self.0.get(app) else { return Reply::Logs { lines: Vec::new(), next: 0 } };
+        let next = log.dropped + log.lines.len() as u64;
+        // A reader that is ahead was reading this agent before it restarted.
+        let seen = if after > next { 0 } else { after.saturating_sub(log.dropped) };
+        Reply::Logs { lines: log.lines.iter().skip(seen as usize).cloned().collect(), next }
+    }
+}

@@ -1,0 +1,197 @@
+//! The agent: it runs the executors that the leading controller assigns to its machine.
+//!
+//! It needs a controller only to change their number. With none, it goes on replacing the dead.
+
+mod crew;
+mod launcher;
+mod logs;
+mod processes;
+mod relays;
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use follow::{Identity, Uplink};
+use wire::map::{NodeId, Role};
+use wire::message::admin::{Admin, Command, Declined, LogLine};
+use wire::message::control::{Control, Report};
+use wire::message::fleet::{Assignment, Fleet, Roll};
+use wire::message::invoke::Invoke;
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use crate::desk;
+use crew::Crew;
+pub use launcher::{Launch, Launched, Launcher};
+use logs::Logs;
+pub use processes::Processes;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// The leader answers each roll, which is how an agent knows that it still leads.
+const ROLL_EVERY: Duration = Duration::from_secs(1);
+/// A roll lists every executor, so an agent with many gathers its news for longer.
+const GATHER_AN_EXECUTOR: Duration = Duration::from_micros(100);
+/// If two controllers think that they lead, the first is obeyed until it is silent this long.
+const LOYALTY: Duration = Duration::from_millis(2500);
+
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    /// Where executors listen. A port that turns out to be in use is skipped.
+    pub host: IpAddr,
+    pub ports: Vec<u16>,
+    /// This agent's share of the machine.
+    pub cores: u32,
+}
+
+pub struct Agent {
+    uplink: Uplink,
+    cores: u32,
+    crew: Crew,
+    logs: Logs,
+    assignment: Assignment,
+    /// Whose assignment it is, and when that came.
+    leader: Option<(NodeId, Peer, Moment)>,
+    /// Controllers that have had a roll since their connection last broke.
+    informed: BTreeSet<Peer>,
+    relays_changed: bool,
+    tend_due: Moment,
+    last_round: Moment,
+    last_roll: Moment,
+}
+
+impl Agent {
+    pub fn new(identity: Identity, config: AgentConfig, launcher: Box<dyn Launcher>) -> Agent {
+        Agent {
+            uplink: Uplink::new(identity, Role::Agent),
+            cores: config.cores,
+            crew: Crew::new(config.host, config.ports, launcher),
+            logs: Logs::default(),
+            assignment: Assignment::new(),
+            leader: None,
+            informed: BTreeSet::new(),
+            relays_changed: false,
+            tend_due: Moment(0),
+            last_round: Moment(0),
+            last_roll: Moment(0),
+        }
+    }
+
+    fn roll(&self) -> Fleet {
+        let (agent, room) = (self.uplink.node(), self.crew.room() as u32);
+        Fleet::Roll(Roll { agent, cores: self.cores, room, apps: self.crew.seats() })
+    }
+
+    fn tell_controllers(&self, message: Fleet, io: &mut dyn Io) {
+        self.informed.iter().for_each(|&controller| io.send(controller, message.clone().into()));
+    }
+
+    fn take_events(&mut self, io: &mut dyn Io) {
+        while let Some(event) = self.crew.launcher().next() {
+            match event {
+                Launched::Ready { id, pid } => self.crew.ready(id, pid, io),
+                Launched::Exited { id } => self.crew.exited(id, io),
+                Launched::Printed { id, line } => {
+                    if let Some((app, seat)) = self.crew.seat_of(id) {
+                        self.logs.add(app, LogLine { at: io.wall(), slot: seat.slot, text: line });
+                    }
+                    continue;
+                }
+            }
+            self.tend_due = io.now();
+        }
+    }
+
+    fn round(&mut self, io: &mut dyn Io) {
+        let elapsed = io.now().since(std::mem::replace(&mut self.last_round, io.now()));
+        let busy = self.crew.cpu_used().into_iter().map(|(app, used)| (app, used.div_duration_f32(elapsed)));
+        let agent = self.uplink.node();
+        self.tell_controllers(Fleet::Load { agent, busy: busy.collect() }, io);
+        if let (true, Some(map)) = (self.relays_changed, self.uplink.map()) {
+            self.relays_changed =
+                self.crew.renew_one(|slot| Some(relays::for_slot(map, agent, slot).first()?.1));
+        }
+        self.tend_due = io.now();
+    }
+
+    fn tend(&mut self, io: &mut dyn Io) -> Moment {
+        let Some(map) = self.uplink.map() else { return Moment::NEVER };
+        let relays = |slot| {
+            let mut relays = relays::for_slot(map, self.uplink.node(), slot);
+            let best = relays.first().map(|&(_, address)| address);
+            relays.sort_by_key(|(node, _)| self.uplink.pulse().down.contains(node));
+            (best, relays.into_iter().map(|(_, address)| address).collect::<Vec<Address>>())
+        };
+        self.crew.follow(&self.assignment, io.now());
+        self.crew.tend(relays, map.settings.request_limit + Duration::from_secs(5), io)
+    }
+}
+
+impl Machine for Agent {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let now = io.now();
+        match (message, from) {
+            (Message::Control(message), _) => {
+                if matches!(message, Control::Pulse(_)) && self.informed.insert(from) {
+                    io.send(from, self.roll().into());
+                }
+                let before = self.uplink.map().cloned();
+                if self.uplink.receive(from, message, io) {
+                    self.relays_changed |=
+                        before.zip(self.uplink.map()).is_some_and(|(old, new)| old.nodes != new.nodes);
+                    self.tend_due = now;
+                }
+            }
+            (Message::Fleet(Fleet::Assign { controller, assignment }), _)
+                if self
+                    .leader
+                    .is_none_or(|(leader, _, heard)| controller <= leader || now > heard + LOYALTY) =>
+            {
+                self.leader = Some((controller, from, now));
+                (self.assignment, self.tend_due) = (assignment, now);
+            }
+            (Message::Invoke(Invoke::Pong), Peer::At(executor)) => self.crew.pong(executor),
+            (Message::Admin(Admin::Ask { id, command }), _) => {
+                let reply = match *command {
+                    Command::Logs { app, after } => Ok(self.logs.read(&app, after)),
+                    _ => Err(Declined::Invalid("this is an agent: ask a controller".into())),
+                };
+                desk::answer(from, id, reply, io);
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
+        self.informed.remove(&peer);
+        self.leader.take_if(|(_, leader, _)| *leader == peer);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.take_events(io);
+        if io.now() >= self.last_round + ROUND {
+            self.round(io);
+        }
+        if io.now() >= self.tend_due {
+            self.tend_due = self.tend(io);
+        }
+        let gathering = GATHER_AN_EXECUTOR * self.crew.count() as u32;
+        let mut roll_due = self.last_roll + if self.crew.changed { gathering } else { ROLL_EVERY };
+        if io.now() >= roll_due {
+            (self.last_roll, self.crew.changed, roll_due) = (io.now(), false, io.now() + ROLL_EVERY);
+            self.tell_controllers(self.roll(), io);
+        }
+        let heartbeat = self.uplink.poll(io, || Report {
+            waiting_for: Vec::from_iter(
+                self.crew
+                    .cannot_start()
+                    .then(|| "an executor to start: this node's log says why none does".to_owned()),
+            ),
+            gauges: vec![
+                ("executors".into(), self.crew.count() as f64),
+                ("executors_replaced".into(), self.crew.replacements as f64),
+            ],
+            ..Report::default()
+        });
+        heartbeat.min(roll_due).min(self.tend_due).min(self.last_round + ROUND)
+    }
+}

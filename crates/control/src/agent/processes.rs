@@ -1,0 +1,205 @@
+//! Executors as child processes, watched by one thread.
+//!
+//! A child's standard input and output are one socket, so it costs one descriptor. It prints
+//! `ready` once it listens, and log lines after that. The end of its input tells it to drain, so
+//! it never outlives its agent for long; the end of its output tells the agent at once that it died.
+
+use std::io::{self, ErrorKind, Read};
+use std::net::Shutdown;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
+use std::time::Duration;
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use wire::Table;
+
+use super::{Launch, Launched, Launcher};
+
+const ORDERS: Token = Token(usize::MAX);
+const QUEUED_EVENTS: usize = 4096;
+const LONGEST_LINE: usize = 64 << 10;
+
+enum Order {
+    Start(Launch),
+    Drain,
+    Kill,
+}
+
+pub struct Processes {
+    orders: Sender<(u64, Order)>,
+    waker: Waker,
+    events: Receiver<Launched>,
+    cpu_clocks: Table<u64, libc::clockid_t>,
+}
+
+impl Processes {
+    /// Executors are run as `program executor --app APP --listen ADDRESS --relays A,B,..`, with this
+    /// process's environment and standard error. `wake` gives the agent a turn.
+    pub fn spawn(program: PathBuf, wake: impl Fn() + Send + 'static) -> io::Result<Processes> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), ORDERS)?;
+        let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::sync_channel(QUEUED_EVENTS));
+        let watcher = Watcher { program, poll, children: Table::default(), outbox, wake: Box::new(wake) };
+        std::thread::Builder::new().name("launcher".into()).spawn(move || watcher.run(&inbox))?;
+        Ok(Processes { orders, waker, events, cpu_clocks: Table::default() })
+    }
+
+    fn order(&self, id: u64, order: Order) {
+        self.orders.send((id, order)).expect("the watcher runs until its orders end");
+        self.waker.wake().expect("an eventfd takes every write");
+    }
+}
+
+impl Launcher for Processes {
+    fn start(&mut self, id: u64, launch: Launch) {
+        self.order(id, Order::Start(launch));
+    }
+
+    fn drain(&mut self, id: u64) {
+        self.order(id, Order::Drain);
+    }
+
+    fn kill(&mut self, id: u64) {
+        self.order(id, Order::Kill);
+    }
+
+    fn cpu(&mut self, id: u64) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        if let Some(&clock) = self.cpu_clocks.get(&id) {
+            // SAFETY: it writes only to `time`, and leaves that alone if the process is gone.
+            unsafe { libc::clock_gettime(clock, &mut time) };
+        }
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    fn next(&mut self) -> Option<Launched> {
+        let event = self.events.try_recv().ok()?;
+        match event {
+            Launched::Ready { id, pid } => {
+                let mut clock = 0;
+                // SAFETY: it writes only to `clock`.
+                if unsafe { libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) } == 0 {
+                    self.cpu_clocks.insert(id, clock);
+                }
+            }
+            Launched::Exited { id } => drop(self.cpu_clocks.remove(&id)),
+            Launched::Printed { .. } => {}
+        }
+        Some(event)
+    }
+}
+
+struct Watched {
+    child: Child,
+    socket: UnixStream,
+    ready: bool,
+    unfinished_line: Vec<u8>,
+}
+
+struct Watcher {
+    program: PathBuf,
+    poll: Poll,
+    children: Table<u64, Watched>,
+    outbox: SyncSender<Launched>,
+    wake: Box<dyn Fn() + Send>,
+}
+
+impl Watcher {
+    fn run(mut self, orders: &Receiver<(u64, Order)>) {
+        let mut events = Events::with_capacity(256);
+        loop {
+            // One order at a time, so that a death is not kept waiting behind many starts.
+            let wait = match orders.try_recv() {
+                Ok((id, order)) => {
+                    self.obey(id, order);
+                    Some(Duration::ZERO)
+                }
+                Err(TryRecvError::Empty) => None,
+                Err(TryRecvError::Disconnected) => return,
+            };
+            match self.poll.poll(&mut events, wait) {
+                Ok(()) => events.iter().for_each(|event| self.read(event.token().0 as u64)),
+                Err(error) => assert_eq!(error.kind(), ErrorKind::Interrupted),
+            }
+        }
+    }
+
+    fn obey(&mut self, id: u64, order: Order) {
+        // Draining or killing fails only if the child has died, which its socket will show.
+        match (order, self.children.get_mut(&id)) {
+            (Order::Start(launch), _) => {
+                if let Err(error) = self.start(id, &launch) {
+                    tracing::warn!("cannot start {}: {error}", self.program.display());
+                    self.report(Launched::Exited { id });
+                }
+            }
+            (Order::Drain, Some(watched)) => drop(watched.socket.shutdown(Shutdown::Write)),
+            (Order::Kill, Some(watched)) => drop(watched.child.kill()),
+            (_, None) => {}
+        }
+    }
+
+    fn start(&mut self, id: u64, launch: &Launch) -> io::Result<()> {
+        let (socket, childs_end) = UnixStream::pair()?;
+        socket.set_nonblocking(true)?;
+        self.poll.registry().register(
+            &mut SourceFd(&socket.as_raw_fd()),
+            Token(id as usize),
+            Interest::READABLE,
+        )?;
+        let relays: Vec<String> = launch.relays.iter().map(ToString::to_string).collect();
+        let child = Command::new(&self.program)
+            .args(["executor", "--app", &launch.app, "--listen", &launch.listen.to_string()])
+            .args(["--relays", &relays.join(",")])
+            .stdin(OwnedFd::from(childs_end.try_clone()?))
+            .stdout(OwnedFd::from(childs_end))
+            .spawn()?;
+        self.children.insert(id, Watched { child, socket, ready: false, unfinished_line: Vec::new() });
+        Ok(())
+    }
+
+    /// Reads once, so that a child that prints without end cannot hold the thread.
+    fn read(&mut self, id: u64) {
+        let Some(mut watched) = self.children.remove(&id) else { return };
+        let mut buffer = [0; 16 << 10];
+        let length = match watched.socket.read(&mut buffer) {
+            Ok(length) if length > 0 => length,
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => 0,
+            _ => {
+                let status = watched.child.kill().and_then(|()| watched.child.wait());
+                tracing::debug!("executor {} ended: {status:?}", watched.child.id());
+                return self.report(Launched::Exited { id });
+            }
+        };
+        for piece in buffer[..length].split_inclusive(|&byte| byte == b'\n') {
+            if watched.unfinished_line.len() < LONGEST_LINE {
+                watched.unfinished_line.extend_from_slice(piece);
+            }
+            if piece.ends_with(b"\n") {
+                let line = std::mem::take(&mut watched.unfinished_line);
+                let line = String::from_utf8_lossy(line.trim_ascii_end()).into_owned();
+                if !watched.ready && line == "ready" {
+                    watched.ready = true;
+                    self.report(Launched::Ready { id, pid: watched.child.id() });
+                } else if self.outbox.try_send(Launched::Printed { id, line }).is_ok() {
+                    (self.wake)();
+                }
+            }
+        }
+        let source = &mut SourceFd(&watched.socket.as_raw_fd());
+        let rearmed = self.poll.registry().reregister(source, Token(id as usize), Interest::READABLE);
+        rearmed.expect("the socket is registered");
+        self.children.insert(id, watched);
+    }
+
+    /// Unlike a log line, this is never dropped while the agent lives.
+    fn report(&self, event: Launched) {
+        if self.outbox.send(event).is_ok() {
+            (self.wake)();
+        }
+    }
+}

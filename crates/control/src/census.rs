@@ -1,0 +1,143 @@
+//! Who is up, from heartbeats. All of it is hints: no answer's correctness rests on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causal::Time;
+use wire::map::{Map, NodeId, Role};
+use wire::message::admin::RoleStatus;
+use wire::message::control::{Detail, Heartbeat};
+use wire::{Moment, Peer};
+
+use crate::placement::{Sighting, Stores};
+
+/// Four heartbeats.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// One role of one node, as last heard from.
+pub struct Attendee {
+    pub heartbeat: Heartbeat,
+    /// `None` once its connection has broken.
+    pub peer: Option<Peer>,
+    /// The newest map sent on this connection.
+    pub sent_version: u64,
+    heard: Moment,
+}
+
+pub struct Census {
+    attendees: BTreeMap<(Role, NodeId), Attendee>,
+    /// When this controller started or woke from a pause. It cannot tell who was silent before.
+    listening_since: Moment,
+}
+
+impl Census {
+    pub fn new(now: Moment) -> Census {
+        Census { attendees: BTreeMap::new(), listening_since: now }
+    }
+
+    /// Whether it has listened for long enough that silence means something.
+    pub fn has_heard_all(&self, now: Moment) -> bool {
+        now.since(self.listening_since) > SILENCE
+    }
+
+    /// Returns the attendee, and its previous heartbeat on this connection.
+    pub fn record(
+        &mut self,
+        peer: Peer,
+        heartbeat: Heartbeat,
+        now: Moment,
+    ) -> (&mut Attendee, Option<Heartbeat>) {
+        let key = (heartbeat.role, heartbeat.node);
+        let before = self.attendees.remove(&key).filter(|before| before.peer == Some(peer));
+        let sent_version = before.as_ref().map_or(0, |before| before.sent_version);
+        let attendee = Attendee { heartbeat, peer: Some(peer), sent_version, heard: now };
+        (self.attendees.entry(key).or_insert(attendee), before.map(|before| before.heartbeat))
+    }
+
+    pub fn lost(&mut self, peer: Peer) {
+        for attendee in self.attendees.values_mut() {
+            attendee.peer.take_if(|held| *held == peer);
+        }
+    }
+
+    pub fn forget_strangers(&mut self, map: &Map) {
+        self.attendees.retain(|&(role, node), _| map.address(node, role).is_some());
+    }
+
+    pub fn attendees(&mut self) -> impl Iterator<Item = &mut Attendee> {
+        self.attendees.values_mut()
+    }
+
+    /// Those with this role that have been heard from lately.
+    pub fn present(&self, role: Role, now: Moment) -> impl Iterator<Item = &Attendee> {
+        let attendees = self.attendees.range((role, 0)..=(role, NodeId::MAX)).map(|(_, attendee)| attendee);
+        attendees.filter(move |attendee| attendee.peer.is_some() && now.since(attendee.heard) <= SILENCE)
+    }
+
+    /// With the benefit of the doubt, if this controller has only just begun to listen.
+    pub fn is_up(&self, node: NodeId, role: Role, now: Moment) -> bool {
+        match self.attendees.get(&(role, node)) {
+            Some(Attendee { peer: None, .. }) => false,
+            Some(attendee) if now.since(attendee.heard) <= SILENCE => true,
+            _ => !self.has_heard_all(now),
+        }
+    }
+
+    pub fn map_version(&self, node: NodeId, role: Role) -> u64 {
+        self.attendees.get(&(role, node)).map_or(0, |attendee| attendee.heartbeat.map_version)
+    }
+
+    pub fn down(&self, map: &Map, now: Moment) -> Vec<NodeId> {
+        let down =
+            map.nodes.iter().filter(|(id, node)| !node.roles.keys().any(|&role| self.is_up(**id, role, now)));
+        down.map(|(&id, _)| id).collect()
+    }
+
+    /// The latest time that most machines' wall clocks have reached. Cluster time follows it up and
+    /// never down, so a machine that has not been heard from counts as slow, and a machine has one
+    /// vote however many nodes it runs.
+    pub fn wall(&self, map: &Map, now: Moment) -> Time {
+        let mut machines = BTreeMap::new();
+        for (&id, node) in &map.nodes {
+            for (&role, address) in &node.roles {
+                let clock = machines.entry((address.ip(), &node.zone)).or_insert((Moment(0), Time::ZERO));
+                if let Some(attendee) = self.attendees.get(&(role, id)) {
+                    *clock =
+                        (*clock).max((attendee.heard, attendee.heartbeat.wall + now.since(attendee.heard)));
+                }
+            }
+        }
+        let mut clocks: Vec<Time> = machines.into_values().map(|(_, wall)| wall).collect();
+        clocks.sort_unstable();
+        clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {
+        let sighting = |node| {
+            let attendee = self.attendees.get(&(Role::Store, node));
+            let heard = attendee.map_or(self.listening_since, |attendee| attendee.heard);
+            let ranges = match attendee.map(|attendee| &attendee.heartbeat.report.detail) {
+                Some(Detail::Store(ranges)) => &ranges[..],
+                _ => &[],
+            };
+            Sighting { silent: now.since(heard), map_version: self.map_version(node, Role::Store), ranges }
+        };
+        map.with_role(Role::Store).map(|(node, _)| (node, sighting(node))).collect()
+    }
+
+    pub fn status(&self, map: &Map, now: Moment) -> Vec<RoleStatus> {
+        let roles = map.nodes.iter().flat_map(|(&id, node)| node.roles.keys().map(move |&role| (id, role)));
+        let status = |(node, role)| {
+            let last = self.attendees.get(&(role, node)).map(|attendee| &attendee.heartbeat);
+            RoleStatus {
+                node,
+                role,
+                up: last.is_some() && self.is_up(node, role, now),
+                pid: last.map(|last| last.pid),
+                map_version: self.map_version(node, role),
+                report: last.map(|last| last.report.clone()).unwrap_or_default(),
+            }
+        };
+        roles.map(status).collect()
+    }
+}

@@ -1,0 +1,184 @@
+//! The controller as a machine: it deals with the registry, and hands each message to the part of
+//! its [`Office`] that it concerns.
+
+use std::sync::Arc;
+
+use follow::{Identity, Uplink};
+use registry::{Registry, Request, Response};
+use wire::map::{Map, Role};
+use wire::message::admin::{Admin, Command, Declined, Edit, Reply};
+use wire::message::control::{Change, Control};
+use wire::message::invoke::Invoke;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use crate::desk;
+use crate::keeper::Keeper;
+use crate::office::Office;
+
+pub struct Controller {
+    uplink: Uplink,
+    registry: Box<dyn Registry>,
+    keeper: Keeper,
+    /// `None` until there is a map.
+    office: Option<Office>,
+}
+
+impl Controller {
+    pub fn new(identity: Identity, registry: Box<dyn Registry>) -> Controller {
+        let uplink = Uplink::new(identity, Role::Controller);
+        Controller { uplink, registry, keeper: Keeper::default(), office: None }
+    }
+
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.uplink.map()
+    }
+
+    fn learn(&mut self, from: Peer, map: Arc<Map>, io: &mut dyn Io) {
+        if self.uplink.receive(from, Control::Map(map.clone()), io) {
+            match &mut self.office {
+                Some(office) => office.adopt(map, io),
+                None => self.office = Some(Office::new(self.uplink.node(), map, io)),
+            }
+        }
+    }
+
+    fn take_responses(&mut self, io: &mut dyn Io) {
+        const REGISTRY: Peer = Peer::Caller(u64::MAX);
+        while let Some(response) = self.registry.next(io.now()) {
+            match (response, &mut self.office) {
+                (Response::Read(Ok(None)), None) => {
+                    self.keeper.finish(Err(std::io::Error::other("it holds no cluster")), io.now());
+                }
+                (Response::Read(Ok(newer)), office) => {
+                    office.iter_mut().for_each(|office| office.desk.read_succeeded());
+                    self.keeper.finish(Ok(true), io.now());
+                    newer.into_iter().for_each(|map| self.learn(REGISTRY, map, io));
+                }
+                (Response::Read(Err(error)), _) => self.keeper.finish(Err(error), io.now()),
+                (Response::Swap(map, result), Some(office)) => {
+                    let won = matches!(result, Ok(true));
+                    office.desk.swap_ended(won.then_some(map.version));
+                    self.keeper.finish(result, io.now());
+                    if won {
+                        office.announce(&map, io);
+                        self.learn(REGISTRY, map, io);
+                    }
+                }
+                (Response::PutCode(id, Ok(())), Some(office)) => office.desk.stored(id),
+                (Response::PutCode(_, Err(error)), _) => tracing::warn!("cannot store code: {error}"),
+                (Response::GetCode(id, result), Some(office)) => office.library.fetched(id, result, io),
+                (_, None) => unreachable!("only reads are made without a map"),
+            }
+        }
+    }
+
+    fn command(&mut self, from: Peer, id: u64, command: Command, io: &mut dyn Io) {
+        let not_now = |reason: String| Err(Declined::NotNow(reason));
+        let reply = match (command, &mut self.office) {
+            (_, None) => not_now(format!("waiting for {}", self.keeper.trouble().unwrap_or("the map"))),
+            (Command::Status, Some(office)) => Ok(Reply::Status(office.status(io.now()))),
+            (Command::Logs { .. }, _) => Err(Declined::Invalid("agents keep the logs: ask them".into())),
+            (Command::Edit(_), Some(office)) if office.desk.is_full() => not_now("too many commands".into()),
+            (Command::Edit(edit), Some(office)) => {
+                let mut storing = None;
+                if let Edit::Deploy { bundle, .. } = &edit {
+                    let code = *storing.insert(office.library.add(bundle.clone(), io));
+                    self.registry.submit(Request::PutCode(code, bundle.clone()), io.now());
+                }
+                return office.desk.accept(from, id, edit, storing, io.now());
+            }
+        };
+        desk::answer(from, id, reply, io);
+    }
+
+    /// Failovers come first, then operators, then the placement of ranges.
+    fn keep_map(&mut self, io: &mut dyn Io) {
+        let (now, registry) = (io.now(), &mut *self.registry);
+        let Some(office) = &mut self.office else {
+            self.keeper.read(0, false, registry, now);
+            return;
+        };
+        if self.keeper.may_swap() {
+            let draft = (self.keeper.draft(&office.map, now))
+                .or_else(|| office.desk.draft(&office.map, office.leases.council_may_change(now), io))
+                .or_else(|| office.place_ranges(now));
+            if let Some(draft) = draft {
+                return self.keeper.swap(draft, registry, now);
+            }
+        }
+        if self.keeper.read(office.map.version, office.desk.wants_read(), registry, now) {
+            office.desk.read_began();
+        }
+    }
+}
+
+impl Machine for Controller {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match (message, &mut self.office) {
+            (Message::Control(Control::Map(map)), _) => self.learn(from, map, io),
+            (Message::Admin(Admin::Ask { id, command }), _) => self.command(from, id, *command, io),
+            (_, None) => {}
+            (Message::Control(message), Some(office)) => match message {
+                Control::Heartbeat(heartbeat) => office.heartbeat(from, heartbeat, io),
+                Control::Propose(Change::NextEpoch { ledger, epoch }) => {
+                    self.keeper.propose(ledger, epoch, office.rank(io.now()), io.now());
+                }
+                Control::Renew { holder, council, asked, floor } if office.knows_council => {
+                    if let Some(grant) = office.leases.renew(holder, council, asked, floor, io.now()) {
+                        io.send(from, grant.into());
+                    }
+                }
+                Control::Demand(demand) => office.fleet.demand(&demand),
+                _ => {}
+            },
+            (Message::Invoke(message), Some(office)) => match message {
+                Invoke::AskCode(id) => office.library.ask(from, id, &mut *self.registry, io),
+                Invoke::Code(_, Some(bundle)) => drop(office.library.add(bundle, io)),
+                _ => {}
+            },
+            (Message::Publish(message), Some(office)) => office.follower.receive(message, io),
+            (Message::Append(message), Some(office)) => office.leases.receive(message),
+            (Message::Fleet(message), Some(office)) => office.fleet.receive(from, message, io.now()),
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        if let Some(office) = &mut self.office {
+            office.follower.lost(peer, io);
+            if let Peer::Caller(_) = peer {
+                office.census.lost(peer);
+                office.library.lost(peer);
+                office.fleet.lost(peer, io.now());
+            }
+        }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.take_responses(io);
+        let mut next = Moment::NEVER;
+        if let Some(office) = &mut self.office {
+            office.knows_council |= self.keeper.has_read();
+            next = office.poll(&mut *self.registry, io);
+        }
+        self.keep_map(io);
+        let (now, trouble) = (io.now(), self.keeper.trouble());
+        if let Some(Office { desk, map, census, .. }) = &mut self.office {
+            let has = |node, version| {
+                !census.is_up(node, Role::Gateway, now) || census.map_version(node, Role::Gateway) >= version
+            };
+            desk.poll(
+                map,
+                |version| map.with_role(Role::Gateway).all(|(node, _)| has(node, version)),
+                trouble,
+                io,
+            );
+        }
+        let heartbeat = self.uplink.poll(io, || {
+            let mut report = self.office.as_ref().map(|office| office.report(now)).unwrap_or_default();
+            report.waiting_for.extend(trouble.map(str::to_owned));
+            report
+        });
+        next.min(heartbeat).min(self.keeper.due(now)).min(self.registry.due())
+    }
+}

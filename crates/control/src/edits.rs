@@ -1,0 +1,182 @@
+//! What an operator's commands do to the map. Applying one twice is the same as applying it once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lattice::Text;
+use wire::Settings;
+use wire::map::{App, CodeId, Epoch, Manifest, Map, Node, NodeId, Role, Scale};
+use wire::message::admin::Edit;
+use wire::message::invoke::Bundle;
+
+const EARLIER_DEPLOYS: usize = 5;
+const MOST_KEYS: usize = 1000;
+const MOST_EXECUTORS: u32 = 100_000;
+const FIRST_SCALE: Scale = Scale { min: 0, max: 3000, idle: Duration::from_secs(60) };
+
+/// A new cluster's map. Its nodes are numbered from 1, in order.
+pub fn found(secret: [u8; 32], settings: Settings, ledgers: usize, nodes: Vec<Node>) -> Map {
+    Map {
+        // A node that joins later is numbered after the version that admits it, so no id is reused.
+        version: nodes.len().max(1) as u64,
+        secret,
+        settings,
+        nodes: (1..).zip(nodes).collect(),
+        ledgers: vec![Epoch::default(); ledgers],
+        ranges: Vec::new(),
+        apps: BTreeMap::new(),
+    }
+}
+
+pub fn code_id(bundle: &Bundle) -> CodeId {
+    let hash = blake3::hash(&postcard::to_stdvec(bundle).expect("a bundle is plain data"));
+    CodeId(u128::from_be_bytes(hash.as_bytes().as_chunks().0[0]))
+}
+
+/// A join for when no controller is up to ask. The caller raises the version and swaps the map in.
+pub fn join(map: &mut Map, node: &Node) -> Result<(), String> {
+    let council = map.council();
+    admit(map, node)?;
+    // Only controllers can tell when it is safe for barriers to change who they are.
+    require(
+        map.council() == council || map.apps.is_empty(),
+        "a new controller needs the others to let it in: start most of them first",
+    )
+}
+
+/// Changes all but the version. After an error, `map` is to be thrown away.
+pub fn apply(edit: &Edit, map: &mut Map) -> Result<(), String> {
+    match edit {
+        Edit::Deploy { app, bundle, manifest } => deploy(map, app, code_id(bundle), manifest),
+        Edit::Rollback { app, from } => roll_back(app_named(map, app)?, *from),
+        Edit::AddKey { app, key } => {
+            let keys = &mut app_named(map, app)?.keys;
+            if keys.iter().all(|held| held.hash != key.hash) {
+                keys.push(key.clone());
+            }
+            require(keys.len() <= MOST_KEYS, format!("{app} has {MOST_KEYS} keys: revoke some first"))
+        }
+        Edit::RevokeKey { app, label } => {
+            let revoked = app_named(map, app)?.keys.extract_if(.., |key| key.label == *label).count();
+            require(revoked > 0, format!("{app} has no key {label}: list its keys to see their labels"))
+        }
+        Edit::Scale { app, min, max, idle } => {
+            let scale = &mut app_named(map, app)?.scale;
+            // A bound that is given pushes the other one out of its way.
+            scale.min = min.unwrap_or(scale.min.min(max.unwrap_or(u32::MAX)));
+            scale.max = max.unwrap_or(scale.max.max(scale.min));
+            scale.idle = idle.unwrap_or(scale.idle);
+            require(scale.min <= scale.max, "--min is above --max: lower it")?;
+            require(scale.min <= MOST_EXECUTORS, format!("--min can be {MOST_EXECUTORS} at most"))
+        }
+        Edit::Settings(settings) => settle(map, settings),
+        Edit::Join(node) => admit(map, node),
+        Edit::Drain { node, draining } => {
+            let drained = node_numbered(map, *node)?;
+            // The operator's choice stands: controllers no longer bring it in and out by themselves.
+            (drained.draining, drained.spare) = (*draining, false);
+            if *draining { require_enough_storage(map, *node) } else { Ok(()) }
+        }
+        Edit::Remove { node } => remove(map, *node),
+    }
+}
+
+fn require(condition: bool, otherwise: impl Into<String>) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(otherwise.into()) }
+}
+
+fn app_named<'a>(map: &'a mut Map, name: &str) -> Result<&'a mut App, String> {
+    map.apps.get_mut(name).ok_or_else(|| format!("there is no app named {name}: `hence deploy` it first"))
+}
+
+fn node_numbered(map: &mut Map, id: NodeId) -> Result<&mut Node, String> {
+    map.nodes.get_mut(&id).ok_or_else(|| format!("there is no node {id}: `hence status` lists them"))
+}
+
+fn deploy(map: &mut Map, name: &Text, code: CodeId, manifest: &Manifest) -> Result<(), String> {
+    let app = map.apps.entry(name.clone()).or_insert_with(|| App {
+        code,
+        manifest: manifest.clone(),
+        earlier: Vec::new(),
+        keys: Vec::new(),
+        scale: FIRST_SCALE,
+    });
+    if app.code != code {
+        let replaced = switch(app, code, manifest.clone())?;
+        app.earlier.push(replaced);
+        app.earlier.drain(..app.earlier.len().saturating_sub(EARLIER_DEPLOYS));
+    }
+    Ok(())
+}
+
+fn roll_back(app: &mut App, from: CodeId) -> Result<(), String> {
+    if app.code == from {
+        let (code, manifest) = app.earlier.pop().ok_or("there is no earlier deploy to go back to")?;
+        switch(app, code, manifest)?;
+    }
+    Ok(())
+}
+
+/// A guard chooses the ledger that holds a request's receipt. If it changed, a retry would look in
+/// another ledger, and be applied a second time.
+fn switch(app: &mut App, code: CodeId, manifest: Manifest) -> Result<(CodeId, Manifest), String> {
+    for (name, function) in &manifest.functions {
+        require(
+            app.manifest.functions.get(name).is_none_or(|deployed| deployed.guard == function.guard),
+            format!("this would change the guard of {name}: give the function a new name instead"),
+        )?;
+    }
+    Ok((std::mem::replace(&mut app.code, code), std::mem::replace(&mut app.manifest, manifest)))
+}
+
+fn settle(map: &mut Map, settings: &Settings) -> Result<(), String> {
+    // A gateway and a controller that disagreed on it could let a barrier be missed.
+    require(settings.lease == map.settings.lease, "the lease is fixed when a cluster is made")?;
+    require(settings.tick >= Duration::from_millis(1), "the tick must be at least 1 ms")?;
+    require(settings.suspect_after > settings.tick * 2, "suspect-after must be more than two ticks")?;
+    require(settings.history > settings.request_limit, "history must be longer than the request limit")?;
+    map.settings = settings.clone();
+    Ok(())
+}
+
+fn admit(map: &mut Map, node: &Node) -> Result<(), String> {
+    let taken = |other: &Node| other.roles.values().any(|at| node.roles.values().any(|own| own == at));
+    if let Some(other) = map.nodes.values().find(|other| other.name != node.name && taken(other)) {
+        return Err(format!("{} has that address: use another, or remove that node", other.name));
+    }
+    let Some((&id, known)) = map.nodes.iter().find(|(_, known)| known.name == node.name) else {
+        map.nodes.insert(map.version as NodeId + 1, node.clone());
+        return Ok(());
+    };
+    let keeps_roles = known.roles.keys().all(|role| node.roles.contains_key(role));
+    require(
+        (keeps_roles && known.zone == node.zone) || !holds_data(map, id),
+        format!("{} holds data: drain it before changing its zone or taking a role away", node.name),
+    )?;
+    map.nodes.insert(id, Node { draining: known.draining, ..node.clone() });
+    Ok(())
+}
+
+fn remove(map: &mut Map, id: NodeId) -> Result<(), String> {
+    let name = node_numbered(map, id)?.name.clone();
+    require(!holds_data(map, id), format!("{name} still holds data: drain it, and wait for that to end"))?;
+    map.nodes.remove(&id);
+    require(map.with_role(Role::Controller).next().is_some(), "it is the last controller: add another first")
+}
+
+fn holds_data(map: &Map, id: NodeId) -> bool {
+    let mut members = map.ledgers.iter().flat_map(|epoch| &epoch.members);
+    members.any(|member| member.node == id) || map.ranges.iter().any(|range| range.involves(id))
+}
+
+fn require_enough_storage(map: &Map, drained: NodeId) -> Result<(), String> {
+    for role in [Role::Ledger, Role::Store].into_iter().filter(|&role| map.address(drained, role).is_some()) {
+        let left = map.nodes.values().filter(|node| node.roles.contains_key(&role) && !node.draining);
+        let zones: Vec<&str> = left.map(|node| node.zone.as_str()).collect();
+        require(
+            zones.len() >= 3 && zones.iter().any(|zone| *zone != zones[0]),
+            "too few storage nodes would be left for three copies in two zones: add one first",
+        )?;
+    }
+    Ok(())
+}

@@ -1,0 +1,245 @@
+//! Which executors run where.
+//!
+//! An app's executors fill the numbered slots of its roster. The leading controller decides how
+//! many slots there are ([`scaler`]) and which agent fills each ([`plan`]). Agents tell every
+//! controller what they run, and a roster is a function of those rolls alone. So all controllers
+//! arrive at the same one without talking, and a new leader takes the rolls as its first plan.
+
+mod plan;
+mod scaler;
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lattice::Text;
+use wire::map::{Map, NodeId, Role};
+use wire::message::admin::ExecutorStatus;
+use wire::message::control::Demand;
+use wire::message::fleet::{self, Assignment, Roll, Seat, Stage};
+use wire::message::invoke::Roster;
+use wire::{Io, Moment, Peer};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use plan::{Offer, Plan};
+use scaler::Scaler;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// A round takes time in proportion to the fleet, so a large fleet's news is gathered for longer.
+const GATHER_A_SLOT: Duration = Duration::from_micros(30);
+/// How long an agent may be silent before its slots go to others.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// The same once its connection has broken: time to dial again, if it is alive.
+const RECONNECTION: Duration = Duration::from_millis(400);
+/// A silent agent's executors may be well. They stay in the roster this long, unless replaced.
+const REMEMBERED: Duration = Duration::from_secs(5);
+
+struct Agent {
+    peer: Peer,
+    roll: Roll,
+    busy: Vec<(Text, f32)>,
+    gone_at: Moment,
+    /// What it was last told to run, unless it has sent a roll since.
+    told: Option<Assignment>,
+}
+
+impl Agent {
+    fn seats(&self, app: &str) -> impl Iterator<Item = &Seat> {
+        self.roll.apps.get(app).into_iter().flatten()
+    }
+}
+
+struct App {
+    scaler: Scaler,
+    roster: Option<Arc<Roster>>,
+    /// Only while this controller leads.
+    plan: Option<Plan>,
+}
+
+pub struct Fleet {
+    controller: NodeId,
+    agents: BTreeMap<NodeId, Agent>,
+    apps: BTreeMap<Text, App>,
+    /// Calls reported since the last round.
+    called: Vec<Text>,
+    listening_since: Moment,
+    /// When the next round is, and the earliest that news may bring it forward to.
+    due: Moment,
+    rested: Moment,
+}
+
+impl Fleet {
+    pub fn new(controller: NodeId, now: Moment) -> Fleet {
+        let (agents, apps, called) = Default::default();
+        Fleet { controller, agents, apps, called, listening_since: now, due: now, rested: now }
+    }
+
+    pub fn due(&self) -> Moment {
+        self.due
+    }
+
+    pub fn reconsider(&mut self) {
+        self.due = self.rested;
+    }
+
+    pub fn demand(&mut self, demand: &Demand) {
+        if (demand.requests > 0 || demand.held > 0) && !self.called.contains(&demand.app) {
+            self.called.push(demand.app.clone());
+            if self.apps.get(&demand.app).is_none_or(|app| app.scaler.target() == 0) {
+                self.reconsider();
+            }
+        }
+    }
+
+    pub fn receive(&mut self, peer: Peer, message: fleet::Fleet, now: Moment) {
+        match message {
+            fleet::Fleet::Roll(roll) => {
+                let before = self.agents.remove(&roll.agent);
+                if before.as_ref().is_none_or(|before| before.roll != roll) {
+                    self.reconsider();
+                }
+                let busy = before.map(|before| before.busy).unwrap_or_default();
+                self.agents
+                    .insert(roll.agent, Agent { peer, roll, busy, gone_at: now + SILENCE, told: None });
+            }
+            fleet::Fleet::Load { agent, busy } => {
+                if let Some(agent) = self.agents.get_mut(&agent).filter(|agent| agent.peer == peer) {
+                    (agent.busy, agent.gone_at) = (busy, now + SILENCE);
+                }
+            }
+            fleet::Fleet::Assign { .. } => {}
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, now: Moment) {
+        for agent in self.agents.values_mut().filter(|agent| agent.peer == peer) {
+            agent.gone_at = agent.gone_at.min(now + RECONNECTION);
+            self.due = self.due.min(agent.gone_at);
+        }
+    }
+
+    pub fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
+        self.apps.values().filter_map(|app| app.roster.as_ref())
+    }
+
+    pub fn executors(&self, now: Moment) -> Vec<ExecutorStatus> {
+        let mut executors = Vec::new();
+        for (&agent, Agent { roll, .. }) in self.agents.iter().filter(|(_, agent)| now < agent.gone_at) {
+            for (app, seats) in &roll.apps {
+                executors.extend(seats.iter().map(|&seat| ExecutorStatus { app: app.clone(), agent, seat }));
+            }
+        }
+        executors
+    }
+
+    pub fn shortfalls(&self) -> impl Iterator<Item = String> {
+        self.apps.iter().filter_map(|(name, app)| {
+            let unplaced = app.plan.as_ref()?.unplaced();
+            (unplaced > 0)
+                .then(|| format!("room for {unplaced} executors of {name}: join a machine with an agent"))
+        })
+    }
+
+    /// A round. Returns the rosters that have changed.
+    pub fn poll(&mut self, map: &Map, leads: bool, io: &mut dyn Io) -> Vec<Arc<Roster>> {
+        let now = io.now();
+        let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
+        (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
+        let heard_all = map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
+        if !heard_all && now < self.listening_since + SILENCE {
+            return Vec::new();
+        }
+        // If every agent is silent, the fault is more likely here.
+        if self.agents.values().any(|agent| now < agent.gone_at) {
+            self.agents.retain(|_, agent| now < agent.gone_at + REMEMBERED);
+        }
+
+        let mut changed = Vec::new();
+        for name in map.apps.keys() {
+            let roster = self.roster(name, now);
+            let running = self.present(now).flat_map(|(_, agent)| agent.seats(name));
+            let running = running.filter(|seat| seat.stage != Stage::Leaving).map(|seat| seat.slot + 1).max();
+            let scaler = || Scaler::new(running.unwrap_or(0), now);
+            let app = self.apps.entry(name.clone()).or_insert_with(|| App {
+                scaler: scaler(),
+                roster: None,
+                plan: None,
+            });
+            if app.roster.as_deref() != Some(&roster) {
+                changed.push(app.roster.insert(Arc::new(roster)).clone());
+            }
+        }
+        self.scale(map, now);
+        if leads {
+            self.assign(map, io);
+        } else {
+            self.apps.values_mut().for_each(|app| app.plan = None);
+        }
+        changed
+    }
+
+    fn present(&self, now: Moment) -> impl Iterator<Item = (NodeId, &Agent)> {
+        self.agents.iter().filter(move |(_, agent)| now < agent.gone_at).map(|(&node, agent)| (node, agent))
+    }
+
+    /// Where two serve one slot, as they do while it moves, a present agent's comes first.
+    fn roster(&self, app: &Text, now: Moment) -> Roster {
+        let mut slots = Vec::new();
+        let gone = self.agents.values().filter(|agent| now >= agent.gone_at);
+        for agent in self.present(now).map(|(_, agent)| agent).chain(gone) {
+            for seat in agent.seats(app).filter(|seat| seat.stage == Stage::Serving) {
+                slots.resize(slots.len().max(seat.slot as usize + 1), None);
+                slots[seat.slot as usize].get_or_insert(seat.address);
+            }
+        }
+        let version = BuildHasherDefault::<Xxh3Default>::default().hash_one(&slots);
+        Roster { app: app.clone(), version, slots }
+    }
+
+    /// Every controller does this, so that the next to lead knows the recent load.
+    fn scale(&mut self, map: &Map, now: Moment) {
+        let cores = self.present(now).map(|(_, agent)| agent.roll.cores).sum();
+        let mut busy = BTreeMap::<Text, f32>::new();
+        for (app, cores) in self.present(now).flat_map(|(_, agent)| &agent.busy) {
+            *busy.entry(app.clone()).or_default() += cores;
+        }
+        for (name, app) in &mut self.apps {
+            let Some(deployed) = map.apps.get(name) else { continue };
+            let serving =
+                app.roster.as_ref().map_or(0, |roster| roster.slots.iter().flatten().count() as u32);
+            let busy = busy.get(name).copied().unwrap_or(0.0);
+            let load = scaler::Load { called: self.called.contains(name), busy, serving, cores };
+            app.scaler.observe(deployed.scale, load, now);
+        }
+        self.called.clear();
+    }
+
+    fn assign(&mut self, map: &Map, io: &mut dyn Io) {
+        let now = io.now();
+        let usable = |node| map.nodes.get(node).is_some_and(|node| !node.draining || node.spare);
+        let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
+        let offer = |agent: &Agent| Offer { cores: agent.roll.cores, room: agent.roll.room, taken: 0 };
+        let mut offers: BTreeMap<NodeId, Offer> =
+            present().filter(|(node, _)| usable(*node)).map(|(&node, agent)| (node, offer(agent))).collect();
+
+        let mut assignments = BTreeMap::<NodeId, Assignment>::new();
+        for (name, app) in &mut self.apps {
+            let seats: Vec<(NodeId, Seat)> = present()
+                .flat_map(|(&node, agent)| agent.seats(name).map(move |&seat| (node, seat)))
+                .collect();
+            let plan = app.plan.get_or_insert_with(|| Plan::adopt(&seats, now));
+            plan.revise(app.scaler.target(), &mut offers, now);
+            for (node, slot) in plan.holders(&seats) {
+                assignments.entry(node).or_default().entry(name.clone()).or_default().insert(slot);
+            }
+        }
+        for (node, agent) in self.agents.iter_mut().filter(|(_, agent)| now < agent.gone_at) {
+            let assignment = assignments.remove(node).unwrap_or_default();
+            if agent.told.as_ref() != Some(&assignment) {
+                agent.told = Some(assignment.clone());
+                io.send(agent.peer, fleet::Fleet::Assign { controller: self.controller, assignment }.into());
+            }
+        }
+    }
+}

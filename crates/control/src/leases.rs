@@ -1,0 +1,172 @@
+//! Barrier leases: how a gateway learns that no gateway can start a request below a stamp.
+//!
+//! A gateway starts requests only while most controllers lease to it, and only at or above the
+//! floors that they granted. It answers a barrier once most controllers have `cleared` its stamp.
+//! The two majorities share a controller. Either that one counted the gateway's floor before it
+//! cleared the stamp, or it granted the lease afterwards, with a floor above the stamp.
+//!
+//! A controller that starts knows neither whom it leased to nor what it cleared. So it clears
+//! nothing until any such lease has run out, and grants nothing until its floor has passed a
+//! *probe*: an empty record that it appends after starting. What was cleared before lies below a
+//! frontier, and so below the stamp of any later record.
+//!
+//! Majorities are of one *council*, the set of controllers, which changes by one member at a time:
+//! the majorities of two councils in a row always meet. A second change waits until most members
+//! have known of the first for a whole lease, when nothing can be granted under the council before.
+//! Each change is followed by a new probe, which covers what earlier councils cleared.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{LedgerId, Time, View};
+use lattice::Json;
+use wire::map::Map;
+use wire::message::append::{Append, Attempt, Claim, Verdict};
+use wire::message::control::Control;
+use wire::message::invoke::Outcome;
+use wire::{Io, Moment, Peer, Table};
+
+const PROBE_AGAIN: Duration = Duration::from_millis(50);
+/// The floor trails the frontier, so that it is a snapshot that executors have already reached.
+const TRAILING_TICKS: u32 = 2;
+
+struct Holder {
+    floor: Time,
+    expires: Moment,
+}
+
+enum Probe {
+    /// Any answer to `id` will do, as it is new with each start and each council.
+    Sending {
+        id: u64,
+        due: Moment,
+    },
+    Saved(Time),
+}
+
+pub struct Leases {
+    council: u64,
+    /// Since when most of the council has been known to know of it.
+    council_known: Option<Moment>,
+    /// A little longer than a gateway takes it to be, as its clock may run slower than this one.
+    lease: Duration,
+    started: Moment,
+    probe: Probe,
+    /// Frontiers that are too fresh to be the floor, and when each may be.
+    fresh: VecDeque<(Moment, Time)>,
+    frontier: Time,
+    floor: Time,
+    holders: Table<u64, Holder>,
+}
+
+impl Leases {
+    pub fn new(map: &Map, io: &mut dyn Io) -> Leases {
+        Leases {
+            council: map.council(),
+            council_known: None,
+            lease: if causal::rules::holds(16) { map.settings.lease * 5 / 4 } else { map.settings.lease / 4 },
+            started: io.now(),
+            probe: Probe::Sending { id: io.random(), due: io.now() },
+            fresh: VecDeque::new(),
+            frontier: Time::ZERO,
+            floor: Time::ZERO,
+            holders: Table::default(),
+        }
+    }
+
+    /// Returns whether this is another council than before.
+    pub fn follow_council(&mut self, map: &Map, io: &mut dyn Io) -> bool {
+        let changed = std::mem::replace(&mut self.council, map.council()) != self.council;
+        if changed {
+            (self.council_known, self.probe) = (None, Probe::Sending { id: io.random(), due: io.now() });
+        }
+        changed
+    }
+
+    pub fn most_know_the_council(&mut self, now: Moment) {
+        self.council_known.get_or_insert(now);
+    }
+
+    pub fn council_may_change(&self, now: Moment) -> bool {
+        self.council_known.is_some_and(|known| now > known + self.lease)
+    }
+
+    pub fn frontier(&self) -> Time {
+        self.frontier
+    }
+
+    pub fn holders(&self) -> usize {
+        self.holders.len()
+    }
+
+    pub fn is_granting(&self) -> bool {
+        !causal::rules::holds(17) || matches!(self.probe, Probe::Saved(time) if time <= self.floor)
+    }
+
+    pub fn advance(&mut self, frontier: Time, tick: Duration, now: Moment) {
+        self.frontier = self.frontier.max(frontier);
+        self.fresh.push_back((now + tick * TRAILING_TICKS, frontier));
+    }
+
+    pub fn renew(
+        &mut self,
+        holder: u64,
+        council: u64,
+        asked: Moment,
+        floor: Time,
+        now: Moment,
+    ) -> Option<Control> {
+        if council != self.council || !self.is_granting() {
+            return None;
+        }
+        self.holders.retain(|_, holder| now < holder.expires);
+        let granted = if causal::rules::holds(15) { self.floor } else { Time::ZERO };
+        // One that has a lease may go on using it, and never see this grant.
+        let holder = self.holders.entry(holder).or_insert(Holder { floor: granted, expires: now });
+        *holder = Holder { floor: holder.floor.max(floor), expires: now + self.lease };
+
+        let forgotten_leases = causal::rules::holds(17) && now < self.started + self.lease;
+        let lowest = self.holders.values().map(|holder| holder.floor).fold(self.floor, Time::min);
+        Some(Control::Grant {
+            council,
+            asked,
+            floor: granted,
+            cleared: if forgotten_leases { Time::ZERO } else { lowest },
+        })
+    }
+
+    pub fn receive(&mut self, message: Append) {
+        if let (Append::Verdict { id, verdict: Verdict::Saved(stamp) }, Probe::Sending { id: sent, .. }) =
+            (message, &self.probe)
+            && id == *sent
+        {
+            self.probe = Probe::Saved(stamp.time());
+        }
+    }
+
+    pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        while let Some((_, frontier)) = self.fresh.pop_front_if(|(ripe, _)| *ripe <= now) {
+            self.floor = self.floor.max(frontier);
+        }
+        let Probe::Sending { id, due } = &mut self.probe else { return Moment::NEVER };
+        if now >= *due && self.frontier > Time::ZERO {
+            let ledger = (io.random() % map.ledgers.len() as u64) as LedgerId;
+            let key = u128::from(io.random()) << 64 | u128::from(io.random());
+            let attempt = Arc::new(Attempt {
+                claim: Claim { key, fingerprint: 0, issued: None },
+                guard: None,
+                view: View::at(self.frontier),
+                writes: Vec::new(),
+                outcome: Outcome::Returned(Json::from("null")),
+                barrier: false,
+            });
+            if let Some(leader) = map.leader(ledger) {
+                io.send(Peer::At(leader), Append::Submit { id: *id, ledger, attempt }.into());
+            }
+            *due = now + PROBE_AGAIN;
+        }
+        if self.frontier > Time::ZERO { *due } else { Moment::NEVER }
+    }
+}

@@ -1,0 +1,22 @@
+//! What runs a cluster without being on any request's path.
+//!
+//! A [`Controller`] keeps the map, grants barrier leases and decides how many executors run where.
+//! An [`Agent`] runs its machine's share of them. Controllers have no disk and hold no election:
+//! whatever must be agreed goes through the registry's compare-and-swap, and everything else is
+//! rebuilt from what nodes keep saying about themselves.
+
+mod agent;
+mod census;
+mod controller;
+mod desk;
+mod edits;
+mod fleet;
+mod keeper;
+mod leases;
+mod library;
+mod office;
+mod placement;
+
+pub use agent::{Agent, AgentConfig, Launch, Launched, Launcher, Processes};
+pub use controller::Controller;
+pub use edits::{code_id, found, join};

@@ -1,0 +1,224 @@
+//! What a controller does once it has a map.
+//!
+//! All controllers hear everything and could do everything. To keep them from doing it all at once,
+//! the first one that is up *leads*: it alone places ranges and executors. Nothing breaks if two
+//! think that they lead, so this needs no election.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use follow::Follower;
+use registry::Registry;
+use wire::map::{Map, NodeId, Role};
+use wire::message::admin::Status;
+use wire::message::control::{Control, Heartbeat, Pulse, Report};
+use wire::message::invoke::Invoke;
+use wire::{Io, Moment, Peer};
+
+use crate::census::Census;
+use crate::desk::Desk;
+use crate::fleet::Fleet;
+use crate::leases::Leases;
+use crate::library::Library;
+use crate::placement;
+
+/// Work that grows with the cluster is done this often, not in every turn.
+const CHORES: Duration = Duration::from_millis(100);
+/// A turn this late means that the process was frozen.
+const PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Office {
+    node: NodeId,
+    pub map: Arc<Map>,
+    /// The first map in which this controller saw the present council.
+    council_since: u64,
+    /// It cannot have forgotten a later council by restarting.
+    pub knows_council: bool,
+    pub census: Census,
+    pulse: Pulse,
+    pub follower: Follower,
+    pub leases: Leases,
+    pub library: Library,
+    pub desk: Desk,
+    pub fleet: Fleet,
+    chores_due: Moment,
+    placement_due: bool,
+}
+
+impl Office {
+    pub fn new(node: NodeId, map: Arc<Map>, io: &mut dyn Io) -> Office {
+        Office {
+            node,
+            council_since: map.version,
+            knows_council: false,
+            census: Census::new(io.now()),
+            pulse: Pulse::default(),
+            follower: Follower::new(None, Vec::new()),
+            leases: Leases::new(&map, io),
+            library: Library::default(),
+            desk: Desk::default(),
+            fleet: Fleet::new(node, io.now()),
+            chores_due: io.now(),
+            placement_due: false,
+            map,
+        }
+    }
+
+    pub fn adopt(&mut self, map: Arc<Map>, io: &mut dyn Io) {
+        if self.leases.follow_council(&map, io) {
+            self.council_since = map.version;
+        }
+        self.census.forget_strangers(&map);
+        self.fleet.reconsider();
+        self.map = map;
+    }
+
+    /// Sends a map that this controller has just swapped in. A newcomer is no hurry: when hundreds
+    /// join together, the others hear of many at a time, with their next heartbeat.
+    pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
+        let urgent = map.nodes.len() <= self.map.nodes.len() || map.council() != self.map.council();
+        for attendee in self.census.attendees() {
+            let hurried = urgent || matches!(attendee.heartbeat.role, Role::Controller | Role::Gateway);
+            if let (true, Some(peer)) = (hurried, attendee.peer) {
+                attendee.sent_version = map.version;
+                io.send(peer, Control::Map(map.clone()).into());
+            }
+        }
+    }
+
+    pub fn heartbeat(&mut self, from: Peer, heartbeat: Heartbeat, io: &mut dyn Io) {
+        let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+        let Heartbeat { role, map_version, guide, .. } = heartbeat;
+        let (attendee, before) = self.census.record(from, heartbeat, now);
+        // Its guide sends it the map. The others do only if that has not worked.
+        let stuck = before.as_ref().is_some_and(|before| before.map_version == map_version);
+        let my_turn = guide.is_none() || guide == own_address || stuck;
+        if my_turn && self.map.version > map_version.max(attendee.sent_version) {
+            attendee.sent_version = self.map.version;
+            io.send(from, Control::Map(self.map.clone()).into());
+        }
+        io.send(from, Control::Pulse(self.pulse.clone()).into());
+        if role == Role::Gateway && guide == own_address && before.is_none_or(|before| before.guide != guide)
+        {
+            self.fleet.rosters().for_each(|roster| io.send(from, Invoke::Roster(roster.clone()).into()));
+        }
+    }
+
+    /// How many controllers that are up come before this one.
+    pub fn rank(&self, now: Moment) -> usize {
+        self.controllers_up(now).filter(|&node| node < self.node).count()
+    }
+
+    /// One that is cut off from the others would see most nodes as dead, and must not act on that.
+    fn leads(&self, now: Moment) -> bool {
+        self.rank(now) == 0 && self.controllers_up(now).count() >= self.majority()
+    }
+
+    fn controllers_up(&self, now: Moment) -> impl Iterator<Item = NodeId> {
+        let council = self.map.with_role(Role::Controller).map(|(node, _)| node);
+        council.filter(move |&node| node == self.node || self.census.is_up(node, Role::Controller, now))
+    }
+
+    fn majority(&self) -> usize {
+        self.map.with_role(Role::Controller).count() / 2 + 1
+    }
+
+    pub fn poll(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        if now > self.chores_due + PAUSE {
+            // What it knew is old, and its plans may have been overtaken.
+            (self.census, self.fleet) = (Census::new(now), Fleet::new(self.node, now));
+        }
+        if let Some(advance) = self.follower.advance() {
+            self.leases.advance(advance.frontier, self.map.settings.tick, now);
+        }
+        if self.follower.trimmed() {
+            // Only the frontier is wanted, so there is nothing to miss by starting again from now.
+            self.follower = Follower::new(None, Vec::new());
+        }
+        if now >= self.chores_due {
+            self.chores_due = now + CHORES;
+            self.chores(registry, io);
+        }
+        if now >= self.fleet.due() {
+            self.keep_fleet(io);
+        }
+        let (following, probing) = (self.follower.poll(&self.map, io), self.leases.poll(&self.map, io));
+        following.min(probing).min(self.fleet.due()).min(self.chores_due)
+    }
+
+    fn chores(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) {
+        let (now, map) = (io.now(), &self.map);
+        self.pulse.down = self.census.down(map, now);
+        self.pulse.wall = self.census.wall(map, now);
+        self.pulse.trim = placement::trim(map, &self.census.stores(map, now));
+        self.placement_due = true;
+        self.library.tidy(map, registry, io);
+
+        let council = self.census.present(Role::Controller, now).map(|attendee| &attendee.heartbeat);
+        let others =
+            council.filter(|other| other.node != self.node && map.address(other.node, other.role).is_some());
+        let versions: Vec<u64> = others.map(|other| other.map_version).collect();
+        if 1 + versions.iter().filter(|&&version| version >= self.council_since).count() >= self.majority() {
+            self.leases.most_know_the_council(now);
+        }
+        // With the registry down, a majority that leaves this one out can vouch for its map.
+        let vouching = versions.iter().filter(|version| (1..=map.version).contains(version)).count();
+        self.knows_council |= vouching >= self.majority();
+    }
+
+    /// The map with ranges better placed, if this controller leads and they can be.
+    pub fn place_ranges(&mut self, now: Moment) -> Option<Map> {
+        if !std::mem::take(&mut self.placement_due) || !self.leads(now) {
+            return None;
+        }
+        let mut draft = Map::clone(&self.map);
+        placement::improve(&mut draft, &self.census.stores(&self.map, now)).then_some(draft)
+    }
+
+    fn keep_fleet(&mut self, io: &mut dyn Io) {
+        let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+        for roster in self.fleet.poll(&self.map, self.leads(now), io) {
+            for gateway in self.census.attendees() {
+                let Heartbeat { role, guide, .. } = gateway.heartbeat;
+                if let (Role::Gateway, true, Some(peer)) = (role, guide == own_address, gateway.peer) {
+                    io.send(peer, Invoke::Roster(roster.clone()).into());
+                }
+            }
+        }
+    }
+
+    pub fn status(&self, now: Moment) -> Status {
+        Status {
+            map: self.map.clone(),
+            roles: self.census.status(&self.map, now),
+            executors: self.fleet.executors(now),
+            frontier: self.leases.frontier(),
+        }
+    }
+
+    pub fn report(&self, now: Moment) -> Report {
+        let mut report = Report::default();
+        if !(self.leases.is_granting() && self.knows_council) {
+            let ledger = self.follower.slowest().unwrap_or_default();
+            report.waiting_for.push(format!("ledger {ledger} to move, before it can grant leases"));
+        }
+        if self.controllers_up(now).count() < self.majority() {
+            report
+                .waiting_for
+                .push("most controllers to be up: `hence node start` those that are not".into());
+        }
+        if self.leads(now) {
+            report.waiting_for.extend(self.fleet.shortfalls());
+            report.waiting_for.extend(placement::waiting_for(&self.map, &self.census.stores(&self.map, now)));
+        }
+        let lag = self.census.wall(&self.map, now).since(self.leases.frontier());
+        report.gauges = vec![
+            ("leads".into(), f64::from(self.leads(now))),
+            ("lease_holders".into(), self.leases.holders() as f64),
+            ("frontier_lag_seconds".into(), lag.as_secs_f64()),
+            ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
+        ];
+        report
+    }
+}

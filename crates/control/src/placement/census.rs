@@ -1,0 +1,89 @@
+use std::time::Duration;
+
+use causal::Time;
+use wire::map::{Map, NodeId, Range, Role};
+use wire::message::control::RangeReport;
+
+use super::{COPIES, Sighting, Stores};
+
+/// A report older than this may be of a disk that has since been lost.
+const FRESH: Duration = Duration::from_millis(1500);
+
+/// What is known of the stores.
+pub struct Census<'a> {
+    pub map: &'a Map,
+    stores: &'a Stores<'a>,
+    /// Those that are up and may take ranges.
+    pub fit: Vec<NodeId>,
+}
+
+impl<'a> Census<'a> {
+    pub fn new(map: &'a Map, stores: &'a Stores<'a>) -> Census<'a> {
+        let mut census = Census { map, stores, fit: Vec::new() };
+        census.fit = census.all().filter(|&node| census.up(node) && !census.draining(node)).collect();
+        census
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = NodeId> + use<'a> {
+        self.map.with_role(Role::Store).map(|(node, _)| node)
+    }
+
+    pub fn sighting(&self, node: NodeId) -> Option<&Sighting<'a>> {
+        let fresh = FRESH.min(self.map.settings.repair_after);
+        self.stores.get(&node).filter(|store| store.map_version > 0 && store.silent < fresh)
+    }
+
+    pub fn up(&self, node: NodeId) -> bool {
+        self.sighting(node).is_some()
+    }
+
+    /// Down for long enough to be replaced.
+    pub fn gone(&self, node: NodeId) -> bool {
+        self.map.address(node, Role::Store).is_none()
+            || self.stores.get(&node).is_some_and(|store| store.silent > self.map.settings.repair_after)
+    }
+
+    pub fn draining(&self, node: NodeId) -> bool {
+        self.map.nodes.get(&node).is_some_and(|node| node.draining)
+    }
+
+    pub fn zone(&self, node: NodeId) -> &'a str {
+        self.map.nodes.get(&node).map_or("", |node| &node.zone)
+    }
+
+    /// How many failure domains these stores are in.
+    pub fn zones(&self, nodes: &[NodeId]) -> usize {
+        let first = |at: usize| nodes[..at].iter().all(|&other| self.zone(other) != self.zone(nodes[at]));
+        (0..nodes.len()).filter(|&at| first(at)).count()
+    }
+
+    /// How many sets of replicas the fit stores make.
+    pub fn groups(&self) -> usize {
+        self.fit.len().div_ceil(COPIES).max(1)
+    }
+
+    /// What `node` says of the range, or of the one that it was just split from.
+    fn report(&self, node: NodeId, range: &Range) -> Option<&'a RangeReport> {
+        let reports = self.sighting(node)?.ranges;
+        let report = reports.get(reports.partition_point(|report| report.span.last < range.span.last))?;
+        (report.span.first <= range.span.first).then_some(report)
+    }
+
+    /// `None` unless `node` is up and has a whole copy.
+    pub fn durable(&self, node: NodeId, range: &Range) -> Option<Time> {
+        self.report(node, range)?.durable
+    }
+
+    /// The range's bytes and operations a second, as the mean of its whole replicas.
+    pub fn usage(&self, range: &Range) -> (f64, f64) {
+        let reports = range.replicas.iter().filter_map(|&node| self.report(node, range));
+        let (mut bytes, mut operations, mut count) = (0.0, 0.0, 0.0_f64);
+        for report in reports.filter(|report| report.durable.is_some()) {
+            let part = range.span.fraction() / report.span.fraction();
+            bytes += report.bytes as f64 * part;
+            operations += f64::from(report.operations_per_second) * part;
+            count += 1.0;
+        }
+        (bytes / count.max(1.0), operations / count.max(1.0))
+    }
+}

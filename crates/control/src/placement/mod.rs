@@ -1,0 +1,107 @@
+//! Which stores hold which ranges. These are pure functions of the map and of what stores last said.
+//!
+//! Every change of replicas is a [`Move`](wire::map::Move), in three steps:
+//!
+//! 1. A store is named as `joining`, and copies the range from a replica.
+//! 2. Once its copy is synced, it takes one replica's place. That one becomes `leaving`.
+//! 3. The one that left is let go when all three replicas are synced past any snapshot that only it
+//!    could answer for.
+//!
+//! So a copy is given up only while three others are known to be whole. Repair, draining, spreading
+//! over failure domains and balancing differ only in why a move begins.
+
+mod census;
+mod moves;
+mod shape;
+mod spares;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causal::Time;
+use census::Census;
+use wire::map::{Map, NodeId, Range};
+use wire::message::control::RangeReport;
+
+const COPIES: usize = 3;
+const LEAST_ZONES: usize = 2;
+
+/// A store's last heartbeat.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting<'a> {
+    /// How long ago that was, or how long the controller has listened in vain.
+    pub silent: Duration,
+    /// Zero if there has been none.
+    pub map_version: u64,
+    pub ranges: &'a [RangeReport],
+}
+
+pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
+
+/// Takes the next steps towards a whole and even placement. Returns whether the map changed.
+pub fn improve(map: &mut Map, stores: &Stores) -> bool {
+    let census = Census::new(map, stores);
+    let mut ranges = map.ranges.clone();
+    if ranges.is_empty() {
+        ranges = shape::found(&census);
+    } else {
+        ranges.iter_mut().for_each(|range| moves::settle(range, &census));
+        // Moves are chosen by size and load, which are not known of new halves until they report.
+        if !shape::split(&mut ranges, &census) {
+            moves::begin(&mut ranges, &census);
+        }
+    }
+    if ranges != map.ranges {
+        map.ranges = ranges;
+        return true;
+    }
+    let spares = spares::to_toggle(&census);
+    for (_, node) in map.nodes.iter_mut().filter(|(id, _)| spares.contains(id)) {
+        node.draining = !node.draining;
+    }
+    !spares.is_empty()
+}
+
+/// The time up to which ledgers may drop records, or zero if that cannot be told just now.
+///
+/// It is safe from any controller. Reports only understate what is synced, and a store that has
+/// seen a newer map than this one shows that these may no longer be the replicas.
+pub fn trim(map: &Map, stores: &Stores) -> Time {
+    let census = Census::new(map, stores);
+    if stores.values().any(|store| store.map_version > map.version) {
+        return Time::ZERO;
+    }
+    let synced = |range: &Range| {
+        let replicas = range.replicas.iter().map(|&node| census.durable(node, range));
+        let floor = if causal::rules::holds(9) { replicas.min() } else { replicas.max() }.flatten()?;
+        let joiners = range.joining.iter().filter_map(|joining| census.durable(joining.to, range));
+        Some(joiners.fold(floor, Time::min))
+    };
+    // Running requests may still fetch the records that their tokens refer to.
+    map.ranges.iter().map(synced).min().flatten().map_or(Time::ZERO, |time| time - map.settings.history)
+}
+
+/// What placement cannot mend by itself, for `hence status`.
+pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
+    let census = Census::new(map, stores);
+    if map.ranges.is_empty() {
+        return vec!["three stores in two failure domains: start them with `hence node start`".into()];
+    }
+    let count = |stuck: &dyn Fn(&Range) -> bool| map.ranges.iter().filter(|range| stuck(range)).count();
+    let lost = count(&|range| range.replicas.iter().all(|&node| census.gone(node)));
+    let cramped = count(&|range| {
+        let unfit = |&node: &NodeId| census.gone(node) || census.draining(node);
+        range.joining.is_empty() && range.replicas.iter().any(unfit)
+    });
+    let mut waiting = Vec::new();
+    if lost > 0 {
+        waiting.push(format!("a replica of {lost} ranges that have none up: use `hence node start`"));
+    }
+    if cramped > lost {
+        let cramped = cramped - lost;
+        waiting.push(format!("a store to take a copy of {cramped} ranges: start a dead node, or add one"));
+    }
+    waiting
+}

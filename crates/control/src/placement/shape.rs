@@ -1,0 +1,68 @@
+//! Where ranges begin and end.
+
+use lattice::{Place, Span};
+use wire::map::{NodeId, Range};
+
+use super::census::Census;
+use super::{COPIES, LEAST_ZONES};
+
+/// Each store holds about this many ranges at least, so that its load can change by small steps.
+const RANGES_A_STORE: usize = 4;
+/// One hot key cannot be split, so splitting for load stops at this many.
+const HOT_RANGES_A_STORE: usize = 64;
+
+/// A new cluster's ranges, or none if it has too few stores yet.
+///
+/// Stores fall into as few distinct sets of replicas as they can. Then three failures at once are
+/// unlikely to be one set, and each store follows one unbroken span.
+pub fn found(census: &Census) -> Vec<Range> {
+    let expected = |node| !census.up(node) && !census.gone(node) && !census.draining(node);
+    if census.fit.len() < COPIES || census.zones(&census.fit) < LEAST_ZONES || census.all().any(expected) {
+        return Vec::new();
+    }
+    let mut held: Vec<(usize, NodeId)> = census.fit.iter().map(|&node| (0, node)).collect();
+    let mut choose = |_| {
+        let mut set: Vec<NodeId> = Vec::new();
+        while set.len() < COPIES {
+            let crowd = |node| set.iter().filter(|&&other| census.zone(other) == census.zone(node)).count();
+            let others = held.iter_mut().filter(|(_, node)| !set.contains(node));
+            let (count, node) = others
+                .min_by_key(|(count, node)| (crowd(*node), *count, *node))
+                .expect("there are enough stores");
+            *count += 1;
+            set.push(*node);
+        }
+        set.sort_unstable();
+        set
+    };
+    let mut sets: Vec<Vec<NodeId>> = (0..RANGES_A_STORE * census.groups()).map(&mut choose).collect();
+    sets.sort();
+
+    let count = sets.len() as u128;
+    let edge = |index: u128| (index << 64) / count;
+    let span = |index| Span { first: Place(edge(index) as u64), last: Place((edge(index + 1) - 1) as u64) };
+    (0..).zip(sets).map(|(index, replicas)| Range::new(span(index), replicas)).collect()
+}
+
+/// Halves the ranges that are too wide, large or hot. No data moves. Returns whether there were any.
+pub fn split(ranges: &mut Vec<Range>, census: &Census) -> bool {
+    let settings = &census.map.settings;
+    let before = ranges.len();
+    for mut range in std::mem::take(ranges) {
+        // The part of one store's fair share that this range is.
+        let part = range.span.fraction() * census.groups() as f64;
+        let (bytes, operations) = census.usage(&range);
+        let wide = part * RANGES_A_STORE as f64 > 1.5;
+        // Stores reckon a range's bytes from its width, so one huge key does not split it for ever.
+        let large = bytes > settings.range_bytes as f64;
+        let hot = operations * RANGES_A_STORE as f64 > f64::from(settings.store_operations)
+            && part * HOT_RANGES_A_STORE as f64 > 1.5;
+        if (wide || large || hot) && range.joining.is_empty() && range.span.first < range.span.last {
+            let middle = range.span.first.0.midpoint(range.span.last.0);
+            ranges.push(Range { span: Span { last: Place(middle), ..range.span }, ..range.clone() });
+            range.span.first = Place(middle + 1);
+        }
+        ranges.push(range);
+    }
+    ranges.len() > before
+}
