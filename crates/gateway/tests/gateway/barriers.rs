@@ -1,0 +1,73 @@
+use std::time::Duration;
+
+use crate::rig::{MILLISECOND, Rig, call};
+use crate::stand_ins::BARRIER;
+
+#[test]
+fn a_barrier_is_answered_once_a_majority_has_cleared_it() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let hide = rig.send(call("hide", None));
+    rig.set(&[0], |controller| controller.cleared = BARRIER);
+    rig.run(2000);
+    assert_eq!(rig.calls[hide].status, None);
+    rig.set(&[2], |controller| controller.cleared = BARRIER);
+    rig.run(15);
+    assert_eq!(rig.calls[hide].status, Some(200));
+}
+
+#[test]
+fn a_barrier_that_is_never_cleared_times_out() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let hide = rig.send(call("hide", None));
+    rig.run(30_200);
+    assert_eq!(rig.calls[hide].status, Some(504));
+}
+
+#[test]
+fn one_controller_can_raise_the_floor() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.set(&[1], |controller| controller.floor = BARRIER);
+    rig.run(30);
+    rig.offer(1, 5);
+    assert_eq!(rig.seen(0)[0].token.snapshot(), BARRIER);
+}
+
+#[test]
+fn nothing_starts_without_a_majority() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.world.kill(rig.world.host_of(rig.controllers[0]));
+    let served = rig.offer(1, 2000);
+    rig.world.isolate(&[rig.world.host_of(rig.controllers[1])]);
+    rig.run(1000);
+    rig.slowest(served.clone());
+
+    let refused = rig.offer(1, 2000);
+    rig.run(1);
+    assert!(rig.calls[refused].iter().all(|sent| sent.status == Some(503)));
+    assert_eq!(rig.seen(0).len(), served.len());
+}
+
+#[test]
+fn a_gateway_that_was_frozen_waits_for_the_new_floor() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let host = rig.world.host_of(rig.gateway);
+    rig.world.pause(host);
+    rig.world.run_for(5000 * MILLISECOND);
+    rig.set(&[0, 1, 2], |controller| controller.floor = BARRIER);
+    rig.world.resume(host);
+    let read = rig.send(call("echo", None));
+    rig.run(10);
+    assert_eq!((rig.calls[read].status, rig.seen(0)[0].token.snapshot()), (Some(200), BARRIER));
+}
+
+#[test]
+fn a_late_grant_is_no_lease() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    for controller in rig.controllers.clone() {
+        let (from, to) = (rig.world.host_of(controller), rig.world.host_of(rig.gateway));
+        rig.world.set_delay(from, to, 1100 * MILLISECOND..1101 * MILLISECOND);
+    }
+    rig.run(2000);
+    rig.offer(1, 100);
+    assert!(rig.seen(0).is_empty());
+}

@@ -1,0 +1,193 @@
+#![allow(clippy::disallowed_methods)]
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use follow::Identity;
+use hence_gateway::{Gateway, Server};
+use net::{Driver, Listener};
+use wire::{Address, Machine};
+
+use crate::stand_ins::{Controller, Executor, map};
+
+static GATEWAY: LazyLock<Address> = LazyLock::new(|| {
+    fn start<M: Machine + Send + 'static>(make: impl FnOnce(Address) -> M) -> Address {
+        let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (address, mut machine) = (listener.address(), make(listener.address()));
+        std::thread::spawn(move || Driver::new(Some(listener), None).unwrap().run(&mut machine));
+        address
+    }
+    let executor = start(|_| Executor::default());
+    let controllers = vec![start(|address| Controller::new(map(&[address]), &[executor]))];
+    let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.address();
+    std::thread::spawn(move || {
+        let (mut driver, gateway) =
+            (Driver::new(None, None).unwrap(), Gateway::new(Identity { node: 9, pid: 0, controllers }));
+        driver.run_host(&mut Server::new(gateway, listener, None, driver.poller()).unwrap())
+    });
+    while Client::to(address).ask("GET /health HTTP/1.1\r\n\r\n").status != 200 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    address
+});
+
+struct Client(BufReader<TcpStream>);
+
+struct Answer {
+    status: u16,
+    head: String,
+    body: String,
+}
+
+impl Answer {
+    fn header(&self, name: &str) -> Option<&str> {
+        self.head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+    }
+
+    fn problem(&self) -> serde_json::Value {
+        assert_eq!(self.header("Content-Type"), Some("application/problem+json"));
+        serde_json::from_str(&self.body).unwrap()
+    }
+}
+
+impl Client {
+    fn to(address: Address) -> Client {
+        let socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.set_nodelay(true).unwrap();
+        Client(BufReader::new(socket))
+    }
+
+    fn send(&mut self, text: impl AsRef<[u8]>) {
+        self.0.get_mut().write_all(text.as_ref()).unwrap();
+    }
+
+    fn answer(&mut self) -> Answer {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            assert_ne!(self.0.read_line(&mut head).unwrap(), 0, "closed after {head:?}");
+        }
+        let mut answer = Answer { status: head[9..12].parse().unwrap(), head, body: String::new() };
+        let length = answer.header("Content-Length").map_or(0, |length| length.parse().unwrap());
+        self.0.by_ref().take(length).read_to_string(&mut answer.body).unwrap();
+        answer
+    }
+
+    fn ask(&mut self, text: impl AsRef<[u8]>) -> Answer {
+        self.send(text);
+        self.answer()
+    }
+
+    fn is_closed(&mut self) -> bool {
+        self.0.fill_buf().unwrap().is_empty()
+    }
+}
+
+fn client() -> Client {
+    Client::to(*GATEWAY)
+}
+
+/// A later `Authorization` among the headers replaces the right one.
+fn post(target: &str, headers: &str, body: &str) -> String {
+    let length = body.len();
+    format!(
+        "POST /v1/apps/{target} HTTP/1.1\r\nAuthorization: Bearer app\r\n{headers}Content-Length: {length}\r\n\r\n{body}"
+    )
+}
+
+#[test]
+fn answers_are_as_the_contract_says() {
+    let mut client = client();
+    let answer = client.ask(post("app/call/ech%6F", "", "[1]"));
+    assert_eq!((answer.status, answer.body.as_str()), (200, "[1]"));
+    assert_eq!(answer.header("Hence-Stats"), Some("calls=1, executors=2, hits=3, misses=4"));
+
+    let token = answer.header("Hence-Session").unwrap();
+    let threw = client.ask(post("app/call/throw", &format!("Hence-Session: {token}, {token}\r\n"), ""));
+    assert_eq!((threw.status, threw.header("Hence-Session")), (422, Some(token)));
+    assert_eq!(
+        threw.problem(),
+        serde_json::json!({"status": 422, "code": "function_error", "detail": "\"no\"", "retryable": false})
+    );
+
+    assert_eq!(client.ask(post("app/call/key", "Idempotency-Key: a b\r\n", "")).body, "\"a b\"");
+    assert_ne!(client.ask(post("app/call/key", "", "")).body, client.ask(post("app/call/key", "", "")).body);
+}
+
+#[test]
+fn bad_calls_are_explained_and_keep_their_connection() {
+    let mut client = client();
+    for (target, headers, body, status, code) in [
+        ("app/call/echo", "", "{", 400, "bad_json"),
+        ("app/call/echo", "Hence-Session: forged\r\n", "", 400, "bad_token"),
+        ("app/call/echo", "Authorization: Bearer wrong\r\n", "", 401, "unauthorized"),
+        ("app/call/echo", "Authorization: Basic app\r\n", "", 401, "unauthorized"),
+        ("other/call/echo", "", "", 403, "forbidden"),
+        ("none/call/echo", "", "", 404, "no_such_app"),
+        ("app/call/none", "", "", 404, "no_such_function"),
+        ("app", "", "", 404, "not_found"),
+    ] {
+        let answer = client.ask(post(target, headers, body));
+        assert_eq!((answer.status, answer.problem()["code"].as_str()), (status, Some(code)));
+    }
+    assert_eq!(client.ask("GET /v1/apps/app/call/echo HTTP/1.1\r\n\r\n").status, 405);
+}
+
+#[test]
+fn pipelined_requests_are_answered_in_order_even_after_a_half_close() {
+    let mut client = client();
+    let mut socket = client.0.get_ref().try_clone().unwrap();
+    let request =
+        |number| post(if number % 7 == 0 { "app" } else { "app/call/echo" }, "", &format!("{number}"));
+    let writer = std::thread::spawn(move || {
+        socket.write_all((0..5000).map(request).collect::<String>().as_bytes()).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+    });
+    for number in 0..5000 {
+        let answer = client.answer();
+        assert!(if number % 7 == 0 { answer.status == 404 } else { answer.body == number.to_string() });
+    }
+    assert!(client.is_closed());
+    writer.join().unwrap();
+}
+
+#[test]
+fn the_largest_body_passes_and_a_larger_one_is_told_why_not() {
+    let largest = format!("\"{}\"", "x".repeat((4 << 20) - 2));
+    assert!(client().ask(post("app/call/echo", "", &largest)).body == largest);
+
+    let mut client = client();
+    let refused = client.ask(post("app/call/echo", "", &largest.repeat(4)));
+    assert_eq!((refused.status, refused.problem()["retryable"].as_bool()), (413, Some(false)));
+    assert!(client.is_closed());
+}
+
+#[test]
+fn a_chunked_body_may_wait_for_leave_to_come() {
+    let mut client = client();
+    let head = "POST /v1/apps/app/call/echo HTTP/1.1\r\nAuthorization: Bearer app\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n";
+    assert_eq!(client.ask(head).status, 100);
+    b"2\r\n[1\r\n1\r\n]\r\n0\r\n\r\n".iter().for_each(|&byte| client.send([byte]));
+    assert_eq!(client.answer().body, "[1]");
+}
+
+#[test]
+fn http_1_0_closes_unless_asked_not_to() {
+    let mut client = client();
+    let old = |headers| post("app/call/echo", headers, "1").replace("HTTP/1.1", "HTTP/1.0");
+    assert_eq!(client.ask(old("Connection: Keep-Alive\r\n")).header("Connection"), Some("keep-alive"));
+    assert_eq!(client.ask(old("")).body, "1");
+    assert!(client.is_closed());
+}
+
+#[test]
+fn browsers_may_call_and_read_the_token() {
+    let mut client = client();
+    let preflight = client.ask("OPTIONS /v1/apps/app/call/echo HTTP/1.1\r\nOrigin: http://a\r\n\r\n");
+    assert!(preflight.header("Access-Control-Allow-Headers").unwrap().contains("Idempotency-Key"));
+    let answer = client.ask(post("app/call/echo", "Origin: http://a\r\n", ""));
+    assert!(answer.header("Access-Control-Expose-Headers").unwrap().contains("Hence-Session"));
+}

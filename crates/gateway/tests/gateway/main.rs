@@ -1,0 +1,7 @@
+//! A gateway among stand-ins: its protocol in a simulated world, and its HTTP on real sockets.
+
+mod barriers;
+mod http;
+mod rig;
+mod routing;
+mod stand_ins;

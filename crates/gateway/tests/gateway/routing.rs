@@ -1,0 +1,182 @@
+//! Times here are the simulated world's, so they are exact and the same in every run.
+
+use std::time::Duration;
+
+use hence_gateway::Call;
+use wire::message::invoke::Refusal;
+
+use crate::rig::{MILLISECOND, Rig, call};
+use crate::stand_ins::{Controller, Executor};
+
+/// An executor can run five requests a millisecond.
+const COST: Duration = Duration::from_micros(200);
+
+#[test]
+fn a_user_stays_on_one_executor() {
+    let mut rig = Rig::new(6, COST);
+    for number in 0..20_000 {
+        let user = (number % 1000).to_string();
+        rig.send(Call { arguments: &user, ..call("echo", Some(&user)) });
+        rig.run(u32::from(number % 15 == 0));
+    }
+    rig.run(20);
+    rig.slowest(0..20_000);
+    let users = |index| {
+        rig.seen(index).iter().map(|request| &*request.arguments).collect::<wire::TableSet<_>>().len()
+    };
+    assert!((0..6).map(users).sum::<usize>() < 1100);
+}
+
+#[test]
+fn a_hot_affinity_spreads() {
+    let mut rig = Rig::new(6, COST);
+    for _ in 0..1000 {
+        (0..18).for_each(|_| _ = rig.send(call("echo", Some("star"))));
+        rig.run(1);
+    }
+    rig.run(20);
+    assert!(rig.slowest(0..18_000) < 10 * MILLISECOND);
+}
+
+#[test]
+fn a_death_costs_a_round_trip_and_the_replacement_is_used() {
+    let mut rig = Rig::new(3, COST);
+    let (victim, host) = (rig.executors[0], rig.world.host_of(rig.executors[0]));
+    rig.offer(6, 100);
+    rig.world.kill(host);
+    rig.offer(6, 500);
+    rig.world.start(host, victim, Executor::default());
+    let after = rig.offer(6, 100);
+    rig.run(10);
+    assert!(rig.slowest(0..after.end) < 10 * MILLISECOND);
+    assert!(rig.seen(0).len() > after.len() / 6);
+}
+
+#[test]
+fn a_frozen_executor_is_left_and_taken_back() {
+    let mut rig = Rig::new(3, COST);
+    let host = rig.world.host_of(rig.executors[0]);
+    rig.offer(6, 100);
+    rig.world.pause(host);
+    let (first, later) = (rig.offer(6, 200), rig.offer(6, 2000));
+    rig.world.resume(host);
+    let before = rig.seen(0).len();
+    rig.offer(6, 100);
+    assert!(rig.slowest(first) < 160 * MILLISECOND && rig.slowest(later) < 10 * MILLISECOND);
+    assert!(rig.seen(0).len() > before + 150);
+}
+
+#[test]
+fn a_stall_of_every_executor_is_ridden_out_without_a_storm() {
+    let mut rig = Rig::new(4, COST);
+    let hosts: Vec<_> = rig.executors.iter().map(|&executor| rig.world.host_of(executor)).collect();
+    rig.offer(12, 100);
+    hosts.iter().for_each(|&host| rig.world.pause(host));
+    rig.offer(12, 600);
+    hosts.iter().for_each(|&host| rig.world.resume(host));
+    let all = 0..rig.offer(12, 2000).end;
+    rig.run(20);
+    rig.slowest(all.clone());
+    assert!((0..4).map(|index| rig.seen(index).len()).sum::<usize>() < all.len() + 200);
+}
+
+#[test]
+fn long_requests_are_sent_once_hold_up_nobody_and_time_out() {
+    let mut rig = Rig::new(2, COST);
+    (0..1000).for_each(|_| _ = rig.send(call("stall", None)));
+    rig.run(50);
+    let others = rig.offer(5, 100);
+    rig.run(30_000);
+    assert!(rig.slowest(others.clone()) < 5 * MILLISECOND);
+    assert!(rig.calls[..1000].iter().all(|sent| sent.status == Some(504)));
+    assert_eq!(rig.seen(0).len() + rig.seen(1).len(), others.end);
+}
+
+#[test]
+fn every_attempt_has_the_same_key() {
+    let mut rig = Rig::new(2, COST);
+    rig.send(call("stall", None));
+    rig.run(5);
+    let first = usize::from(rig.seen(0).is_empty());
+    let key = rig.seen(first)[0].key.clone();
+    rig.world.kill(rig.world.host_of(rig.executors[first]));
+    rig.run(5);
+    assert!(key.is_some() && key == rig.seen(1 - first)[0].key);
+}
+
+#[test]
+fn refusals_go_to_another_executor_and_in_the_end_to_the_client() {
+    for refusal in [Refusal::Busy, Refusal::Unavailable] {
+        let mut rig = Rig::new(2, COST);
+        rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.refusal = Some(refusal));
+        let served = rig.offer(2, 500);
+        rig.run(10);
+        assert!(rig.slowest(served) < 10 * MILLISECOND);
+
+        rig.world.drive(rig.executors[1], |executor: &mut Executor, _| executor.refusal = Some(refusal));
+        let failed = rig.send(call("echo", None));
+        rig.run(30_200);
+        assert!(matches!(rig.calls[failed].status, Some(503 | 504)));
+    }
+}
+
+#[test]
+fn overload_is_refused_at_once_and_spares_other_apps() {
+    let mut rig = Rig::new(3, COST);
+    let executors = rig.executors.clone();
+    rig.set(&[0, 1, 2], |controller| {
+        controller.rosters = [("app", executors[..2].to_vec()), ("other", executors[2..].to_vec())].into();
+    });
+    rig.offer(30, 3000);
+    let other = rig.send(Call { app: "other", bearer: "other", ..call("echo", None) });
+    let flood = rig.offer(30, 2000);
+    rig.run(200);
+
+    assert!(rig.slowest(other..other + 1) < 5 * MILLISECOND);
+    let (served, refused): (Vec<_>, Vec<_>) =
+        rig.calls[flood].iter().partition(|sent| sent.status == Some(200));
+    assert!(served.len() > 19_000 && served.iter().all(|sent| sent.took < 100 * MILLISECOND));
+    assert!(refused.iter().all(|sent| sent.status == Some(429) && sent.took <= MILLISECOND));
+    let after = rig.offer(5, 100);
+    rig.run(10);
+    assert!(rig.slowest(after) < 10 * MILLISECOND);
+}
+
+#[test]
+fn clients_that_wait_for_their_answers_are_never_refused() {
+    let mut rig = Rig::new(1, 2 * MILLISECOND);
+    for _ in 0..5000 {
+        let waiting = rig.calls.iter().filter(|sent| sent.status.is_none()).count();
+        (waiting..500).for_each(|_| _ = rig.send(call("echo", None)));
+        rig.run(1);
+    }
+    rig.run(1100);
+    rig.slowest(0..rig.calls.len());
+}
+
+#[test]
+fn with_no_executor_a_call_is_held_and_demand_is_sent_at_once() {
+    let mut rig = Rig::new(1, COST);
+    let held = rig.send(Call { app: "other", bearer: "other", ..call("echo", None) });
+    rig.run(1);
+    let demands = &rig.world.inspect::<Controller>(rig.controllers[2]).unwrap().demands;
+    assert_eq!((demands[0].app.as_str(), demands[0].held), ("other", 1));
+
+    let executors = rig.executors.clone();
+    rig.set(&[0], |controller| _ = controller.rosters.insert("other", executors.clone()));
+    rig.run(300);
+    assert_eq!(rig.calls[held].status, Some(200));
+}
+
+#[test]
+fn an_app_scaled_to_nothing_refuses_even_those_that_were_held() {
+    let mut rig = Rig::new(0, COST);
+    rig.send(call("echo", None));
+    rig.set(&[0], |controller| {
+        controller.map.version += 1;
+        controller.map.apps.get_mut("app").unwrap().scale.max = 0;
+    });
+    rig.run(300);
+    rig.offer(1, 1);
+    assert!(rig.calls.iter().all(|sent| sent.status == Some(503)));
+}

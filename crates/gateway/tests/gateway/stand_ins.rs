@@ -1,0 +1,144 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
+use wire::message::control::{Control, Demand};
+use wire::message::invoke::{Answer, Bundle, Invoke, Outcome, Refusal, Request, Roster, Stats};
+use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+
+pub const BARRIER: Time = Time(1000);
+
+/// Two apps, `app` and `other`, whose keys are their names.
+pub fn map(controllers: &[Address]) -> Map {
+    let node = |&address| Node {
+        name: String::new(),
+        zone: String::new(),
+        dir: String::new(),
+        roles: [(Role::Controller, address)].into(),
+        url: None,
+        draining: false,
+        spare: false,
+    };
+    let function = |name: &str| (name.into(), Function { mutation: name != "echo", ..Function::default() });
+    let app = |name: &str| App {
+        code: CodeId(1),
+        manifest: Manifest {
+            functions: ["echo", "throw", "key", "hide", "stall"].map(function).into(),
+            ..Manifest::default()
+        },
+        earlier: Vec::new(),
+        keys: vec![AppKey {
+            label: name.into(),
+            hash: blake3::hash(name.as_bytes()).into(),
+            made: Time::ZERO,
+        }],
+        scale: Scale { min: 0, max: 9, idle: Duration::ZERO },
+    };
+    Map {
+        version: 1,
+        secret: [7; 32],
+        settings: Settings::default(),
+        nodes: (1..).zip(controllers.iter().map(node)).collect(),
+        ledgers: Vec::new(),
+        ranges: Vec::new(),
+        apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
+    }
+}
+
+/// Grants whatever the test has set, and sends the map and rosters with every heartbeat.
+pub struct Controller {
+    pub map: Map,
+    pub rosters: BTreeMap<&'static str, Vec<Address>>,
+    pub floor: Time,
+    pub cleared: Time,
+    pub demands: Vec<Demand>,
+}
+
+impl Controller {
+    pub fn new(map: Map, executors: &[Address]) -> Controller {
+        let rosters = [("app", executors.to_vec())].into();
+        Controller { map, rosters, floor: Time::ZERO, cleared: Time::ZERO, demands: Vec::new() }
+    }
+}
+
+impl Machine for Controller {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match message {
+            Message::Control(Control::Heartbeat(_)) => {
+                io.send(from, Control::Map(Arc::new(self.map.clone())).into());
+                for (&app, executors) in &self.rosters {
+                    let roster = Roster {
+                        app: app.into(),
+                        version: 1,
+                        slots: executors.iter().copied().map(Some).collect(),
+                    };
+                    io.send(from, Invoke::Roster(Arc::new(roster)).into());
+                }
+            }
+            Message::Control(Control::Renew { council, asked, .. }) => {
+                io.send(
+                    from,
+                    Control::Grant { council, asked, floor: self.floor, cleared: self.cleared }.into(),
+                );
+            }
+            Message::Control(Control::Demand(demand)) => self.demands.push(demand),
+            Message::Invoke(Invoke::AskCode(code)) => {
+                io.send(from, Invoke::Code(code, Some(Arc::new(Bundle::of("")))).into())
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        Moment::NEVER
+    }
+}
+
+/// Runs requests one after another, each taking `cost`.
+#[derive(Default)]
+pub struct Executor {
+    pub cost: Duration,
+    pub refusal: Option<Refusal>,
+    pub seen: Vec<Request>,
+    queue: VecDeque<(Moment, Peer, Request)>,
+}
+
+impl Machine for Executor {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match message {
+            Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
+            Message::Invoke(Invoke::Request(request)) => {
+                if let Some(refusal) = self.refusal.or((self.queue.len() >= 128).then_some(Refusal::Busy)) {
+                    return io.send(from, Invoke::Reply { id: request.id, reply: Err(refusal) }.into());
+                }
+                self.seen.push(request.clone());
+                if request.function != "stall" {
+                    let start = self.queue.back().map_or(io.now(), |&(done, ..)| done);
+                    self.queue.push_back((start + self.cost, from, request));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        while let Some((_, to, request)) = self.queue.pop_front_if(|(done, ..)| *done <= io.now()) {
+            let outcome = match request.function.as_str() {
+                "throw" => Outcome::Threw("\"no\"".into()),
+                "key" => Outcome::Returned(format!("{:?}", request.key.unwrap()).as_str().into()),
+                _ => Outcome::Returned(request.arguments),
+            };
+            let barrier = (request.function == "hide").then_some(BARRIER);
+            let stats = Stats { calls: 1, executors: 2, hits: 3, misses: 4 };
+            let answer = Answer { outcome, token: request.token, barrier, stats };
+            io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer) }.into());
+        }
+        self.queue.front().map_or(Moment::NEVER, |&(done, ..)| done)
+    }
+}
