@@ -8,9 +8,13 @@ use wire::{Io, Moment};
 
 use crate::job::{Call, Job, JobId, RootKind, Run, Stage};
 use crate::overlay::{OwnWrites, Referenced};
+use crate::trace::Trace;
 use crate::{Executor, claim};
 
 const MAX_JOBS: usize = 4096;
+/// With more steps than this to run, a new request does better at its gateway, which can send it
+/// elsewhere or refuse it. Calls are still taken: their requests have been paid for.
+const MAX_READY: usize = 128;
 /// A job that cannot start in this long may have better luck on another executor.
 const GIVE_UP: Duration = Duration::from_secs(1);
 /// A wall clock this close to cluster time is believed.
@@ -18,10 +22,12 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 impl Executor {
     /// `ours` is whether it is for this app: another app's executor may have had this port before.
-    pub(crate) fn accept(&mut self, job: Box<Job>, ours: bool, io: &mut dyn Io) {
+    pub(crate) fn accept(&mut self, mut job: Box<Job>, ours: bool, io: &mut dyn Io) {
+        job.trace = job.scope.traced.then(|| Trace::new(self.remote.address, job.since));
         let id = self.work.new_id();
+        let swamped = job.is_request() && self.work.ready.len() > MAX_READY;
         self.work.jobs.insert(id, job);
-        if !ours || self.draining || self.work.jobs.len() > MAX_JOBS {
+        if !ours || swamped || self.draining || self.work.jobs.len() > MAX_JOBS {
             return self.refuse(id, Refusal::Busy, io);
         }
         self.waiting.push(id);

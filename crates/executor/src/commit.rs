@@ -11,6 +11,7 @@ use causal::{Stamp, Time, View};
 use lattice::{Origin, Record, Write};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
+use wire::message::span::Activity;
 use wire::{Io, Moment, Peer};
 
 use crate::job::{JobId, RootKind, Stage};
@@ -39,6 +40,9 @@ impl Executor {
         // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
         let (renamed, now) = (self.work.new_id(), io.now());
         let Some(mut job) = self.work.jobs.remove(&id) else { return };
+        if let Some(trace) = &mut job.trace {
+            trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
+        }
         (job.stage, job.since) = (Stage::Committing { attempt, sent_to: None, again: now }, now);
         self.work.jobs.insert(renamed, job);
         self.submit(renamed, io);
@@ -74,6 +78,9 @@ impl Executor {
     pub(crate) fn judged(&mut self, id: JobId, verdict: Verdict, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         let Stage::Committing { attempt, again, .. } = &mut job.stage else { return };
+        if let Some(trace) = &mut job.trace {
+            trace.close(id, io.now());
+        }
         let (outcome, token, barrier) = match verdict {
             Verdict::Saved(stamp) => {
                 let attempt = attempt.clone();
@@ -90,8 +97,8 @@ impl Executor {
             Verdict::KeyExpired => return self.refuse(id, Refusal::KeyExpired, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
-        let Some(job) = self.remove_job(id) else { return };
-        let answer = Answer { outcome, token, barrier, stats: job.run.stats() };
+        let Some(mut job) = self.remove_job(id) else { return };
+        let answer = Answer { outcome, token, barrier, stats: job.run.stats(), spans: job.take_spans(io) };
         io.send(job.from, Invoke::Reply { id: job.ticket, reply: Ok(answer) }.into());
     }
 

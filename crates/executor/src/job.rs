@@ -11,11 +11,13 @@ use wire::map::Manifest;
 use wire::message::append::Attempt;
 use wire::message::invoke::{Outcome, Request, Scope, Stats};
 use wire::message::read::Want;
-use wire::{Address, Moment, Peer, Table};
+use wire::message::span::Span;
+use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::executor::Log;
 use crate::host::Decoded;
 use crate::overlay::{OwnWrites, Parts, Referenced};
+use crate::trace::Trace;
 
 pub type JobId = u64;
 pub use runtime::CallId;
@@ -34,6 +36,7 @@ pub struct Job {
     /// How often its snapshot has expired under it.
     pub restarts: u8,
     pub run: Run,
+    pub trace: Option<Box<Trace>>,
 }
 
 /// The job's first call.
@@ -123,14 +126,29 @@ pub struct Work {
 impl Job {
     pub fn new(from: Peer, ticket: u64, root: Root, scope: Scope, now: Moment, deadline: Moment) -> Box<Job> {
         let (stage, run) = (Stage::Waiting, Run::default());
-        Box::new(Job { from, ticket, root, scope, deadline, stage, since: now, restarts: 0, run })
+        Box::new(Job {
+            from,
+            ticket,
+            root,
+            scope,
+            deadline,
+            stage,
+            since: now,
+            restarts: 0,
+            run,
+            trace: None,
+        })
     }
 
     pub fn for_request(from: Peer, request: Request, now: Moment) -> Box<Job> {
-        let Request { id, code, function, arguments, token, key, roster, time_left, .. } = request;
-        let scope = Scope { code, view: token, now: Time::ZERO, guard: None, roster };
+        let Request { id, code, function, arguments, token, key, roster, time_left, traced, .. } = request;
+        let scope = Scope { code, view: token, now: Time::ZERO, guard: None, roster, traced };
         let root = Root { function, arguments, kind: RootKind::Request { key } };
         Job::new(from, id, root, scope, now, now + time_left)
+    }
+
+    pub fn take_spans(&mut self, io: &dyn Io) -> Vec<Span> {
+        self.trace.take().map_or_else(Vec::new, |trace| trace.finish(io.now()))
     }
 
     pub fn is_request(&self) -> bool {
@@ -161,6 +179,10 @@ impl Work {
             random: seed,
             last_id: 0,
         }
+    }
+
+    pub fn trace(&mut self, job: JobId) -> Option<&mut Trace> {
+        self.jobs.get_mut(&job)?.trace.as_deref_mut()
     }
 
     /// For a job, a call or a read.

@@ -25,5 +25,6 @@ mod references;
 mod remote;
 mod steps;
 mod subscription;
+mod trace;
 
 pub use executor::{Config, Executor, Log, SlowLane};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use causal::{Time, View};
 use wire::message::invoke::{Outcome, Refusal};
 use wire::message::read::{Fill, Unable, Want};
+use wire::message::span::Activity;
 use wire::message::watch::Watch;
 use wire::{Io, Moment, Peer, Table};
 
@@ -67,6 +68,9 @@ impl Executor {
             let (wants, snapshot): (Arc<[Want]>, _) =
                 (job.run.wants.drain(..).collect(), job.scope.view.snapshot());
             job.run.read = Some(id);
+            if let Some(trace) = &mut job.trace {
+                trace.open(id, job.run.missing.first().copied(), Activity::Miss { keys: wants.len() }, now);
+            }
             job.run.missed += wants.len() as u32;
             let watched_by = self.subscription.relay(0).filter(|&relay| self.subscription.feeds_from(relay));
             if watched_by.is_some() {
@@ -161,6 +165,9 @@ impl Executor {
         }
 
         let Some(read) = self.misses.reads.remove(&id) else { return };
+        if let Some(trace) = self.work.trace(read.job) {
+            trace.close(id, io.now());
+        }
         let took = io.now().since(read.begun).min(SOONEST_HEDGE * 4);
         self.misses.round_trip = (self.misses.round_trip * 31 + took) / 32;
         let watched_after =

@@ -172,11 +172,11 @@ impl Executor {
 
     pub(crate) fn returned(&mut self, from: Peer, id: CallId, returned: Option<Returned>, io: &mut dyn Io) {
         self.remote.heard(from, io.now());
-        let Some(to) = self.remote.sent.get(&id).map(|sent| sent.to).filter(|&to| Peer::At(to) == from)
+        let Some(&Sent { to, at, .. }) = self.remote.sent.get(&id).filter(|sent| Peer::At(sent.to) == from)
         else {
             return;
         };
-        let Some(Returned { outcome, writes, barrier, stats, executors }) = returned else {
+        let Some(Returned { outcome, writes, barrier, stats, executors, spans }) = returned else {
             self.remote.shunned.insert(to, io.now() + SHUN_DEAD);
             return self.send_again(id, io);
         };
@@ -184,6 +184,9 @@ impl Executor {
         let Some(job) = self.work.calls.get(&id).and_then(|call| self.work.jobs.get_mut(&call.job)) else {
             return;
         };
+        if let Some(trace) = &mut job.trace {
+            trace.adopt(id, spans, at, io.now());
+        }
         let run = &mut job.run;
         run.barrier |= barrier;
         run.stats.calls += stats.calls;

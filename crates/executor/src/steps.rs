@@ -4,6 +4,7 @@ use lattice::Write;
 use runtime::Step;
 use wire::Io;
 use wire::message::invoke::{Answer, Invoke, Outcome, Returned};
+use wire::message::span::Activity;
 
 use crate::Executor;
 use crate::host::{MAX_WRITE_BYTES, TOO_MANY_WRITES};
@@ -32,6 +33,11 @@ impl Executor {
 
     fn step(&mut self, wake: Wake, io: &mut dyn Io) -> Option<(CallId, Step)> {
         let (Wake::Place(id) | Wake::Start(id) | Wake::Resume(id) | Wake::Settle { caller: id, .. }) = wake;
+        if let (Wake::Place(_), Some(call)) = (&wake, self.work.calls.get(&id))
+            && let Some(trace) = self.work.jobs.get_mut(&call.job).and_then(|job| job.trace.as_mut())
+        {
+            trace.open(id, call.caller, Activity::Function(call.function.clone()), io.now());
+        }
         if matches!(wake, Wake::Place(_)) && self.place_elsewhere(id, io) || self.remote.has(id) {
             return None;
         }
@@ -66,6 +72,9 @@ impl Executor {
     ) {
         self.drop_callees(id);
         let Some(call) = self.work.calls.remove(&id) else { return };
+        if let Some(trace) = self.work.trace(call.job) {
+            trace.close(id, io.now());
+        }
         if matches!(outcome, Outcome::Threw(_)) {
             writes.clear();
         }
@@ -86,17 +95,18 @@ impl Executor {
         if job.is_request() && declared.is_some_and(|function| function.mutation) {
             return self.commit(id, outcome, writes, io);
         }
-        let Some(job) = self.remove_job(id) else { return };
-        let (id, stats) = (job.ticket, job.run.stats());
+        let Some(mut job) = self.remove_job(id) else { return };
+        let (id, stats, spans) = (job.ticket, job.run.stats(), job.take_spans(io));
         let message = match job.root.kind {
             RootKind::Request { .. } => Invoke::Reply {
                 id,
-                reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats }),
+                reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats, spans }),
             },
             RootKind::Call { .. } => {
                 let mut executors = job.run.other_executors;
                 executors.push(self.remote.address);
-                let returned = Returned { outcome, writes, barrier: job.run.barrier, stats, executors };
+                let returned =
+                    Returned { outcome, writes, barrier: job.run.barrier, stats, executors, spans };
                 Invoke::Return { id, returned: Some(returned) }
             }
         };

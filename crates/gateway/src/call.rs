@@ -29,6 +29,7 @@ pub struct Call<'a> {
     /// The idempotency key.
     pub key: Option<&'a str>,
     pub affinity: Option<&'a str>,
+    pub traceparent: Option<&'a str>,
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +75,7 @@ impl Directory {
             key: function.mutation.then(|| call.key.map_or_else(make_key, Text::from)),
             roster: 0,
             time_left: self.map.settings.request_limit,
+            traced: false,
         };
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }
     }

@@ -9,7 +9,7 @@ use follow::{Identity, Uplink};
 use lattice::Text;
 use wire::map::Role;
 use wire::message::control::{Control, Report};
-use wire::message::invoke::{Answer, Invoke};
+use wire::message::invoke::{Answer, Invoke, Outcome, Request};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::call::Directory;
@@ -17,7 +17,8 @@ use crate::code::Code;
 use crate::leases::Leases;
 use crate::meter::Meter;
 use crate::routing::{Job, Router};
-use crate::{Call, Problem, Response, Served, Ticket};
+use crate::trace::Parent;
+use crate::{Call, Problem, Response, Served, Ticket, Trace};
 
 /// How long calls wait for a lapsed lease. After that, clients do better to try another gateway.
 const WAIT_FOR_LEASE: Duration = Duration::from_millis(1500);
@@ -47,6 +48,7 @@ pub struct Gateway {
     code: Code,
     responses: VecDeque<(Ticket, Response)>,
     meter: Meter,
+    export: Option<Box<dyn FnMut(Trace) + Send>>,
 }
 
 impl Gateway {
@@ -65,7 +67,13 @@ impl Gateway {
             code: Code::default(),
             responses: VecDeque::new(),
             meter: Meter::default(),
+            export: None,
         }
+    }
+
+    /// Has calls that come with a sampled `traceparent` traced. `export` must not block.
+    pub fn trace_to(&mut self, export: impl FnMut(Trace) + Send + 'static) {
+        self.export = Some(Box::new(export));
     }
 
     /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
@@ -79,9 +87,11 @@ impl Gateway {
         let checked =
             self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| known.check(&call, make_key));
         match checked {
-            Ok(request) => {
+            Ok(mut request) => {
+                let parent = call.traceparent.filter(|_| self.export.is_some()).and_then(Parent::read);
+                request.traced = parent.is_some();
                 let (affinity, deadline) = (call.affinity.map(Text::from), now + request.time_left);
-                self.start(ticket, Job { request, affinity, arrived: now, deadline }, now, io);
+                self.start(ticket, Job { request, affinity, parent, arrived: now, deadline }, now, io);
             }
             Err(problem) => self.respond(ticket, Err(problem), Duration::ZERO),
         }
@@ -135,14 +145,14 @@ impl Gateway {
         }
     }
 
-    fn answer_those_finished(&mut self, now: Moment) {
+    fn answer_those_finished(&mut self, now: Moment, io: &mut dyn Io) {
         let mut finished = std::mem::take(&mut self.router.finished);
         for (ticket, job, result) in finished.drain(..) {
             match result {
                 Ok(answer @ Answer { barrier: Some(time), .. }) => {
                     self.barriers.push(Held { ticket, job, answer, time })
                 }
-                result => self.answer(ticket, &job, result, now),
+                result => self.answer(ticket, job, result, now, io),
             }
         }
         self.router.finished = finished;
@@ -151,18 +161,45 @@ impl Gateway {
         let over: Vec<Held> =
             self.barriers.extract_if(.., |held| held.time <= cleared || now >= held.job.deadline).collect();
         for Held { ticket, job, answer, time } in over {
-            self.answer(ticket, &job, if time <= cleared { Ok(answer) } else { Err(Problem::TimedOut) }, now);
+            let result = if time <= cleared { Ok(answer) } else { Err(Problem::TimedOut) };
+            self.answer(ticket, job, result, now, io);
         }
     }
 
-    fn answer(&mut self, ticket: Ticket, job: &Job, result: Result<Answer, Problem>, now: Moment) {
+    fn answer(
+        &mut self,
+        ticket: Ticket,
+        job: Job,
+        mut result: Result<Answer, Problem>,
+        now: Moment,
+        io: &mut dyn Io,
+    ) {
+        let took = now.since(job.arrived);
+        if let Some((parent, export)) = job.parent.zip(self.export.as_mut()) {
+            let (status, spans) = match &mut result {
+                Ok(Answer { outcome: Outcome::Returned(_), spans, .. }) => (200, std::mem::take(spans)),
+                Ok(Answer { outcome: Outcome::Threw(_), spans, .. }) => (422, std::mem::take(spans)),
+                Err(problem) => (problem.status(), Vec::new()),
+            };
+            let Request { app, function, .. } = job.request;
+            export(Trace {
+                parent,
+                id: io.random(),
+                app,
+                function,
+                began: io.wall() - took,
+                took,
+                status,
+                spans,
+            });
+        }
         let signer = &self.directory.as_ref().expect("the call was checked against it").signer;
         let response = result.map(|answer| {
             let mut token = String::with_capacity(64);
             signer.sign(&answer.token, &mut token);
             Served { outcome: answer.outcome, token, stats: answer.stats }
         });
-        self.respond(ticket, response, now.since(job.arrived));
+        self.respond(ticket, response, took);
     }
 
     fn respond(&mut self, ticket: Ticket, response: Response, latency: Duration) {
@@ -235,7 +272,7 @@ impl Machine for Gateway {
         self.start_those_waiting(now, io);
         let routing =
             self.router.poll(now, io, |demand, io| self.uplink.broadcast(Control::Demand(demand), io));
-        self.answer_those_finished(now);
+        self.answer_those_finished(now, io);
         // Renewals come so often that they also time the waits for leases and barriers.
         let renewal = self.leases.poll(incarnation, !self.barriers.is_empty(), io);
         routing.min(renewal).min(self.code.poll(self.uplink.controllers(), io)).min(self.heartbeat(now, io))

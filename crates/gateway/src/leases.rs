@@ -37,8 +37,8 @@ pub struct Leases {
     /// The two of these that a majority has granted.
     until: Moment,
     cleared: Time,
-    /// When the last renewal was sent, and the floor that it reported.
-    asked: Option<(Moment, Time)>,
+    /// When the last renewal was sent.
+    asked: Option<Moment>,
 }
 
 impl Leases {
@@ -97,8 +97,8 @@ impl Leases {
     pub fn poll(&mut self, holder: u64, barrier_waits: bool, io: &mut dyn Io) -> Moment {
         let (now, period) = (io.now(), if barrier_waits { RENEWAL_WHILE_WAITING } else { RENEWAL });
         match self.asked {
-            Some((asked, floor)) if floor == self.floor && now < asked + period => return asked + period,
-            _ => self.asked = Some((now, self.floor)),
+            Some(asked) if now < asked + period => return asked + period,
+            _ => self.asked = Some(now),
         }
         for &controller in self.controllers.keys() {
             let renew = Control::Renew { holder, council: self.council, asked: now, floor: self.floor };

@@ -15,8 +15,10 @@ mod leases;
 mod meter;
 mod problem;
 mod routing;
+mod trace;
 
 pub use call::{Call, Response, Served, Ticket};
 pub use gateway::Gateway;
 pub use http::Server;
 pub use problem::Problem;
+pub use trace::Trace;

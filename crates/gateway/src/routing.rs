@@ -11,10 +11,12 @@ use std::time::Duration;
 use lattice::Text;
 use wire::message::control::Demand;
 use wire::message::invoke::{Answer, Invoke, Refusal, Request, Roster};
+use wire::message::span::Span;
 use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::backlog::Backlog;
 use crate::executors::{Executors, Word};
+use crate::trace::Parent;
 use crate::{Problem, Ticket};
 
 /// An attempt's id is its ticket, then this many bits of its number.
@@ -38,6 +40,7 @@ const DEMAND_WHILE_NONE: Duration = Duration::from_millis(50);
 pub struct Job {
     pub request: Request,
     pub affinity: Option<Text>,
+    pub parent: Option<Parent>,
     pub arrived: Moment,
     pub deadline: Moment,
 }
@@ -46,6 +49,7 @@ struct Pending {
     job: Job,
     /// The executor that it counts on, or `None` while it is in a queue or pausing.
     on: Option<Address>,
+    sent: Moment,
     failed_on: Option<Address>,
     attempts: u8,
     losses: u32,
@@ -101,7 +105,7 @@ impl Pending {
         if let Some(before) = self.on.replace(to) {
             executors.release(before);
         }
-        self.attempts = self.attempts.wrapping_add(1);
+        (self.attempts, self.sent) = (self.attempts.wrapping_add(1), now);
         let (id, time_left) = (self.id(ticket), self.job.deadline.since(now));
         executors.sent(to, id, now);
         let request = Request { id, roster: roster.version, time_left, ..self.job.request.clone() };
@@ -142,6 +146,7 @@ impl Router {
         let mut pending = Pending {
             job,
             on: None,
+            sent: now,
             failed_on: None,
             attempts: 0,
             losses: 0,
@@ -179,7 +184,11 @@ impl Router {
         let Some(pending) = self.pending.get_mut(&ticket) else { return };
         let is_latest = pending.on == Some(from) && pending.id(ticket) == id;
         let result = match reply {
-            Ok(answer) => Ok(answer),
+            Ok(mut answer) => {
+                let arrived = pending.job.arrived;
+                Span::align(&mut answer.spans, pending.sent.since(arrived), now.since(arrived));
+                Ok(answer)
+            }
             Err(_) if !is_latest => return,
             Err(Refusal::Busy) => return self.try_again(ticket, Moment(0)),
             Err(Refusal::Unavailable)

@@ -6,13 +6,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causal::Time;
 use socket2::Socket;
 use wire::codec::{self, GREETING, MAX_FRAME};
+use wire::message::control::{Control, Heartbeat};
 use wire::{Address, Io, Message, Moment, Peer, Table};
 
 use crate::listener::node_socket;
@@ -39,6 +40,8 @@ pub struct Counters {
     pub turns: AtomicU64,
     /// Open now.
     pub connections: AtomicU64,
+    /// The last heartbeat that the machine sent, and when: what it has to say about itself.
+    pub heartbeat: Mutex<Option<(Moment, Heartbeat)>>,
 }
 
 /// Each counter has one writer, so it needs no locked instruction.
@@ -328,6 +331,11 @@ impl Io for Links {
         count(&self.counters.bytes_sent, queue.len() - before);
         if !std::mem::replace(&mut link.unflushed, true) {
             self.unflushed.push(token);
+        }
+        if let Message::Control(Control::Heartbeat(heartbeat)) = message
+            && let Ok(mut last) = self.counters.heartbeat.lock()
+        {
+            *last = Some((now(), heartbeat));
         }
     }
 

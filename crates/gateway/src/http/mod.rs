@@ -160,6 +160,7 @@ fn handle(
                     session: request.session.as_deref(),
                     key: request.key.as_deref(),
                     affinity: request.affinity.as_deref(),
+                    traceparent: request.traceparent,
                 };
                 gateway.call(ticket, call, io);
                 return Some(ticket);

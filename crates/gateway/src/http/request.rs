@@ -35,6 +35,7 @@ pub struct Request<'a> {
     pub session: Option<Cow<'a, str>>,
     pub key: Option<Cow<'a, str>>,
     pub affinity: Option<Cow<'a, str>>,
+    pub traceparent: Option<&'a str>,
     pub manner: Manner,
     pub body: Cow<'a, [u8]>,
 }
@@ -195,6 +196,8 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
             request.key = text(value);
         } else if is("hence-affinity") {
             request.affinity = text(value);
+        } else if is("traceparent") {
+            request.traceparent = str::from_utf8(value).ok();
         } else if is("connection") {
             request.manner.keep_alive = !has(b"close") && (request.manner.keep_alive || has(b"keep-alive"));
         } else if is("expect") {

@@ -136,7 +136,7 @@ impl Machine for Executor {
             };
             let barrier = (request.function == "hide").then_some(BARRIER);
             let stats = Stats { calls: 1, executors: 2, hits: 3, misses: 4 };
-            let answer = Answer { outcome, token: request.token, barrier, stats };
+            let answer = Answer { outcome, token: request.token, barrier, stats, spans: Vec::new() };
             io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer) }.into());
         }
         self.queue.front().map_or(Moment::NEVER, |&(done, ..)| done)

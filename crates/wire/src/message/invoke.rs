@@ -7,6 +7,7 @@ use causal::{Time, View};
 use lattice::{Json, Text, Write};
 use serde::{Deserialize, Serialize};
 
+use super::span::Span;
 use crate::Address;
 use crate::map::CodeId;
 
@@ -53,6 +54,8 @@ pub struct Request {
     /// The version of the gateway's roster.
     pub roster: u64,
     pub time_left: Duration,
+    /// Whether the answer is to carry spans.
+    pub traced: bool,
 }
 
 /// What a function did. For a mutation this is saved, and every retry gets it.
@@ -70,6 +73,7 @@ pub struct Answer {
     /// The gateway holds the answer until no gateway can start a request below this.
     pub barrier: Option<Time>,
     pub stats: Stats,
+    pub spans: Vec<Span>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -119,6 +123,7 @@ pub struct Scope {
     pub now: Time,
     pub guard: Option<u128>,
     pub roster: u64,
+    pub traced: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +135,7 @@ pub struct Returned {
     pub stats: Stats,
     /// Where it and its own callees ran.
     pub executors: Vec<Address>,
+    pub spans: Vec<Span>,
 }
 
 /// An app's code, ready to run: ES modules that import `hence`, and each other by name.
