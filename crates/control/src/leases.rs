@@ -57,6 +57,11 @@ pub struct Leases {
     fresh: VecDeque<(Moment, Time)>,
     frontier: Time,
     floor: Time,
+    /// Recent floors, and when the last grant below each will have run out.
+    aging: VecDeque<(Moment, Time)>,
+    /// Every grant that is still good carried this floor or a higher one. So a gateway that keeps
+    /// asking, but never hears, delays a barrier by no more than a dead one does.
+    aged_floor: Time,
     holders: Table<u64, Holder>,
 }
 
@@ -71,6 +76,8 @@ impl Leases {
             fresh: VecDeque::new(),
             frontier: Time::ZERO,
             floor: Time::ZERO,
+            aging: VecDeque::new(),
+            aged_floor: Time::ZERO,
             holders: Table::default(),
         }
     }
@@ -128,6 +135,7 @@ impl Leases {
 
         let forgotten_leases = causal::rules::holds(17) && now < self.started + self.lease;
         let lowest = self.holders.values().map(|holder| holder.floor).fold(self.floor, Time::min);
+        let lowest = if causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
         Some(Control::Grant {
             council,
             asked,
@@ -149,6 +157,10 @@ impl Leases {
         let now = io.now();
         while let Some((_, frontier)) = self.fresh.pop_front_if(|(ripe, _)| *ripe <= now) {
             self.floor = self.floor.max(frontier);
+            self.aging.push_back((now + self.lease, self.floor));
+        }
+        while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
+            self.aged_floor = floor;
         }
         let Probe::Sending { id, due } = &mut self.probe else { return Moment::NEVER };
         if now >= *due && self.frontier > Time::ZERO {

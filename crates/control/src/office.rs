@@ -153,6 +153,9 @@ impl Office {
         self.pulse.wall = self.census.wall(map, now);
         self.pulse.trim = placement::trim(map, &self.census.stores(map, now));
         self.placement_due = true;
+        if self.controllers_up(now).count() < self.majority() {
+            self.fleet.cut_off(now);
+        }
         self.library.tidy(map, registry, io);
 
         let council = self.census.present(Role::Controller, now).map(|attendee| &attendee.heartbeat);

@@ -64,6 +64,8 @@ pub struct Fleet {
     /// Calls reported since the last round.
     called: Vec<Text>,
     listening_since: Moment,
+    /// Until then it may be hearing some agents again and not yet others.
+    recovered: Moment,
     /// When the next round is, and the earliest that news may bring it forward to.
     due: Moment,
     rested: Moment,
@@ -72,7 +74,23 @@ pub struct Fleet {
 impl Fleet {
     pub fn new(controller: NodeId, now: Moment) -> Fleet {
         let (agents, apps, called) = Default::default();
-        Fleet { controller, agents, apps, called, listening_since: now, due: now, rested: now }
+        Fleet {
+            controller,
+            agents,
+            apps,
+            called,
+            listening_since: now,
+            recovered: now,
+            due: now,
+            rested: now,
+        }
+    }
+
+    /// Cut off from most controllers, it has likely missed calls, and another's plans.
+    pub fn cut_off(&mut self, now: Moment) {
+        self.apps.clear();
+        self.called.clear();
+        self.recovered = now + SILENCE;
     }
 
     pub fn due(&self) -> Moment {
@@ -147,7 +165,7 @@ impl Fleet {
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
         let heard_all = map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
-        if !heard_all && now < self.listening_since + SILENCE {
+        if now < self.recovered || (!heard_all && now < self.listening_since + SILENCE) {
             return Vec::new();
         }
         // If every agent is silent, the fault is more likely here.

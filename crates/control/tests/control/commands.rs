@@ -1,0 +1,105 @@
+use causal::Time;
+use hence_control::code_id;
+use wire::map::{AppKey, Function, Manifest, Role};
+use wire::message::admin::{Declined, Edit};
+use wire::message::control::{Change, Control};
+use wire::message::invoke::{Bundle, Invoke};
+use wire::{Message, Peer};
+
+use crate::cluster::{Cluster, deploy, ms, node};
+
+fn guarded_on(argument: &str) -> Manifest {
+    let function = Function { mutation: true, barrier: false, guard: Some(argument.into()) };
+    Manifest { functions: [("claim".into(), function)].into(), ..Manifest::default() }
+}
+
+#[test]
+fn an_edit_is_done_only_when_gateways_have_it_and_any_controller_sees_it_next() {
+    let mut cluster = Cluster::start();
+    let [first, second, _] = cluster.controllers;
+    cluster.world.partition(&[first], &[second]);
+    cluster.world.set_delay(first, cluster.world.host_of(cluster.gateways[1]), ms(200)..ms(201));
+    let map = cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+    assert_eq!(cluster.gateway(1).uplink.map(), Some(&map));
+
+    let key = AppKey { label: "k".into(), hash: [1; 32], made: Time::ZERO };
+    let map = cluster.edit(1, Edit::AddKey { app: "app".into(), key }).unwrap();
+    assert_eq!(map.apps["app"].keys.len(), 1);
+}
+
+#[test]
+fn a_guard_cannot_change_and_a_repeated_rollback_goes_back_once() {
+    let mut cluster = Cluster::start();
+    for code in ["one", "two", "three"] {
+        cluster.edit(0, deploy(code, guarded_on("handle"))).unwrap();
+    }
+    assert!(matches!(cluster.edit(0, deploy("four", guarded_on("user"))), Err(Declined::Invalid(_))));
+    for controller in 0..2 {
+        let rollback = Edit::Rollback { app: "app".into(), from: code_id(&Bundle::of("three")) };
+        assert_eq!(cluster.edit(controller, rollback).unwrap().apps["app"].code, code_id(&Bundle::of("two")));
+    }
+}
+
+#[test]
+fn a_proposal_takes_effect_once_though_the_first_controller_has_just_frozen() {
+    let mut cluster = Cluster::start();
+    cluster.world.pause(cluster.controllers[0]);
+    let before = cluster.registry.map();
+    let mut epoch = before.ledgers[0].clone();
+    epoch.number += 1;
+    for index in 0..3 {
+        let proposal = Control::Propose(Change::NextEpoch { ledger: 0, epoch: epoch.clone() });
+        cluster.world.send(cluster.client, Peer::At(cluster.controller(index)), proposal);
+    }
+    cluster.world.run_for(ms(60));
+    assert_eq!(cluster.gateway(0).uplink.map().unwrap().ledgers[0], epoch);
+    cluster.world.resume(cluster.controllers[0]);
+    cluster.world.run_for(ms(2000));
+    assert_eq!(cluster.registry.map().version, before.version + 1);
+}
+
+#[test]
+fn with_the_registry_down_a_restarted_controller_serves_code_and_refuses_edits() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+    cluster.world.run_for(ms(500));
+    cluster.registry.set_down(true);
+    cluster.world.kill(cluster.controllers[0]);
+    cluster.start_controller(0);
+    cluster.world.run_for(ms(500));
+
+    let answer =
+        cluster.exchange(cluster.controller(0), Invoke::AskCode(code_id(&Bundle::of("one"))), ms(1000));
+    assert!(matches!(answer, Some(Message::Invoke(Invoke::Code(_, Some(_))))));
+    assert!(matches!(cluster.edit(0, deploy("two", Manifest::default())), Err(Declined::NotNow(_))));
+    let waiting = cluster.status(1).roles.remove(0).report.waiting_for;
+    assert!(waiting.iter().any(|reason| reason.contains("registry")), "{waiting:?}");
+}
+
+#[test]
+fn a_removed_nodes_id_is_never_used_again() {
+    let mut cluster = Cluster::start();
+    let relay = |name| Edit::Join(node(name, &[(Role::Relay, "10.9.9.9:1".parse().unwrap())]));
+    let newest = |map: &wire::map::Map| *map.nodes.keys().last().unwrap();
+    let first = newest(&cluster.edit(0, relay("first")).unwrap());
+    assert_eq!(newest(&cluster.edit(1, relay("first")).unwrap()), first);
+    assert!(cluster.edit(1, relay("second")).is_err(), "the address is taken");
+    cluster.edit(2, Edit::Remove { node: first }).unwrap();
+    assert!(newest(&cluster.edit(0, relay("second")).unwrap()) > first);
+    assert!(cluster.edit(0, Edit::Remove { node: 7 }).is_err(), "it keeps a ledger");
+}
+
+#[test]
+fn a_minority_of_fast_clocks_does_not_move_the_pulse() {
+    let mut cluster = Cluster::start();
+    for host in [cluster.controllers[0], cluster.controllers[1], cluster.agents[0]] {
+        cluster.world.set_wall_error(host, 7200);
+    }
+    cluster.world.kill(cluster.controllers[0]);
+    cluster.start_controller(0);
+    for _ in 0..100 {
+        cluster.world.run_for(ms(20));
+        assert!(cluster.gateway(0).uplink.pulse().wall < world::GENESIS + ms(10_000));
+    }
+    assert!(cluster.gateway(0).uplink.pulse().wall > world::GENESIS);
+}

@@ -1,0 +1,179 @@
+use std::time::Duration;
+
+use hence_control::Launcher;
+use wire::Peer;
+use wire::map::{Manifest, Role};
+use wire::message::admin::{Command, Edit, Reply};
+use wire::message::control::{Control, Demand};
+
+use crate::cluster::{AGENT, CORES, Cluster, deploy, ms, node};
+
+impl Cluster {
+    fn scaled(min: u32, max: u32) -> Cluster {
+        let mut cluster = Cluster::start();
+        cluster.edit(0, deploy("code", Manifest::default())).unwrap();
+        cluster.scale(min, max);
+        cluster.load(0.0, ms(3000));
+        cluster
+    }
+
+    fn scale(&mut self, min: u32, max: u32) {
+        let edit = Edit::Scale { app: "app".into(), min: Some(min), max: Some(max), idle: Some(ms(5000)) };
+        self.edit(1, edit).unwrap();
+    }
+
+    /// Runs with calls that would keep this many cores busy. No executor can use more than one.
+    fn load(&mut self, cores: f32, span: Duration) {
+        let step = ms(10);
+        for _ in 0..span.div_duration_f32(step) as u32 {
+            let share = step.mul_f32((cores / self.running().max(1) as f32).clamp(0.001, 1.0));
+            for index in 0..3 {
+                self.launchers[index]
+                    .0
+                    .lock()
+                    .unwrap()
+                    .running
+                    .values_mut()
+                    .for_each(|(_, cpu)| *cpu += share);
+                // A real launcher wakes its agent.
+                self.world.drive(self.agents[index].address(AGENT), |_: &mut hence_control::Agent, _| {});
+                let demand = Demand { app: "app".into(), requests: (cores > 0.0).into(), held: 0 };
+                self.world.send(self.client, Peer::At(self.controller(index)), Control::Demand(demand));
+            }
+            self.world.run_for(step);
+        }
+    }
+
+    fn running(&self) -> usize {
+        self.launchers.iter().map(|launcher| launcher.0.lock().unwrap().running.len()).sum()
+    }
+
+    fn started(&self) -> usize {
+        self.launchers.iter().map(|launcher| launcher.0.lock().unwrap().started).sum()
+    }
+
+    fn serving(&self) -> usize {
+        self.roster().slots.iter().flatten().count()
+    }
+}
+
+#[test]
+fn the_fleet_follows_the_load_from_zero_and_back() {
+    let mut cluster = Cluster::scaled(0, 100);
+    assert_eq!(cluster.running(), 0);
+    cluster.load(0.5, ms(40));
+    assert_eq!(cluster.serving(), 1);
+    cluster.load(0.5, ms(3000));
+    assert_eq!(cluster.serving(), 1);
+
+    cluster.load(5.0, ms(3000));
+    assert!((7..=12).contains(&cluster.serving()), "{}", cluster.serving());
+    cluster.load(500.0, ms(3000));
+    assert_eq!(cluster.serving(), 3 * CORES as usize);
+    cluster.load(1.0, ms(15_000));
+    assert_eq!(cluster.serving(), 2);
+    cluster.load(0.0, ms(8000));
+    assert_eq!((cluster.serving(), cluster.running()), (0, 0));
+}
+
+#[test]
+fn shrinking_keeps_the_first_slots_and_takes_executors_off_the_roster_before_draining_them() {
+    let mut cluster = Cluster::scaled(300, 300);
+    let before = cluster.roster();
+    assert_eq!(cluster.serving(), 300);
+    cluster.scale(30, 30);
+    for _ in 0..150 {
+        cluster.load(0.0, ms(100));
+        assert!(cluster.gateway(0).rosters.last().unwrap().slots.len() <= cluster.running());
+    }
+    assert_eq!((&cluster.roster().slots[..], cluster.running()), (&before.slots[..30], 30));
+}
+
+#[test]
+fn a_dead_executor_is_replaced_without_a_controller_or_a_new_roster() {
+    let mut cluster = Cluster::scaled(6, 6);
+    let rosters = cluster.gateway(0).rosters.len();
+    cluster.controllers.into_iter().for_each(|host| cluster.world.kill(host));
+    let victim = *cluster.launchers[1].0.lock().unwrap().running.keys().next().unwrap();
+    cluster.launchers[1].kill(victim);
+    cluster.load(0.0, ms(20));
+    assert_eq!((cluster.running(), cluster.started(), cluster.gateway(0).rosters.len()), (6, 7, rosters));
+}
+
+#[test]
+fn an_executor_that_neither_answers_nor_runs_is_replaced() {
+    let mut cluster = Cluster::scaled(1, 1);
+    cluster.world.run_for(ms(10_000));
+    assert_eq!((cluster.running(), cluster.started()), (1, 2));
+}
+
+#[test]
+fn controllers_that_die_freeze_or_are_cut_off_disturb_no_executor() {
+    let mut cluster = Cluster::scaled(0, 100);
+    cluster.load(4.0, ms(15_000));
+    let (roster, started, seen) = (cluster.roster(), cluster.started(), cluster.gateway(0).rosters.len());
+    for index in 0..3 {
+        let host = cluster.controllers[index];
+        cluster.world.kill(host);
+        cluster.load(4.0, ms(1000));
+        cluster.start_controller(index);
+        cluster.load(4.0, ms(2000));
+        cluster.world.pause(host);
+        cluster.load(4.0, ms(3000));
+        cluster.world.resume(host);
+        cluster.load(4.0, ms(2000));
+        cluster.world.isolate(&[host]);
+        cluster.load(4.0, ms(3000));
+        cluster.world.heal();
+        cluster.load(4.0, ms(2000));
+    }
+    assert_eq!(cluster.started(), started);
+    assert!(cluster.gateway(0).rosters[seen..].iter().all(|later| *later == roster));
+}
+
+#[test]
+fn a_dead_agents_slots_go_to_the_others_and_come_back_without_a_gap() {
+    let mut cluster = Cluster::scaled(9, 9);
+    cluster.world.kill(cluster.agents[0]);
+    cluster.launchers[0] = Default::default();
+    cluster.load(0.0, ms(1000));
+    let dead = cluster.agents[0].address(0).ip();
+    assert_eq!(cluster.roster().slots.iter().flatten().filter(|address| address.ip() != dead).count(), 9);
+
+    let seen = cluster.gateway(0).rosters.len();
+    cluster.start_agent(0);
+    cluster.load(0.0, ms(8000));
+    assert!(cluster.launchers.iter().all(|launcher| launcher.0.lock().unwrap().running.len() == 3));
+    assert!(
+        cluster.gateway(0).rosters[seen..].iter().all(|roster| roster.slots.iter().flatten().count() == 9)
+    );
+}
+
+#[test]
+fn ports_in_use_are_skipped_and_logs_are_read_once() {
+    let mut cluster = Cluster::scaled(0, 3);
+    cluster.launchers[0].0.lock().unwrap().ports_in_use = (100..105).collect();
+    cluster.scale(3, 3);
+    cluster.load(0.0, ms(500));
+    assert_eq!(cluster.serving(), 3);
+    for (after, expected) in [(0, 1), (1, 0)] {
+        let reply =
+            cluster.command(cluster.agents[0].address(AGENT), Command::Logs { app: "app".into(), after });
+        assert!(matches!(reply, Ok(Reply::Logs { lines, next: 1 }) if lines.len() == expected));
+    }
+}
+
+#[test]
+fn executors_move_to_a_new_relay_without_a_gap() {
+    let mut cluster = Cluster::scaled(6, 6);
+    let (relay, seen) = ("10.9.9.9:1".parse().unwrap(), cluster.gateway(0).rosters.len());
+    cluster.edit(0, Edit::Join(node("relay", &[(Role::Relay, relay)]))).unwrap();
+    cluster.load(0.0, ms(4000));
+    assert_eq!((cluster.running(), cluster.started()), (6, 12));
+    for launcher in &cluster.launchers {
+        assert!(launcher.0.lock().unwrap().running.values().all(|(launch, _)| launch.relays == [relay]));
+    }
+    assert!(
+        cluster.gateway(0).rosters[seen..].iter().all(|roster| roster.slots.iter().flatten().count() == 6)
+    );
+}

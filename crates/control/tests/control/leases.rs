@@ -1,0 +1,122 @@
+use std::time::Duration;
+
+use causal::Time;
+use hence_control::Controller;
+use wire::Message;
+use wire::map::Role;
+use wire::message::admin::Edit;
+use wire::message::control::Control;
+
+use crate::cluster::{CONTROLLER, Cluster, ms, node};
+use crate::stand_ins::Ledger;
+
+struct Grant {
+    floor: Time,
+    cleared: Time,
+}
+
+impl Cluster {
+    fn renew_under(&mut self, council: u64, holder: u64, floor: Time) -> Option<Grant> {
+        let renew = Control::Renew { holder, council, asked: wire::Moment(0), floor };
+        match self.exchange(self.controller(0), renew, ms(20))? {
+            Message::Control(Control::Grant { floor, cleared, .. }) => Some(Grant { floor, cleared }),
+            other => panic!("not a grant: {other:?}"),
+        }
+    }
+
+    fn renew(&mut self, holder: u64, floor: Time) -> Option<Grant> {
+        self.renew_under(self.registry.map().council(), holder, floor)
+    }
+
+    /// How long it takes a gateway that keeps up to see the present time cleared.
+    fn barrier(&mut self, mut meanwhile: impl FnMut(&mut Cluster)) -> Duration {
+        let stamp = self.world.inspect::<Ledger>(self.ledger).unwrap().closed + ms(1);
+        let (began, mut floor) = (self.world.now(), Time::ZERO);
+        while self.world.now() < began + ms(5000) {
+            meanwhile(self);
+            match self.renew(0, floor) {
+                Some(grant) if grant.cleared >= stamp => return self.world.now() - began,
+                Some(grant) => floor = grant.floor,
+                None => {}
+            }
+            self.world.run_for(ms(10));
+        }
+        panic!("the barrier never cleared");
+    }
+
+    fn restart_first_controller(&mut self) {
+        self.world.kill(self.controllers[0]);
+        self.start_controller(0);
+    }
+}
+
+#[test]
+fn a_barrier_is_quick_unless_it_must_outlast_a_silent_holder() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.barrier(|_| {}) < ms(100));
+    cluster.renew(1, Time::ZERO).unwrap();
+    assert!((ms(1000)..ms(1400)).contains(&cluster.barrier(|_| {})));
+}
+
+#[test]
+fn a_holder_that_asks_but_never_hears_does_not_block_barriers() {
+    let mut cluster = Cluster::start();
+    let waited = cluster.barrier(|cluster| assert!(cluster.renew(1, Time::ZERO).is_some()));
+    assert!((ms(1000)..ms(1400)).contains(&waited), "{waited:?}");
+}
+
+#[test]
+fn a_restarted_controller_outlasts_the_leases_that_it_has_forgotten() {
+    let mut cluster = Cluster::start();
+    cluster.renew(1, Time::ZERO).unwrap();
+    cluster.restart_first_controller();
+    assert!(cluster.barrier(|_| {}) >= ms(1000));
+}
+
+#[test]
+fn a_restarted_controller_grants_no_floor_below_what_it_cleared() {
+    let mut cluster = Cluster::start();
+    let cleared = cluster.renew(0, Time::ZERO).unwrap().cleared;
+    cluster.world.drive(cluster.ledger, |ledger: &mut Ledger, _| {
+        (ledger.deposed, ledger.closed) = (true, cleared - ms(500))
+    });
+    cluster.restart_first_controller();
+    cluster.world.run_for(ms(3000));
+    assert!(cluster.renew(1, Time::ZERO).is_none());
+
+    cluster.world.drive(cluster.ledger, |ledger: &mut Ledger, _| ledger.deposed = false);
+    cluster.world.run_for(ms(200));
+    assert!(cluster.renew(1, Time::ZERO).unwrap().floor >= cleared);
+}
+
+#[test]
+fn a_controller_that_restarts_while_the_registry_is_down_grants_again() {
+    let mut cluster = Cluster::start();
+    cluster.registry.set_down(true);
+    cluster.restart_first_controller();
+    cluster.world.run_for(ms(1000));
+    assert!(cluster.renew(0, Time::ZERO).is_some());
+}
+
+#[test]
+fn the_council_changes_only_a_lease_after_the_last_change() {
+    let mut cluster = Cluster::start();
+    let first_council = cluster.registry.map().council();
+    let mut admitted = Vec::new();
+    for name in ["c4", "c5"] {
+        let host = cluster.world.add_host(name);
+        let map =
+            cluster.edit(0, Edit::Join(node(name, &[(Role::Controller, host.address(CONTROLLER))]))).unwrap();
+        admitted.push(cluster.world.now());
+        let identity = cluster.identity(*map.nodes.keys().last().unwrap());
+        cluster.world.start(
+            host,
+            host.address(CONTROLLER),
+            Controller::new(identity, cluster.registry.client()),
+        );
+    }
+    assert!(admitted[1] - admitted[0] > ms(1000));
+    cluster.world.run_for(ms(200));
+    assert!(cluster.renew_under(first_council, 0, Time::ZERO).is_none());
+    assert!(cluster.renew(0, Time::ZERO).is_some());
+}

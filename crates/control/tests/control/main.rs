@@ -1,0 +1,7 @@
+//! Controllers and agents in a simulated world, with stand-ins for every other role.
+
+mod cluster;
+mod commands;
+mod fleet;
+mod leases;
+mod stand_ins;

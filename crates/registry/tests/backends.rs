@@ -1,0 +1,147 @@
+//! One contract for both real backends. The etcd tests start Debian's `etcd-server`.
+#![allow(clippy::disallowed_methods)]
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
+
+use hence_registry::{Backend, EtcdConfig, Location, Tls, open};
+use wire::map::{CodeId, Map};
+use wire::message::invoke::Bundle;
+
+fn first_map() -> Map {
+    let (settings, nodes, ledgers, ranges, apps) = Default::default();
+    Map { version: 1, secret: [0; 32], settings, nodes, ledgers, ranges, apps }
+}
+
+/// Counts one for `writer` in the map's secret.
+fn count(backend: &dyn Backend, writer: usize) {
+    loop {
+        let mut map = backend.read().unwrap().unwrap();
+        (map.version, map.secret[writer]) = (map.version + 1, map.secret[writer] + 1);
+        if backend.swap(&map).unwrap() {
+            return;
+        }
+    }
+}
+
+fn keeps_the_contract(location: &Location) {
+    let backend = open(location).unwrap();
+    assert_eq!(backend.read().unwrap(), None);
+    assert!(!backend.swap(&Map { version: 5, ..first_map() }).unwrap());
+    assert!(backend.create(&first_map()).unwrap());
+    assert!(!backend.create(&Map { secret: [1; 32], ..first_map() }).unwrap());
+    assert_eq!(backend.newer_than(1).unwrap(), None);
+
+    std::thread::scope(|scope| {
+        for writer in 0..3 {
+            let backend = open(location).unwrap();
+            scope.spawn(move || (0..10).for_each(|_| count(&*backend, writer)));
+        }
+    });
+    let map = backend.read().unwrap().unwrap();
+    assert_eq!((map.version, &map.secret[..3]), (31, &[10; 3][..]));
+
+    let large = Bundle::of("é".repeat(1 << 20));
+    assert_eq!(backend.code(CodeId(7)).unwrap(), None);
+    backend.put_code(CodeId(7), &large).unwrap();
+    assert!(backend.code(CodeId(7)).unwrap() == Some(large));
+}
+
+#[test]
+fn a_folder_keeps_the_contract() {
+    let folder = tempfile::tempdir().unwrap();
+    keeps_the_contract(&Location::File(folder.path().join("registry")));
+}
+
+struct Etcd {
+    members: Vec<Child>,
+    config: EtcdConfig,
+}
+
+fn free_address() -> String {
+    static TRIED: AtomicU16 = AtomicU16::new(0);
+    let next = || 24_000 + (std::process::id() % 200) as u16 * 20 + TRIED.fetch_add(1, Ordering::Relaxed);
+    std::iter::repeat_with(|| format!("127.0.0.1:{}", next()))
+        .find(|at| TcpListener::bind(at).is_ok())
+        .unwrap()
+}
+
+impl Etcd {
+    fn start(size: usize, folder: &Path, tls: Option<Tls>) -> Etcd {
+        let endpoints: Vec<String> = (0..size).map(|_| free_address()).collect();
+        let peers: Vec<String> = (0..size).map(|_| format!("http://{}", free_address())).collect();
+        let all: Vec<String> = peers.iter().enumerate().map(|(name, url)| format!("{name}={url}")).collect();
+        let start = |name: usize| {
+            let url = format!("{}://{}", if tls.is_some() { "https" } else { "http" }, endpoints[name]);
+            let mut etcd = Command::new("etcd");
+            etcd.current_dir(folder).stderr(Stdio::null());
+            etcd.args(["--name", &name.to_string(), "--initial-cluster", &all.join(",")]);
+            etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+            etcd.args(["--listen-peer-urls", &peers[name], "--initial-advertise-peer-urls", &peers[name]]);
+            if let Some(Tls { ca, certificate, key }) = &tls {
+                etcd.arg("--client-cert-auth").arg("--trusted-ca-file").arg(ca);
+                etcd.arg("--cert-file").arg(certificate).arg("--key-file").arg(key);
+            }
+            etcd.spawn().expect("these tests need etcd: apt install etcd-server")
+        };
+        let members = (0..size).map(start).collect();
+        let etcd = Etcd { members, config: EtcdConfig { endpoints, cluster: "one".into(), tls } };
+        etcd.await_quorum();
+        etcd
+    }
+
+    fn await_quorum(&self) {
+        let (backend, began) = (open(&Location::Etcd(self.config.clone())).unwrap(), Instant::now());
+        while let Err(error) = backend.read() {
+            assert!(began.elapsed() < Duration::from_secs(60), "{error}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        self.members.iter_mut().for_each(|member| drop(member.kill().and_then(|()| member.wait())));
+    }
+}
+
+#[test]
+fn etcd_keeps_the_contract_for_two_clusters_and_outlives_a_member() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = Etcd::start(3, folder.path(), None);
+    keeps_the_contract(&Location::Etcd(etcd.config.clone()));
+    etcd.members[0].kill().unwrap();
+    etcd.members[0].wait().unwrap();
+    etcd.await_quorum();
+    keeps_the_contract(&Location::Etcd(EtcdConfig { cluster: "two".into(), ..etcd.config.clone() }));
+}
+
+#[test]
+fn etcd_over_mutual_tls_keeps_the_contract_and_refuses_strangers() {
+    let folder = tempfile::tempdir().unwrap();
+    let credentials = |name: &str| {
+        let issued = net::tls::Authority::generate().unwrap().issue(name, &["127.0.0.1".into()]).unwrap();
+        let write = |part: &str, pem: &str| {
+            let path = folder.path().join(format!("{name}.{part}"));
+            std::fs::write(&path, pem).map(|()| path).unwrap()
+        };
+        Tls {
+            ca: write("ca", &issued.authority),
+            certificate: write("crt", &issued.certificate),
+            key: write("key", &issued.key),
+        }
+    };
+    let own = credentials("own");
+    let stranger = Tls { ca: own.ca.clone(), ..credentials("stranger") };
+    let etcd = Etcd::start(1, folder.path(), Some(own));
+    keeps_the_contract(&Location::Etcd(etcd.config.clone()));
+    assert!(
+        open(&Location::Etcd(EtcdConfig { tls: Some(stranger), ..etcd.config.clone() }))
+            .unwrap()
+            .read()
+            .is_err()
+    );
+}
