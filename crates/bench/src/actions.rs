@@ -1,0 +1,270 @@
+//! What a user does on one arrival, and what each answer must then look like.
+
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use serde_json::{Value, json};
+
+use crate::anomaly::{Anomaly, Kind};
+use crate::audit::Expected;
+use crate::client::{Miss, new_key};
+use crate::http::{Request, Response};
+use crate::lane::Lane;
+use crate::mix::Action;
+use crate::page::{self, Counts, Shown, THREAD_LENGTH, TIMELINE_LENGTH};
+use crate::population::STARS;
+use crate::report::Class;
+use crate::session::{Post, Session};
+use crate::text::{self, Nonce};
+
+/// How many posts of a timeline the user may go on to act on.
+const IN_VIEW: usize = 4;
+
+/// A visit ends early with an anomaly, or with `None` if a request was missed.
+pub type Outcome<T = ()> = Result<T, Option<Anomaly>>;
+
+pub struct Visit<'a> {
+    pub lane: &'a Lane,
+    pub session: &'a mut Session,
+    pub rng: Rng,
+    /// When the next request should have been sent.
+    pub due: Instant,
+}
+
+impl Visit<'_> {
+    pub async fn act(mut self, action: Action) -> Outcome {
+        let post = if action.needs_post() { self.choose_post(action) } else { None };
+        match (action, post) {
+            (Action::Post, _) => self.post().await,
+            (Action::Follow | Action::Unfollow, _) => self.change_follows(action).await,
+            (Action::Thread, Some(post)) => self.thread(&post, None).await,
+            (Action::React, Some(post)) => self.react(&post).await,
+            (Action::Reply, Some(post)) => self.reply(&post).await,
+            (Action::Hide | Action::Block, Some(post)) => self.be_shut_out(action, &post).await,
+            (Action::Page, _) => self.timeline(Action::Page, None).await,
+            // A user with nothing in view to act on looks for something.
+            _ => self.timeline(Action::Timeline, None).await,
+        }
+    }
+
+    fn choose_post(&mut self, action: Action) -> Option<Post> {
+        let private = Class::of(action) == Class::Barrier;
+        if !private && self.rng.f64() < self.lane.args.traffic.viral_share {
+            return self.rng.choice(&self.lane.viral).cloned();
+        }
+        let post = self.rng.choice(&self.session.in_view)?;
+        let may_shut_out = post.author >= STARS && post.author != self.session.user;
+        (!private || may_shut_out).then(|| post.clone())
+    }
+
+    /// `own` is a post that the user has just made.
+    async fn timeline(&mut self, action: Action, own: Option<&str>) -> Outcome {
+        let response = self.send(action, json!({"user": self.session.name})).await?;
+        let items = page::timeline(response.body())?;
+        if let Some(own) = own {
+            self.find_own(own, &items, TIMELINE_LENGTH)?;
+        }
+        self.observe(&items)?;
+        let (user, population) = (self.session.user, &self.lane.population);
+        let circle = population.circle(user);
+        let author = |item: &Shown| {
+            let known = population.number(item.author).filter(|&by| by == user || circle.contains(by));
+            known.ok_or_else(|| Kind::Stranger.because(format!("user {user} is shown {}", item.author)))
+        };
+        let authors = items.iter().map(author).collect::<Result<Vec<_>, _>>()?;
+        self.session.in_view.clear();
+        for _ in 0..IN_VIEW.min(items.len()) {
+            let place = self.rng.usize(..items.len());
+            let Shown { id, nonce, counts, .. } = items[place];
+            self.session.in_view.push(Post { id: id.into(), author: authors[place], nonce, counts });
+        }
+        Ok(())
+    }
+
+    /// `own` is a reply that the user has just made.
+    async fn thread(&mut self, post: &Post, own: Option<&str>) -> Outcome {
+        let response = self.send(Action::Thread, json!({"user": self.session.name, "post": post.id})).await?;
+        let Some(thread) = page::thread(response.body(), &post.id)? else {
+            return Err(self.vanished(&post.id));
+        };
+        if let Some(own) = own {
+            // Replies that are hidden from this user may take up places among the newest.
+            let hidden = (thread.post.counts.replies as usize).saturating_sub(thread.replies.len());
+            self.find_own(own, &thread.replies, THREAD_LENGTH.saturating_sub(hidden))?;
+        }
+        self.observe(&thread.replies)?;
+        Ok(self.observe(&[thread.post])?)
+    }
+
+    /// A post just made must be listed, unless a full page of newer ones has pushed it out.
+    fn find_own(&self, own: &str, items: &[Shown], full: usize) -> Result<(), Anomaly> {
+        let is_older = |item: &Shown| item.nonce.run() != self.lane.run || self.session.has_seen(item);
+        let pushed_out = items.len() >= full && !items.iter().any(is_older);
+        if pushed_out || items.iter().any(|item| item.id == own) {
+            return Ok(());
+        }
+        Err(Kind::OwnWriteMissing.because(format!("{} does not see {own}", self.session.name)))
+    }
+
+    fn observe(&mut self, items: &[Shown]) -> Result<(), Anomaly> {
+        let tallies = &mut self.lane.report.borrow_mut().tallies;
+        for item in items {
+            let Some(tally) = tallies.get_mut(&item.digest) else { continue };
+            tally.saw(item.counts);
+            // A lone lane knows all that was sent, so it can catch a count that is too high only for a while.
+            if self.lane.part.count == 1 {
+                tally.check()?;
+            }
+        }
+        self.session.observe(items)
+    }
+
+    async fn post(&mut self) -> Outcome {
+        let (nonce, text) = self.compose("");
+        let response = self.send(Action::Post, json!({"user": self.session.name, "text": text})).await?;
+        let id = page::created(response.body())?;
+        self.expect(Expected::Present { id: id.into(), nonce });
+        if self.rereads() { self.timeline(Action::Timeline, Some(id)).await } else { Ok(()) }
+    }
+
+    async fn reply(&mut self, parent: &Post) -> Outcome {
+        let (nonce, text) = self.compose(&parent.id);
+        let arguments = json!({"user": self.session.name, "parent": parent.id, "text": text});
+        let response = self.add_to(parent, Counts::REPLY, Action::Reply, arguments).await?;
+        let id = page::created(response.body())?;
+        self.expect(Expected::Present { id: id.into(), nonce });
+        if self.rereads() { self.thread(parent, Some(id)).await } else { Ok(()) }
+    }
+
+    async fn react(&mut self, post: &Post) -> Outcome {
+        let arguments = json!({"user": self.session.name, "post": post.id});
+        self.add_to(post, Counts::REACTION, Action::React, arguments).await?;
+        if self.rereads() { self.thread(post, None).await } else { Ok(()) }
+    }
+
+    async fn add_to(&mut self, post: &Post, added: Counts, action: Action, arguments: Value) -> Outcome<Response> {
+        self.lane.tally(post, |tally| tally.sent = tally.sent.plus(added));
+        let response = self.send(action, arguments).await?;
+        // Other lanes begin to audit at a fixed time, however late this one's answers are.
+        if Instant::now() < self.lane.end + Duration::from_millis(500) {
+            self.lane.tally(post, |tally| tally.acknowledged = tally.acknowledged.plus(added));
+        }
+        self.session.added(post, added);
+        Ok(response)
+    }
+
+    async fn change_follows(&mut self, action: Action) -> Outcome {
+        let (user, circle) = (&self.session.name, self.lane.population.circle(self.session.user));
+        let mut pick = |accounts: &[u32]| self.lane.population.name(accounts[self.rng.usize(..accounts.len())]);
+        let arguments = match action {
+            Action::Follow => json!({"user": user, "targets": [pick(circle.prospects())]}),
+            _ => json!({"user": user, "target": pick(circle.followed())}),
+        };
+        self.send(action, arguments).await.map(drop)
+    }
+
+    /// The post's author hides it from this user, or blocks them, and the user looks again at once.
+    async fn be_shut_out(&mut self, action: Action, post: &Post) -> Outcome {
+        let (author, user) = (self.lane.population.name(post.author), self.session.name.clone());
+        let arguments = match action {
+            Action::Hide => json!({"user": author, "post": post.id, "from": user}),
+            _ => json!({"user": author, "target": user}),
+        };
+        self.session.in_view.retain(|other| other.author != post.author);
+        // The user keeps the token from before, so that only the barrier can make the next look right.
+        let token = self.session.token.clone();
+        self.send(action, arguments).await.inspect_err(|_| self.session.unsure = true)?;
+        self.session.token = token;
+        match action {
+            Action::Hide => self.session.hide(&post.id),
+            _ => self.session.block(author),
+        }
+        self.expect(Expected::Hidden { id: post.id.clone(), from: user.clone() });
+        self.session.gateway = self.rng.u32(..);
+        let response = self.send(Action::Thread, json!({"user": user, "post": post.id})).await?;
+        match page::thread(response.body(), &post.id)? {
+            Some(_) => Err(Some(Kind::Privacy.because(format!("{user} opens {} after a barrier", post.id)))),
+            None => Ok(()),
+        }
+    }
+
+    /// Sends one request of this session, times it, and wants a 200.
+    async fn send(&mut self, action: Action, arguments: Value) -> Outcome<Response> {
+        let (lane, class) = (self.lane, Class::of(action));
+        let (arguments, due) = (arguments.to_string(), self.due);
+        let answer = self.attempt(action, &arguments).await;
+        self.due = Instant::now();
+        lane.record(class, due, answer.is_ok().then(|| self.due - due));
+        let totals = &mut lane.report.borrow_mut().totals;
+        let mut response = answer.map_err(|miss| {
+            match miss {
+                Miss::Refused => totals.refused += 1,
+                Miss::Unanswered(_) => totals.unanswered += 1,
+            }
+            None
+        })?;
+        if lane.window(due).is_some() {
+            totals.stats += response.stats;
+            totals.answer_bytes += response.body().len() as u64;
+        }
+        match response.status {
+            200 => self.session.token = std::mem::take(&mut response.token),
+            422 if self.session.unsure => return Err(None),
+            status => {
+                let detail = format!("{status} {} to {action:?} {arguments}", response.text());
+                return Err(Some(Kind::UnexpectedStatus.because(detail)));
+            }
+        }
+        Ok(response)
+    }
+
+    /// Decides the route and the key, and sometimes sends a write twice at once.
+    async fn attempt(&mut self, action: Action, arguments: &str) -> Result<Response, Miss> {
+        let (lane, traffic) = (self.lane, &self.lane.args.traffic);
+        let (key, patience) = match Class::of(action) {
+            Class::Read => (String::new(), Duration::from_millis(500)),
+            Class::Write => (new_key(), Duration::from_millis(1500)),
+            _ => (new_key(), Duration::from_secs(5)),
+        };
+        let Session { name, token, gateway, .. } = &mut *self.session;
+        let request = Request { function: action.function(), arguments, token, key: &key, affinity: name };
+        let elsewhere = self.rng.u32(..);
+        let rerouted = async || {
+            let affinity = &elsewhere.to_string();
+            lane.client.call(Request { affinity, ..request }, &mut { elsewhere }, patience).await
+        };
+        if !key.is_empty() && self.rng.f64() < traffic.duplicate {
+            let both = Box::pin(async { tokio::join!(lane.client.call(request, gateway, patience), rerouted()) });
+            let (first, second) = both.await;
+            if let (Ok(first), Ok(second)) = (&first, &second)
+                && (first.status, first.body()) != (second.status, second.body())
+            {
+                lane.note(Kind::DuplicateDiffers.because(format!("{key}: {}, {}", first.text(), second.text())));
+            }
+            first.or(second)
+        } else if self.rng.f64() < traffic.reroute {
+            Box::pin(rerouted()).await
+        } else {
+            lane.client.call(request, gateway, patience).await
+        }
+    }
+
+    fn compose(&self, parent: &str) -> (Nonce, String) {
+        // Not from the seed, which a later run may share.
+        let nonce = Nonce::new(self.lane.run, fastrand::u64(..));
+        (nonce, text::compose(nonce, &self.session.name, parent, self.lane.args.data.text_bytes))
+    }
+
+    fn rereads(&mut self) -> bool {
+        self.rng.f64() < self.lane.args.traffic.reread
+    }
+
+    fn expect(&self, expected: Expected) {
+        self.lane.written.borrow_mut().add(expected);
+    }
+
+    fn vanished(&self, id: &str) -> Option<Anomaly> {
+        let session = &self.session;
+        (!session.unsure).then(|| Kind::Vanished.because(format!("{} no longer sees {id}", session.name)))
+    }
+}

@@ -1,0 +1,89 @@
+//! Retries, as the contract asks of a client: the same key again, at any gateway.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+
+use crate::Target;
+use crate::http::{Gateway, Request, Response};
+
+/// The longest that the platform works on a request.
+const GIVE_UP: Duration = Duration::from_secs(30);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// Why a request has no final answer. Whether it was applied is unknown.
+#[derive(Debug)]
+pub enum Miss {
+    /// A 429. Sending it again would only add to the load that caused it.
+    Refused,
+    /// With the last attempt's trouble.
+    Unanswered(String),
+}
+
+pub struct Client {
+    gateways: Vec<Gateway>,
+    pub retries: Cell<u64>,
+}
+
+impl Client {
+    pub fn new(target: &Target, connections: usize) -> Result<Client> {
+        Ok(Client { gateways: Gateway::all(target, connections)?, retries: Cell::new(0) })
+    }
+
+    /// Tries `gateway` (any number) first, and leaves there the one that answered.
+    /// An attempt is abandoned after `patience`, which then doubles.
+    pub async fn call(
+        &self,
+        request: Request<'_>,
+        gateway: &mut u32,
+        mut patience: Duration,
+    ) -> Result<Response, Miss> {
+        let deadline = Instant::now() + GIVE_UP;
+        let mut pause = Duration::ZERO;
+        loop {
+            let attempt = self.gateways[*gateway as usize % self.gateways.len()].send(request);
+            let trouble = match tokio::time::timeout(patience, attempt).await {
+                Ok(Ok(response)) if response.status == 429 => return Err(Miss::Refused),
+                Ok(Ok(response)) if response.status < 500 => return Ok(response),
+                Ok(Ok(response)) => format!("{} {}", response.status, response.text()),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => {
+                    patience *= 2;
+                    "timed out".to_owned()
+                }
+            };
+            if Instant::now() >= deadline {
+                return Err(Miss::Unanswered(trouble));
+            }
+            self.retries.set(self.retries.get() + 1);
+            *gateway = gateway.wrapping_add(fastrand::u32(1..self.gateways.len().max(2) as u32));
+            tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
+            pause = (pause * 2 + Duration::from_millis(10)).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// For work that is not timed and must succeed: waits out refusals, and wants a 200.
+    pub async fn insist(&self, request: Request<'_>) -> Result<Response> {
+        let deadline = Instant::now() + GIVE_UP * 4;
+        let function = request.function;
+        loop {
+            match self.call(request, &mut fastrand::u32(..), GIVE_UP / 3).await {
+                Ok(response) if response.status == 200 => return Ok(response),
+                Ok(response) => bail!("`{function}` answered {} {}", response.status, response.text()),
+                Err(Miss::Unanswered(trouble)) => bail!("`{function}` got no answer: {trouble}"),
+                Err(Miss::Refused) if Instant::now() > deadline => bail!("`{function}` is always refused"),
+                Err(Miss::Refused) => tokio::time::sleep(LONGEST_PAUSE.mul_f64(fastrand::f64())).await,
+            }
+        }
+    }
+
+    /// Insists on a call outside any session.
+    pub async fn ask(&self, function: &str, arguments: &str) -> Result<Response> {
+        self.insist(Request { function, arguments, key: &new_key(), ..Request::default() }).await
+    }
+}
+
+pub fn new_key() -> String {
+    uuid::Uuid::now_v7().to_string()
+}

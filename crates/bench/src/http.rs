@@ -1,0 +1,232 @@
+//! One attempt at one call, over kept-alive HTTP/1.1.
+//!
+//! A driver has to outrun the cluster that it measures on a fraction of the cores, so this is the
+//! least client that the contract allows: one write, usually one read, and no header map.
+
+use std::cell::RefCell;
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+
+use crate::Target;
+
+/// Room for a typical page, so that it arrives in one read.
+const FIRST_READ: usize = 16 << 10;
+const LARGEST_ANSWER: usize = 64 << 20;
+
+/// A call. Headers that are empty are not sent.
+#[derive(Clone, Copy, Default)]
+pub struct Request<'a> {
+    pub function: &'a str,
+    pub arguments: &'a str,
+    pub token: &'a str,
+    pub key: &'a str,
+    pub affinity: &'a str,
+}
+
+pub struct Response {
+    pub status: u16,
+    /// Empty if the answer had none.
+    pub token: String,
+    pub stats: Stats,
+    bytes: Vec<u8>,
+    body_start: usize,
+}
+
+impl Response {
+    pub fn body(&self) -> &[u8] {
+        &self.bytes[self.body_start..]
+    }
+
+    pub fn text(&self) -> String {
+        String::from_utf8_lossy(self.body()).into_owned()
+    }
+}
+
+/// The `Hence-Stats` header, or a sum of them.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub struct Stats {
+    pub calls: u64,
+    pub executors: u64,
+    pub hits: u64,
+    pub misses: u64,
+}
+
+impl Stats {
+    fn parse(header: &str) -> Stats {
+        let mut stats = Stats::default();
+        for (name, value) in header.split(',').filter_map(|pair| pair.trim().split_once('=')) {
+            let field = match name {
+                "calls" => &mut stats.calls,
+                "executors" => &mut stats.executors,
+                "hits" => &mut stats.hits,
+                "misses" => &mut stats.misses,
+                _ => continue,
+            };
+            *field = value.parse().unwrap_or(0);
+        }
+        stats
+    }
+}
+
+impl std::ops::AddAssign for Stats {
+    fn add_assign(&mut self, other: Stats) {
+        self.calls += other.calls;
+        self.executors += other.executors;
+        self.hits += other.hits;
+        self.misses += other.misses;
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+
+/// One thread's connections to one gateway.
+pub struct Gateway {
+    address: String,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    app: String,
+    fixed_headers: String,
+    idle: RefCell<Vec<Box<dyn Stream>>>,
+    places: Semaphore,
+}
+
+impl Gateway {
+    /// All the target's gateways, sharing `connections` between them. Nothing is opened yet.
+    pub fn all(target: &Target, connections: usize) -> Result<Vec<Gateway>> {
+        ensure!(!target.urls.is_empty(), "no gateway is known: pass --url");
+        let each = connections.div_ceil(target.urls.len()).max(16);
+        target.urls.iter().map(|url| Gateway::new(target, url, each)).collect()
+    }
+
+    fn new(target: &Target, url: &str, connections: usize) -> Result<Gateway> {
+        let key = target.key.as_deref().context("no key is known: pass --key (see `hence key`)")?;
+        let (secure, authority) = match url.trim_end_matches('/').split_once("://") {
+            Some(("http", authority)) => (false, authority),
+            Some(("https", authority)) => (true, authority),
+            _ => bail!("{url} does not begin with http:// or https://"),
+        };
+        let (host, port) = authority.rsplit_once(':').unwrap_or((authority, if secure { "443" } else { "80" }));
+        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
+        Ok(Gateway {
+            address: format!("{host}:{port}"),
+            tls: if secure { Some((connector(target)?, name)) } else { None },
+            app: target.app.clone(),
+            fixed_headers: format!(
+                "Host: {authority}\r\nAuthorization: Bearer {key}\r\nContent-Type: application/json\r\n"
+            ),
+            idle: RefCell::default(),
+            places: Semaphore::new(connections),
+        })
+    }
+
+    /// Sends the request once. Dropping the future closes its connection.
+    pub async fn send(&self, request: Request<'_>) -> io::Result<Response> {
+        let _place = self.places.acquire().await.map_err(io::Error::other)?;
+        let idle = self.idle.borrow_mut().pop();
+        let mut stream = match idle {
+            Some(stream) => stream,
+            // Boxed, or the handshake's state would be part of every request's future.
+            None => Box::pin(self.connect()).await?,
+        };
+        let result = exchange(&mut stream, self.encode(request)?).await;
+        match &result {
+            Ok(_) => self.idle.borrow_mut().push(stream),
+            // What broke this connection most likely broke its siblings too.
+            Err(_) => self.idle.borrow_mut().clear(),
+        }
+        result
+    }
+
+    async fn connect(&self) -> io::Result<Box<dyn Stream>> {
+        let socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        Ok(match &self.tls {
+            Some((connector, name)) => Box::new(connector.connect(name.clone(), socket).await?),
+            None => Box::new(socket),
+        })
+    }
+
+    fn encode(&self, request: Request<'_>) -> io::Result<Vec<u8>> {
+        let Request { function, arguments, token, key, affinity } = request;
+        let mut bytes = Vec::with_capacity(FIRST_READ);
+        write!(bytes, "POST /v1/apps/{}/call/{function} HTTP/1.1\r\n{}", self.app, self.fixed_headers)?;
+        for (name, value) in [("Hence-Session", token), ("Idempotency-Key", key), ("Hence-Affinity", affinity)] {
+            if !value.is_empty() {
+                write!(bytes, "{name}: {value}\r\n")?;
+            }
+        }
+        write!(bytes, "Content-Length: {}\r\n\r\n{arguments}", arguments.len())?;
+        Ok(bytes)
+    }
+}
+
+/// Writes `bytes`, and reads the answer into the same buffer.
+async fn exchange(stream: &mut Box<dyn Stream>, mut bytes: Vec<u8>) -> io::Result<Response> {
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
+    bytes.clear();
+    let (mut response, length) = loop {
+        read_more(stream, &mut bytes).await?;
+        if let Some(head) = parse_head(&bytes)? {
+            break head;
+        }
+    };
+    let end = response.body_start + length;
+    bytes.reserve(end.saturating_sub(bytes.len()));
+    while bytes.len() < end {
+        read_more(stream, &mut bytes).await?;
+    }
+    response.bytes = bytes;
+    Ok(response)
+}
+
+async fn read_more(stream: &mut Box<dyn Stream>, bytes: &mut Vec<u8>) -> io::Result<()> {
+    match stream.read_buf(bytes).await? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(()),
+    }
+}
+
+/// The answer without its bytes, and the length of its body, once the whole head has come.
+fn parse_head(bytes: &[u8]) -> io::Result<Option<(Response, usize)>> {
+    let mut headers = [httparse::EMPTY_HEADER; 24];
+    let mut head = httparse::Response::new(&mut headers);
+    let httparse::Status::Complete(body_start) = head.parse(bytes).map_err(io::Error::other)? else {
+        return Ok(None);
+    };
+    let header = |name: &str| {
+        let found = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
+        found.and_then(|header| str::from_utf8(header.value).ok()).unwrap_or_default()
+    };
+    let length = header("content-length").parse().ok().filter(|&length| length <= LARGEST_ANSWER);
+    let response = Response {
+        status: head.code.unwrap_or_default(),
+        token: header("hence-session").to_owned(),
+        stats: Stats::parse(header("hence-stats")),
+        bytes: Vec::new(),
+        body_start,
+    };
+    Ok(Some((response, length.ok_or_else(|| io::Error::other("an answer has no Content-Length"))?)))
+}
+
+fn connector(target: &Target) -> Result<TlsConnector> {
+    let path = target.ca.as_ref().context("https needs --ca, the authority's PEM file")?;
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(path).with_context(|| format!("reading {path:?}"))? {
+        roots.add(certificate?)?;
+    }
+    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,73 @@
+//! `hence bench`: Murmurline's traffic, through HTTP alone, with every answer checked.
+//!
+//! **Open loop.** Requests are sent when a Poisson schedule says so, whether or not earlier ones
+//! were answered, and timed from that moment. A stall therefore shows as the latency that users
+//! would have had, instead of as a lower rate.
+//!
+//! **Many drivers, no channel.** The work is split into [`lane`]s, one to a thread, on any number
+//! of machines. Lanes share nothing but their arguments:
+//!
+//! - the follower graph is a pure function of the seed ([`population`]);
+//! - a post's text proves its own author and parent ([`text`]), so any lane can check any page;
+//! - a user belongs to one lane, which knows all that this [`session`] saw and wrote;
+//! - what no lane can know alone, such as a count's exact value, is settled when their
+//!   [`report`]s are merged ([`tally`]).
+
+#![allow(clippy::disallowed_methods)]
+
+mod actions;
+mod anomaly;
+mod args;
+mod audit;
+mod client;
+pub mod http;
+mod lane;
+mod latency;
+mod load;
+mod mix;
+mod pace;
+mod page;
+mod population;
+mod probe;
+mod report;
+mod schedule;
+mod search;
+mod session;
+mod summary;
+mod tally;
+mod text;
+mod threads;
+
+use anyhow::Result;
+
+pub use args::{Args, Target};
+use args::Step;
+use report::Report;
+use summary::Summary;
+
+/// Does what the arguments ask, and says whether the cluster passed.
+pub fn run(args: Args) -> Result<bool> {
+    let report = match &args.step {
+        Some(Step::Merge { files }) => Report::read_all(files)?,
+        Some(Step::Load) => return load::ensure_loaded(&args).map(|()| true),
+        Some(Step::Run) => lane::run_all(&args)?,
+        Some(Step::Find) => {
+            load::ensure_loaded(&args)?;
+            search::highest_rate(&args)?
+        }
+        None => {
+            load::ensure_loaded(&args)?;
+            lane::run_all(&args)?
+        }
+    };
+    if let Some(path) = &args.output.out {
+        report.write(path)?;
+    }
+    let summary = Summary::of(&report, &args.limits);
+    if args.output.json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        print!("{}", summary.table(args.output.windows));
+    }
+    Ok(summary.passed())
+}

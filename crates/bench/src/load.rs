@@ -1,0 +1,145 @@
+//! Creates the data: an archive of posts, then the follows, then a post that followers see.
+//!
+//! The archive comes first because a post with no followers is one cheap write, and it is what
+//! makes the data large. Each driver announces a finished stage with a post under a name of its
+//! own, and waits for the others' announcements. So the drivers keep in step through the cluster
+//! itself, and a load that was interrupted resumes at the stage where it stopped.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use indicatif::ProgressBar;
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use crate::args::{Args, Data, Part};
+use crate::client::Client;
+use crate::page;
+use crate::population::{Population, scatter};
+use crate::text::{self, Nonce};
+use crate::threads;
+
+/// The run in the nonces of loaded posts. No real run has it.
+pub const LOADED: u16 = 0;
+/// The contract lets a timeline leave out posts from within a second after a follow.
+pub const FOLLOW_TAKES_EFFECT: Duration = Duration::from_millis(1500);
+const BATCH_BYTES: u32 = 256 << 10;
+const BATCH_POSTS: u32 = 64;
+const BATCH_FOLLOWS: usize = 250;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Archive,
+    Follows,
+    Posts,
+}
+
+pub fn ensure_loaded(args: &Args) -> Result<()> {
+    let (driver, began) = (args.drivers.driver, Instant::now());
+    if has_announced(args, "loaded")? {
+        return Ok(());
+    }
+    for stage in [Stage::Archive, Stage::Follows, Stage::Posts] {
+        let announcer = |index| format!("{stage:?}-{index}-of-{}", driver.count);
+        if !has_announced(args, &announcer(driver.index))? {
+            let bar = threads::progress_bar(args.data.users.div_ceil(driver.count).into());
+            bar.set_message(format!("Loading {stage:?}").to_lowercase());
+            let threads = args.drivers.threads.unwrap_or(1);
+            threads::each(driver, threads, async |part| load_part(args, part, stage, &bar).await)?;
+            bar.finish_and_clear();
+            announce(args, &announcer(driver.index))?;
+        }
+        for other in 0..driver.count {
+            while !has_announced(args, &announcer(other))? {
+                std::thread::sleep(Duration::from_millis(200));
+            }
+        }
+        eprintln!("{stage:?} loaded after {:.1} s", began.elapsed().as_secs_f64());
+        if stage == Stage::Follows {
+            std::thread::sleep(FOLLOW_TAKES_EFFECT);
+        }
+    }
+    announce(args, "loaded")
+}
+
+fn announce(args: &Args, announcer: &str) -> Result<()> {
+    let user = Population::new(&args.data).name(announcer);
+    let text = text::compose(Nonce::new(LOADED, fastrand::u64(..)), &user, "", 0);
+    ask_once(args, "post", json!({"user": user, "text": text})).map(drop)
+}
+
+pub fn has_announced(args: &Args, announcer: &str) -> Result<bool> {
+    let body = ask_once(args, "timeline", json!({"user": Population::new(&args.data).name(announcer)}))?;
+    Ok(!page::timeline(body.as_bytes()).map_err(|anomaly| anyhow!("{anomaly:?}"))?.is_empty())
+}
+
+fn ask_once(args: &Args, function: &str, arguments: serde_json::Value) -> Result<String> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(Client::new(&args.target, 1)?.ask(function, &arguments.to_string()))?.text())
+}
+
+async fn load_part(args: &Args, part: Part, stage: Stage, bar: &ProgressBar) -> Result<()> {
+    let slots = part.size(args.data.users);
+    let loader = Rc::new(Loader {
+        client: Client::new(&args.target, args.drivers.loaders * 2)?,
+        population: Population::new(&args.data),
+        data: args.data.clone(),
+        slots_left: Cell::new(slots),
+    });
+    let mut workers = JoinSet::new();
+    for _ in 0..args.drivers.loaders {
+        let (loader, bar) = (loader.clone(), bar.clone());
+        workers.spawn_local(async move {
+            while let Some(slot) = loader.slots_left.get().checked_sub(1) {
+                loader.slots_left.set(slot);
+                loader.load_user(part.member(scatter(slot, slots)), stage).await?;
+                bar.inc(1);
+            }
+            anyhow::Ok(())
+        });
+    }
+    while let Some(result) = workers.join_next().await {
+        result??;
+    }
+    Ok(())
+}
+
+struct Loader {
+    client: Client,
+    population: Population,
+    data: Data,
+    slots_left: Cell<u32>,
+}
+
+impl Loader {
+    async fn load_user(&self, number: u32, stage: Stage) -> Result<()> {
+        let user = self.population.name(number);
+        let text = |bytes| text::compose(Nonce::new(LOADED, fastrand::u64(..)), &user, "", bytes);
+        match stage {
+            Stage::Archive => {
+                let bytes = self.data.archive_bytes.unwrap_or(self.data.text_bytes);
+                let batch = (BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_POSTS);
+                for first in (1..self.data.posts).step_by(batch as usize) {
+                    let texts: Vec<_> = (first..self.data.posts.min(first + batch)).map(|_| text(bytes)).collect();
+                    self.client.ask("postMany", &json!({"user": user, "texts": texts}).to_string()).await?;
+                }
+            }
+            Stage::Follows => {
+                let mut followed = self.population.circle(number).followed().to_vec();
+                followed.sort_unstable();
+                followed.dedup();
+                for batch in followed.chunks(BATCH_FOLLOWS) {
+                    let targets: Vec<_> = batch.iter().map(|target| self.population.name(target)).collect();
+                    self.client.ask("follow", &json!({"user": user, "targets": targets}).to_string()).await?;
+                }
+            }
+            Stage::Posts => {
+                let arguments = json!({"user": user, "text": text(self.data.text_bytes)});
+                self.client.ask("post", &arguments.to_string()).await?;
+            }
+        }
+        Ok(())
+    }
+}

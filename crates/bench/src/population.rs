@@ -1,0 +1,104 @@
+//! Who exists and who follows whom, as a pure function of the data options.
+//!
+//! Nothing is stored, so a million users cost no memory and every driver agrees on them.
+//! A user's number is also their rank by popularity.
+
+use fastrand::Rng;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::args::Data;
+
+/// The most followed accounts. They write the viral posts, and never hide or block.
+pub const STARS: u32 = 20;
+/// Accounts that a user does not follow at first, but may come to.
+const PROSPECTS: u32 = 16;
+const MOST_FOLLOWS: u32 = 2000;
+
+pub struct Population {
+    /// Begins every name, so that data loaded with other options can share the cluster.
+    prefix: String,
+    seed: u64,
+    mean_follows: f64,
+    popularity: Zipf,
+}
+
+impl Population {
+    pub fn new(data: &Data) -> Population {
+        let seed = xxh3_64(format!("{data:?}").as_bytes());
+        Population {
+            prefix: format!("{:04x}u", seed as u16),
+            seed,
+            mean_follows: data.follows.into(),
+            popularity: Zipf::new(data.users, data.popularity),
+        }
+    }
+
+    pub fn name(&self, user: impl std::fmt::Display) -> String {
+        format!("{}{user}", self.prefix)
+    }
+
+    pub fn number(&self, name: &str) -> Option<u32> {
+        name.strip_prefix(&self.prefix)?.parse().ok()
+    }
+
+    /// The accounts that the user follows once the data is loaded, and then the prospects.
+    /// Whatever runs have been made since, the user follows no others.
+    pub fn circle(&self, user: u32) -> Circle {
+        let mut rng = Rng::with_seed(self.seed ^ xxh3_64(&user.to_le_bytes()));
+        let follows = (self.mean_follows * (normal(&mut rng) - 0.5).exp()) as u32;
+        let follows = follows.clamp(1, MOST_FOLLOWS);
+        let draws = std::iter::repeat_with(|| self.popularity.draw(rng.f64()));
+        let accounts = draws.filter(|&other| other != user).take((follows + PROSPECTS) as usize).collect();
+        Circle { accounts, follows: follows as usize }
+    }
+}
+
+pub struct Circle {
+    accounts: Vec<u32>,
+    follows: usize,
+}
+
+impl Circle {
+    pub fn followed(&self) -> &[u32] {
+        &self.accounts[..self.follows]
+    }
+
+    pub fn prospects(&self) -> &[u32] {
+        &self.accounts[self.follows..]
+    }
+
+    pub fn contains(&self, account: u32) -> bool {
+        self.accounts.contains(&account)
+    }
+}
+
+/// Ranks from 0, drawn by inverting a continuous power law, which needs no table.
+pub struct Zipf {
+    count: u32,
+    power: f64,
+    span: f64,
+}
+
+impl Zipf {
+    pub fn new(count: u32, exponent: f64) -> Zipf {
+        // The formula divides by zero at exactly 1.
+        let power = if exponent == 1.0 { 1e-6 } else { 1.0 - exponent };
+        Zipf { count, power, span: (f64::from(count) + 1.0).powf(power) - 1.0 }
+    }
+
+    pub fn draw(&self, uniform: f64) -> u32 {
+        let rank = (1.0 + uniform * self.span).powf(self.power.recip()) - 1.0;
+        (rank as u32).min(self.count - 1)
+    }
+}
+
+/// A standard normal, by Box and Muller's method.
+pub fn normal(rng: &mut Rng) -> f64 {
+    (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos()
+}
+
+/// A fixed shuffle of `0..count`, to make an order that has nothing to do with popularity.
+pub fn scatter(rank: u32, count: u32) -> u32 {
+    const PRIME: u64 = 2_654_435_761;
+    ((u64::from(rank) + 1) * PRIME % u64::from(count)) as u32
+}

@@ -1,0 +1,158 @@
+//! What lanes measured, in a form that adds up: threads into a driver, drivers into a run.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::anomaly::Anomalies;
+use crate::http::Stats;
+use crate::latency::Latencies;
+use crate::mix::Action;
+use crate::tally::Tally;
+
+/// What is timed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    Read,
+    Write,
+    Barrier,
+    Visibility,
+    /// The driver's own lateness.
+    SendLag,
+}
+
+impl Class {
+    pub fn of(action: Action) -> Class {
+        match action {
+            Action::Timeline | Action::Page | Action::Thread => Class::Read,
+            Action::Post | Action::Reply | Action::React | Action::Follow | Action::Unfollow => Class::Write,
+            Action::Hide | Action::Block => Class::Barrier,
+        }
+    }
+}
+
+/// By [`Class`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Window(pub [Latencies; 5]);
+
+impl Window {
+    pub fn merge(&mut self, other: &Window) {
+        self.0.iter_mut().zip(&other.0).for_each(|(mine, theirs)| mine.merge(theirs));
+    }
+}
+
+/// What all lanes of one run agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// When the warm-up began, in Unix milliseconds.
+    pub start_ms: u64,
+    pub warm_up_s: u32,
+    /// Without the warm-up.
+    pub seconds: u32,
+    pub window_s: u32,
+    pub rate: f64,
+    pub lanes: u32,
+    /// A hash of the data and traffic options.
+    pub options: u64,
+}
+
+/// How hard one lane worked.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Effort {
+    pub lane: u32,
+    pub cpu_s: f64,
+    /// The share of a core that it used in its busiest second.
+    pub busiest: f64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Totals {
+    #[serde(flatten)]
+    pub stats: Stats,
+    pub answer_bytes: u64,
+    pub retries: u64,
+    /// Got a 429.
+    pub refused: u64,
+    pub unanswered: u64,
+    /// Due while too many others were in flight.
+    pub unsent: u64,
+    pub audited: u64,
+    /// Should have been audited, but could not be read.
+    pub unaudited: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub run: Run,
+    pub efforts: Vec<Effort>,
+    pub windows: Vec<Window>,
+    pub totals: Totals,
+    pub anomalies: Anomalies,
+    /// By the digest of the post's id.
+    pub tallies: FxHashMap<u64, Tally>,
+}
+
+impl Report {
+    pub fn new(run: Run) -> Report {
+        Report {
+            windows: vec![Window::default(); run.seconds.div_ceil(run.window_s) as usize],
+            run,
+            efforts: Vec::new(),
+            totals: Totals::default(),
+            anomalies: Anomalies::default(),
+            tallies: FxHashMap::default(),
+        }
+    }
+
+    pub fn combine(reports: Vec<Report>) -> Result<Report> {
+        let mut whole = Report::new(reports.first().context("there is nothing to merge")?.run.clone());
+        reports.into_iter().try_for_each(|report| whole.merge(report))?;
+        Ok(whole)
+    }
+
+    fn merge(&mut self, other: Report) -> Result<()> {
+        ensure!(self.run == other.run, "these are different runs: {:?} and {:?}", self.run, other.run);
+        for effort in other.efforts {
+            let lane = effort.lane;
+            ensure!(self.efforts.iter().all(|known| known.lane != lane), "lane {lane} is there twice");
+            self.efforts.push(effort);
+        }
+        self.windows.iter_mut().zip(&other.windows).for_each(|(mine, theirs)| mine.merge(theirs));
+        self.anomalies.merge(other.anomalies);
+        for (digest, tally) in other.tallies {
+            self.tallies.entry(digest).and_modify(|known| known.merge(&tally)).or_insert(tally);
+        }
+        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } = other.totals;
+        self.totals.stats += stats;
+        self.totals.answer_bytes += answer_bytes;
+        self.totals.retries += retries;
+        self.totals.refused += refused;
+        self.totals.unanswered += unanswered;
+        self.totals.unsent += unsent;
+        self.totals.audited += audited;
+        self.totals.unaudited += unaudited;
+        Ok(())
+    }
+
+    pub fn has_every_lane(&self) -> bool {
+        self.efforts.len() == self.run.lanes as usize
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("writing {path:?}"))
+    }
+
+    pub fn read_all(paths: &[PathBuf]) -> Result<Report> {
+        let read = |path: &PathBuf| {
+            let bytes = std::fs::read(path).with_context(|| format!("reading {path:?}"))?;
+            serde_json::from_slice(&bytes).with_context(|| format!("{path:?} was not written by --out"))
+        };
+        let whole = Report::combine(paths.iter().map(read).collect::<Result<_>>()?)?;
+        if !whole.has_every_lane() {
+            eprintln!("Some drivers' files are missing, so exact counts cannot be checked.");
+        }
+        Ok(whole)
+    }
+}
