@@ -142,7 +142,13 @@ impl Visit<'_> {
         if self.rereads() { self.thread(post, None).await } else { Ok(()) }
     }
 
-    async fn add_to(&mut self, post: &Post, added: Counts, action: Action, arguments: Value) -> Outcome<Response> {
+    async fn add_to(
+        &mut self,
+        post: &Post,
+        added: Counts,
+        action: Action,
+        arguments: Value,
+    ) -> Outcome<Response> {
         self.lane.tally(post, |tally| tally.sent = tally.sent.plus(added));
         let response = self.send(action, arguments).await?;
         // Other lanes begin to audit at a fixed time, however late this one's answers are.
@@ -155,7 +161,8 @@ impl Visit<'_> {
 
     async fn change_follows(&mut self, action: Action) -> Outcome {
         let (user, circle) = (&self.session.name, self.lane.population.circle(self.session.user));
-        let mut pick = |accounts: &[u32]| self.lane.population.name(accounts[self.rng.usize(..accounts.len())]);
+        let mut pick =
+            |accounts: &[u32]| self.lane.population.name(accounts[self.rng.usize(..accounts.len())]);
         let arguments = match action {
             Action::Follow => json!({"user": user, "targets": [pick(circle.prospects())]}),
             _ => json!({"user": user, "target": pick(circle.followed())}),
@@ -234,12 +241,17 @@ impl Visit<'_> {
             lane.client.call(Request { affinity, ..request }, &mut { elsewhere }, patience).await
         };
         if !key.is_empty() && self.rng.f64() < traffic.duplicate {
-            let both = Box::pin(async { tokio::join!(lane.client.call(request, gateway, patience), rerouted()) });
+            let both =
+                Box::pin(async { tokio::join!(lane.client.call(request, gateway, patience), rerouted()) });
             let (first, second) = both.await;
             if let (Ok(first), Ok(second)) = (&first, &second)
                 && (first.status, first.body()) != (second.status, second.body())
             {
-                lane.note(Kind::DuplicateDiffers.because(format!("{key}: {}, {}", first.text(), second.text())));
+                lane.note(Kind::DuplicateDiffers.because(format!(
+                    "{key}: {}, {}",
+                    first.text(),
+                    second.text()
+                )));
             }
             first.or(second)
         } else if self.rng.f64() < traffic.reroute {

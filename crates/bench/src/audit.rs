@@ -17,10 +17,18 @@ const SAMPLE: u32 = 20_000;
 const AUDITORS: usize = 16;
 
 pub enum Expected {
-    Present { id: Box<str>, nonce: Nonce },
-    Hidden { id: Box<str>, from: String },
+    Present {
+        id: Box<str>,
+        nonce: Nonce,
+    },
+    Hidden {
+        id: Box<str>,
+        from: String,
+    },
     /// Its counts are judged once all lanes' tallies are merged.
-    Tallied { id: Box<str> },
+    Tallied {
+        id: Box<str>,
+    },
 }
 
 /// A uniform sample of a lane's acknowledged writes.
@@ -47,7 +55,9 @@ impl Written {
 
 pub async fn audit(lane: &Rc<Lane>) {
     let mut queue = std::mem::take(&mut lane.written.borrow_mut().sample);
-    queue.extend(lane.report.borrow().tallies.values().map(|tally| Expected::Tallied { id: tally.id.clone() }));
+    queue.extend(
+        lane.report.borrow().tallies.values().map(|tally| Expected::Tallied { id: tally.id.clone() }),
+    );
     let queue = Rc::new(RefCell::new(queue));
     let mut auditors = JoinSet::new();
     for _ in 0..AUDITORS {

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::Target;
 
@@ -114,7 +114,8 @@ impl Gateway {
             Some(("https", authority)) => (true, authority),
             _ => bail!("{url} does not begin with http:// or https://"),
         };
-        let (host, port) = authority.rsplit_once(':').unwrap_or((authority, if secure { "443" } else { "80" }));
+        let (host, port) =
+            authority.rsplit_once(':').unwrap_or((authority, if secure { "443" } else { "80" }));
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
         Ok(Gateway {
             address: format!("{host}:{port}"),
@@ -159,7 +160,9 @@ impl Gateway {
         let Request { function, arguments, token, key, affinity } = request;
         let mut bytes = Vec::with_capacity(FIRST_READ);
         write!(bytes, "POST /v1/apps/{}/call/{function} HTTP/1.1\r\n{}", self.app, self.fixed_headers)?;
-        for (name, value) in [("Hence-Session", token), ("Idempotency-Key", key), ("Hence-Affinity", affinity)] {
+        for (name, value) in
+            [("Hence-Session", token), ("Idempotency-Key", key), ("Hence-Affinity", affinity)]
+        {
             if !value.is_empty() {
                 write!(bytes, "{name}: {value}\r\n")?;
             }
@@ -224,9 +227,6 @@ fn connector(target: &Target) -> Result<TlsConnector> {
     for certificate in CertificateDer::pem_file_iter(path).with_context(|| format!("reading {path:?}"))? {
         roots.add(certificate?)?;
     }
-    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     Ok(Arc::new(config).into())
 }

@@ -58,7 +58,8 @@ pub fn run_all(args: &Args) -> Result<Report> {
         options: xxh3_64(format!("{data:?}{traffic:?}").as_bytes()),
     };
     ensure!(run.lanes <= data.users, "there are more driver threads than users");
-    let wait = Duration::from_millis(run.start_ms).checked_sub(unix_time()).context("--start-at has passed")?;
+    let wait =
+        Duration::from_millis(run.start_ms).checked_sub(unix_time()).context("--start-at has passed")?;
     let start = Instant::now() + wait;
     let bar = threads::progress_bar(schedule.length().as_secs());
     let reports = threads::each(drivers.driver, threads, async |part| {

@@ -53,7 +53,15 @@ impl Latencies {
             rank if rank > answered as f64 => f64::INFINITY,
             rank => self.micros.value_at_quantile(rank / answered.max(1) as f64) as f64 / 1e3,
         };
-        Percentiles { answered, missed, p50: at(0.5), p90: at(0.9), p99: at(0.99), p999: at(0.999), max: at(1.0) }
+        Percentiles {
+            answered,
+            missed,
+            p50: at(0.5),
+            p90: at(0.9),
+            p99: at(0.99),
+            p999: at(0.999),
+            max: at(1.0),
+        }
     }
 }
 

@@ -40,8 +40,8 @@ mod threads;
 
 use anyhow::Result;
 
-pub use args::{Args, Target};
 use args::Step;
+pub use args::{Args, Target};
 use report::Report;
 use summary::Summary;
 

@@ -122,7 +122,8 @@ impl Loader {
                 let bytes = self.data.archive_bytes.unwrap_or(self.data.text_bytes);
                 let batch = (BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_POSTS);
                 for first in (1..self.data.posts).step_by(batch as usize) {
-                    let texts: Vec<_> = (first..self.data.posts.min(first + batch)).map(|_| text(bytes)).collect();
+                    let texts: Vec<_> =
+                        (first..self.data.posts.min(first + batch)).map(|_| text(bytes)).collect();
                     self.client.ask("postMany", &json!({"user": user, "texts": texts}).to_string()).await?;
                 }
             }

@@ -71,7 +71,9 @@ impl FromStr for Mix {
                  follow=1.25,unfollow=0.375,hide=0.125,block=0.25"
             }
             "reads" => "timeline=80,thread=20",
-            "writes" => "timeline=25,thread=10,post=8,reply=7,react=45,follow=3,unfollow=1,hide=0.5,block=0.5",
+            "writes" => {
+                "timeline=25,thread=10,post=8,reply=7,react=45,follow=3,unfollow=1,hide=0.5,block=0.5"
+            }
             "chain" => "page=1",
             weights => weights,
         };

@@ -14,8 +14,10 @@ pub struct Pacer(AsyncFd<OwnedFd>);
 
 impl Pacer {
     pub fn new() -> io::Result<Pacer> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        AsyncFd::with_interest(timer, Interest::READABLE).map(Pacer)
+        let timer =
+            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
+        Ok(Pacer(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
     }
 
     pub async fn until(&self, due: Instant) -> io::Result<()> {

@@ -49,7 +49,10 @@ impl Counts {
     }
 
     pub fn combine(self, other: Counts, each: fn(u32, u32) -> u32) -> Counts {
-        Counts { reactions: each(self.reactions, other.reactions), replies: each(self.replies, other.replies) }
+        Counts {
+            reactions: each(self.reactions, other.reactions),
+            replies: each(self.replies, other.replies),
+        }
     }
 
     pub fn plus(self, other: Counts) -> Counts {
@@ -125,7 +128,8 @@ pub fn created(body: &[u8]) -> Result<&str, Anomaly> {
 }
 
 fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Anomaly> {
-    let corrupt = |error: String| Kind::Corrupt.because(format!("{error}: {}", String::from_utf8_lossy(body)));
+    let corrupt =
+        |error: String| Kind::Corrupt.because(format!("{error}: {}", String::from_utf8_lossy(body)));
     // Checking the encoding once is cheaper than the parser's check of each string.
     let text = str::from_utf8(body).map_err(|error| corrupt(error.to_string()))?;
     serde_json::from_str(text).map_err(|error| corrupt(error.to_string()))
@@ -147,7 +151,8 @@ fn list(items: Vec<Item<'_>>, longest: usize) -> Result<Vec<Shown<'_>>, Anomaly>
 fn verify(item: Item<'_>) -> Result<Shown<'_>, Anomaly> {
     let id = item.id;
     require!(!item.missing, MissingCause, "{id} is listed but missing");
-    let (parent, parent_author) = item.parent.as_ref().map_or(("", None), |parent| (parent.id, parent.author));
+    let (parent, parent_author) =
+        item.parent.as_ref().map_or(("", None), |parent| (parent.id, parent.author));
     if let Some(Parent { missing, text, author, .. }) = &item.parent {
         require!(!missing, MissingCause, "{id} answers {parent}, which is missing");
         // The grandparent is not in the answer, so this text cannot be verified in full.

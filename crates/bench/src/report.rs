@@ -124,7 +124,8 @@ impl Report {
         for (digest, tally) in other.tallies {
             self.tallies.entry(digest).and_modify(|known| known.merge(&tally)).or_insert(tally);
         }
-        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } = other.totals;
+        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } =
+            other.totals;
         self.totals.stats += stats;
         self.totals.answer_bytes += answer_bytes;
         self.totals.retries += retries;

@@ -43,6 +43,10 @@ pub fn highest_rate(args: &Args) -> Result<Report> {
             (false, true) => passed = rate,
             (false, false) => failed = rate,
         }
-        rate = if failed <= passed * PRECISION { passed } else { (rate * 2.0).min(f64::midpoint(passed, failed)) };
+        rate = if failed <= passed * PRECISION {
+            passed
+        } else {
+            (rate * 2.0).min(f64::midpoint(passed, failed))
+        };
     }
 }

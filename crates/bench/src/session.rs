@@ -61,7 +61,11 @@ impl Session {
                 Some(seen) => {
                     require!(seen.nonce == item.nonce, Corrupt, "{id} has another text now");
                     let least = std::mem::replace(&mut seen.at_least, counts);
-                    require!(counts.covers(least), CountBackwards, "{user} on {id}: {least:?}, then {counts:?}");
+                    require!(
+                        counts.covers(least),
+                        CountBackwards,
+                        "{user} on {id}: {least:?}, then {counts:?}"
+                    );
                 }
                 None => self.remember(Seen { digest: item.digest, nonce: item.nonce, at_least: counts }),
             }
@@ -87,7 +91,8 @@ impl Session {
     }
 
     fn may_see(&self, id: &str, author: &str) -> bool {
-        !self.hidden.iter().any(|&hidden| hidden == digest(id)) && !self.blocked_by.iter().any(|by| by == author)
+        !self.hidden.iter().any(|&hidden| hidden == digest(id))
+            && !self.blocked_by.iter().any(|by| by == author)
     }
 
     fn remember(&mut self, seen: Seen) {

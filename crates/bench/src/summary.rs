@@ -46,7 +46,8 @@ pub struct Period {
 impl Period {
     fn of(window: &Window, at_s: u32, seconds: u32) -> Period {
         let [reads, writes, barriers, visibility, send_lag] = window.0.each_ref().map(|l| l.percentiles());
-        let requests_per_s = (reads.answered + writes.answered + barriers.answered) as f64 / f64::from(seconds);
+        let requests_per_s =
+            (reads.answered + writes.answered + barriers.answered) as f64 / f64::from(seconds);
         Period { at_s, requests_per_s, reads, writes, barriers, visibility, send_lag }
     }
 }
@@ -63,10 +64,15 @@ impl Summary {
 
         let mut anomalies = report.anomalies.clone();
         if report.has_every_lane() {
-            report.tallies.values().filter_map(|tally| tally.check().err()).for_each(|found| anomalies.note(found));
+            report
+                .tallies
+                .values()
+                .filter_map(|tally| tally.check().err())
+                .for_each(|found| anomalies.note(found));
         }
         let limits_missed = limits_missed(&overall, &windows, limits);
-        let kept = |window: &&Period| window.reads.p99 <= limits.read_ms && window.writes.p99 <= limits.write_ms;
+        let kept =
+            |window: &&Period| window.reads.p99 <= limits.read_ms && window.writes.p99 <= limits.write_ms;
         let requests = overall.requests_per_s * f64::from(run.seconds);
         let cpu_s: f64 = report.efforts.iter().map(|effort| effort.cpu_s).sum();
         Summary {
@@ -76,7 +82,11 @@ impl Summary {
                 && (limits.no_limits || limits_missed.is_empty()),
             calls_per_s: report.totals.stats.calls as f64 / f64::from(run.seconds),
             totals: report.totals,
-            highest_window_rate: windows.iter().take_while(kept).map(|w| w.requests_per_s).fold(0.0, f64::max),
+            highest_window_rate: windows
+                .iter()
+                .take_while(kept)
+                .map(|w| w.requests_per_s)
+                .fold(0.0, f64::max),
             drivers_were_the_limit: driver_trouble(report, &windows, limits),
             driver_micros_per_request: cpu_s * 1e6 / requests,
             lanes_reported: report.efforts.len(),
@@ -125,7 +135,8 @@ impl Summary {
             }
             writeln!(out)?;
         }
-        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } = self.totals;
+        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } =
+            self.totals;
         writeln!(
             out,
             "\n{requests_per_s:.0} requests/s and {:.0} function calls/s for {} s; \

@@ -9,7 +9,11 @@ use tokio::task::LocalSet;
 
 use crate::args::Part;
 
-pub fn each<T: Send>(driver: Part, threads: u32, work: impl AsyncFn(Part) -> Result<T> + Sync) -> Result<Vec<T>> {
+pub fn each<T: Send>(
+    driver: Part,
+    threads: u32,
+    work: impl AsyncFn(Part) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
     // The usual soft limit of 1,024 files is fewer than a few threads' connections.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
