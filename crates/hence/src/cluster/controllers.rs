@@ -1,0 +1,95 @@
+//! Commands go to whichever controller is alive and has the newest map.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use wire::map::Map;
+use wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status};
+use wire::{Address, Message};
+
+use super::{Cluster, controllers_in};
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the first answer waits for others, in case its controller's map is behind.
+const SECOND_OPINIONS: Duration = Duration::from_millis(50);
+const EDIT_PATIENCE: Duration = Duration::from_secs(10);
+const GIVE_UP: Duration = Duration::from_secs(30);
+
+impl Cluster {
+    pub fn status(&self) -> Result<Status> {
+        Ok(self.reach()?.swap_remove(0).1)
+    }
+
+    /// Returns once every live gateway has the change.
+    pub fn edit(&self, edit: Edit) -> Result<Arc<Map>> {
+        let began = Instant::now();
+        let mut attempt = 0;
+        loop {
+            // Only one that has just answered gets the edit. A frozen one would carry it out on
+            // waking, and perhaps undo a later command.
+            let mut answered = self.reach()?;
+            let (mut client, _) = answered.swap_remove(attempt % answered.len());
+            let error = match ask(&mut client, Command::Edit(edit.clone()), EDIT_PATIENCE) {
+                Ok(Reply::Done(map)) => return Ok(map),
+                Ok(_) => bail!("a controller's answer makes no sense; use the cluster's version of hence"),
+                Err(error) if matches!(error.downcast_ref(), Some(Declined::Invalid(_))) => {
+                    return Err(error);
+                }
+                Err(error) => error,
+            };
+            if began.elapsed() > GIVE_UP {
+                bail!("the change may not have been made ({error:#}); see `hence status`, then try again");
+            }
+            attempt += 1;
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// The controllers that answer, at least one, with the newest map first.
+    fn reach(&self) -> Result<Vec<(net::Client, Status)>> {
+        let known = self.controllers();
+        let mut answered = self.ask_all(&known)?;
+        if answered.is_empty() && self.description.local.is_some() {
+            bail!("no controller answers; start the cluster with `hence up`");
+        } else if answered.is_empty() {
+            let map = self.registry()?.read().context("neither a controller nor etcd answers; start them")?;
+            let listed = map.as_ref().map(controllers_in).unwrap_or_default();
+            if listed != known {
+                answered = self.ask_all(&listed)?;
+            }
+        }
+        answered.sort_by_key(|(_, status)| std::cmp::Reverse(status.map.version));
+        let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
+        self.remember_controllers(&newest.map);
+        Ok(answered)
+    }
+
+    fn ask_all(&self, controllers: &[Address]) -> Result<Vec<(net::Client, Status)>> {
+        let (sender, answers) = mpsc::channel();
+        for &controller in controllers {
+            let (sender, mut client) = (sender.clone(), self.connect(controller)?);
+            std::thread::spawn(move || {
+                if let Ok(Reply::Status(status)) = ask(&mut client, Command::Status, STATUS_PATIENCE) {
+                    let _ = sender.send((client, status));
+                }
+            });
+        }
+        drop(sender);
+        let others = std::iter::from_fn(|| answers.recv_timeout(SECOND_OPINIONS).ok());
+        Ok(answers.recv().into_iter().chain(others).collect())
+    }
+}
+
+/// One command to one node. A refusal is a [`Declined`].
+pub fn ask(client: &mut net::Client, command: Command, patience: Duration) -> Result<Reply> {
+    let asked = crate::random_seed();
+    client.send(Admin::Ask { id: asked, command: Box::new(command) });
+    loop {
+        if let Message::Admin(Admin::Answer { id, reply }) = client.receive(patience)?
+            && id == asked
+        {
+            return reply.map_err(|declined| anyhow!(declined));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A cluster's own certificate authority, and the certificate that its members share.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use net::tls::Authority;
+
+use super::write_file;
+
+const AUTHORITY: &str = "authority.pem";
+const AUTHORITY_KEY: &str = "authority.key";
+const MEMBER: &str = "member.pem";
+const MEMBER_KEY: &str = "member.key";
+
+pub struct Credentials {
+    folder: PathBuf,
+}
+
+impl Credentials {
+    pub fn of(cluster: &Path) -> Credentials {
+        Credentials { folder: cluster.join("credentials") }
+    }
+
+    /// `etcd_hosts` may serve as the registry with the members' certificate.
+    pub fn create(&self, etcd_hosts: &[String]) -> Result<()> {
+        let authority = Authority::generate()?;
+        let member = authority.issue("Hence member", etcd_hosts)?;
+        let files = [
+            (AUTHORITY, authority.certificate),
+            (AUTHORITY_KEY, authority.key),
+            (MEMBER, member.certificate),
+            (MEMBER_KEY, member.key),
+        ];
+        files.iter().try_for_each(|(name, text)| write_file(&self.folder.join(name), text))
+    }
+
+    /// `None` for a cluster that stays on loopback and has no credentials.
+    pub fn tls(&self) -> Result<Option<net::Tls>> {
+        if !self.folder.exists() {
+            return Ok(None);
+        }
+        let (authority, certificate, key) =
+            (self.read(AUTHORITY)?, self.read(MEMBER)?, self.read(MEMBER_KEY)?);
+        Ok(Some(net::Tls::new(&net::tls::Credentials { authority, certificate, key })?))
+    }
+
+    /// A certificate for HTTPS that clients trust by way of [`Credentials::authority`].
+    pub fn https(&self, hosts: &[String]) -> Result<net::tls::Acceptor> {
+        let authority = Authority { certificate: self.read(AUTHORITY)?, key: self.read(AUTHORITY_KEY)? };
+        let issued = authority.issue("Hence gateway", hosts)?;
+        Ok(net::tls::Acceptor::https(&issued.certificate, &issued.key)?)
+    }
+
+    pub fn authority(&self) -> Option<PathBuf> {
+        Some(self.folder.join(AUTHORITY)).filter(|path| path.exists())
+    }
+
+    pub fn paths(&self) -> registry::Tls {
+        let [ca, certificate, key] = [AUTHORITY, MEMBER, MEMBER_KEY].map(|name| self.folder.join(name));
+        registry::Tls { ca, certificate, key }
+    }
+
+    fn read(&self, name: &str) -> Result<String> {
+        let path = self.folder.join(name);
+        let advice = || format!("cannot read {}; copy it from where `hence init` ran", path.display());
+        std::fs::read_to_string(&path).with_context(advice)
+    }
+}

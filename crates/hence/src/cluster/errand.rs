@@ -1,0 +1,40 @@
+use anyhow::Result;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use super::Cluster;
+
+impl Cluster {
+    /// Runs a machine that is a client of the cluster, until it has an outcome.
+    pub fn run<M: Machine, T>(&self, machine: M, outcome: fn(&mut M) -> Option<T>) -> Result<T> {
+        let mut driver = net::Driver::new(None, self.tls.clone())?;
+        let mut errand = Errand { machine, outcome, done: None, waker: driver.waker() };
+        driver.run(&mut errand)?;
+        Ok(errand.done.expect("only an outcome stops the driver"))
+    }
+}
+
+struct Errand<M, T> {
+    machine: M,
+    outcome: fn(&mut M) -> Option<T>,
+    done: Option<T>,
+    waker: net::Waker,
+}
+
+impl<M: Machine, T> Machine for Errand<M, T> {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.machine.receive(from, message, io);
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.machine.lost(peer, io);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let next = self.machine.poll(io);
+        if let Some(outcome) = (self.outcome)(&mut self.machine) {
+            self.done = Some(outcome);
+            self.waker.stop();
+        }
+        next
+    }
+}

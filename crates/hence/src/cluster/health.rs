@@ -1,0 +1,42 @@
+//! What a controller's view of the cluster means for the people who run it.
+
+use causal::Time;
+use wire::map::Role;
+use wire::message::admin::Status;
+use wire::message::control::Detail;
+
+/// What the nodes that are up say they are waiting for.
+pub fn complaints(status: &Status) -> Vec<String> {
+    let mut complaints = Vec::new();
+    for role in status.roles.iter().filter(|role| role.up) {
+        let name = &status.map.nodes[&role.node].name;
+        complaints.extend(role.report.waiting_for.iter().map(|what| format!("{name}: {what}")));
+    }
+    complaints
+}
+
+/// Why a request might not be answered yet. Once the frontier has passed `since`, every ledger has
+/// shown that it works.
+pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
+    let ready =
+        |role| status.roles.iter().filter(move |its| its.role == role && its.up && its.map_version > 0);
+    let copies: Vec<_> = (ready(Role::Store).map(|store| &store.report.detail))
+        .flat_map(|detail| if let Detail::Store(ranges) = detail { &ranges[..] } else { &[] })
+        .filter(|copy| copy.durable.is_some())
+        .collect();
+    let held = |range: &wire::map::Range| copies.iter().any(|copy| copy.span.contains(range.span.first));
+
+    let obstacle = if status.frontier <= since {
+        "the ledgers are not all closing time".into()
+    } else if status.map.ranges.is_empty() || !status.map.ranges.iter().all(held) {
+        "some keys have no store".into()
+    } else {
+        let mut needed = [Role::Relay, Role::Agent, Role::Gateway].into_iter();
+        let lacking = needed.find(|&role| !ready(role).any(|its| its.report.waiting_for.is_empty()))?;
+        format!("no {} is ready", crate::node::role_name(lacking))
+    };
+    Some(match complaints(status).first() {
+        Some(complaint) => format!("{obstacle} ({complaint})"),
+        None => obstacle,
+    })
+}

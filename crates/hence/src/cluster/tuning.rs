@@ -1,0 +1,71 @@
+//! A flag for each of a cluster's settings.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use wire::Settings;
+
+/// How a flag's number becomes a setting, and back.
+struct Unit<T>(fn(u32) -> T, fn(T) -> u128);
+
+const COUNT: Unit<u32> = Unit(|count| count, u128::from);
+const SMALL_COUNT: Unit<u8> = Unit(|count| count.try_into().unwrap_or(u8::MAX), u128::from);
+const MEGABYTES: Unit<u64> = Unit(|count| u64::from(count) << 20, |bytes| (bytes >> 20).into());
+const GIGABYTES: Unit<u64> = Unit(|count| u64::from(count) << 30, |bytes| (bytes >> 30).into());
+const MILLISECONDS: Unit<Duration> =
+    Unit(|count| Duration::from_millis(count.into()), |span| span.as_millis());
+const SECONDS: Unit<Duration> = Unit(|count| Duration::from_secs(count.into()), |span| span.as_secs().into());
+
+macro_rules! flags {
+    ($($flag:ident: $setting:ident in $unit:ident, $least:literal.., $help:literal;)*) => {
+        #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
+        #[command(next_help_heading = "Settings")]
+        #[serde(default)]
+        pub struct Tuning {$(
+            #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range($least..))]
+            #[arg(help = format!("{} [default: {}]", $help, $unit.1(Settings::default().$setting)))]
+            $flag: Option<u32>,
+        )*}
+
+        impl Tuning {
+            fn apply(&self, settings: &mut Settings) {
+                $(settings.$setting = self.$flag.map_or(settings.$setting, $unit.0);)*
+            }
+
+            /// The flags that would choose these settings.
+            pub fn flags(settings: &Settings) -> Vec<(String, u128)> {
+                vec![$((format!("--{}", stringify!($flag).replace('_', "-")), $unit.1(settings.$setting))),*]
+            }
+        }
+    };
+}
+
+flags! {
+    cache_mb: cache_bytes in MEGABYTES, 0.., "Each executor's cache";
+    relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "Each relay's cache";
+    push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
+    store_memory_mb: store_memory_bytes in MEGABYTES, 1.., "Each store's caches and recent history";
+    store_disk_gb: store_disk_bytes in GIGABYTES, 1.., "What a store should hold; spares come in as stores near it";
+    store_operations: store_operations in COUNT, 1.., "Keys that a store should read and write a second; likewise";
+    range_mb: range_bytes in MEGABYTES, 1.., "A larger range is split";
+    tick_ms: tick in MILLISECONDS, 1.., "How often ledgers close a time: freshness against messages";
+    request_limit_s: request_limit in SECONDS, 1.., "How long a request may take";
+    history_s: history in SECONDS, 2.., "How long stores keep a snapshot readable";
+    receipt_life_s: receipt_life in SECONDS, 1.., "How long an idempotency key is remembered";
+    lease_ms: lease in MILLISECONDS, 100.., "How long a gateway serves without hearing from most controllers";
+    suspect_after_ms: suspect_after in MILLISECONDS, 3.., "How long a ledger member or relay may be silent before it is replaced";
+    repair_after_s: repair_after in SECONDS, 1.., "How long a store may be down before its ranges are copied elsewhere";
+}
+
+impl Tuning {
+    pub fn applied_to(&self, mut settings: Settings) -> Result<Settings> {
+        self.apply(&mut settings);
+        ensure!(settings.history > settings.request_limit, "give a --history-s above --request-limit-s");
+        ensure!(
+            settings.suspect_after > 2 * settings.tick,
+            "give a --suspect-after-ms of more than two ticks"
+        );
+        Ok(settings)
+    }
+}

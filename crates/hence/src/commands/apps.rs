@@ -1,0 +1,114 @@
+//! Changes to an app, or to the settings that all apps share.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use wire::map::CodeId;
+use wire::message::admin::Edit;
+
+use crate::cluster::{Cluster, Tuning, app_named};
+use crate::terminal::{print, spinner, table};
+
+/// Deploys FOLDER/index.ts and what it imports, as the app named after the folder
+#[derive(clap::Args)]
+pub struct Deploy {
+    folder: PathBuf,
+}
+
+impl Deploy {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        deploy(cluster, &self.folder).map(print)
+    }
+}
+
+pub fn app_in(folder: &Path) -> Result<String> {
+    ensure!(folder.is_dir(), "there is no folder {}; `hence new` makes an app", folder.display());
+    // A link's own name counts, but `..` has none.
+    let path = if folder.file_name().is_some() { folder.to_owned() } else { folder.canonicalize()? };
+    Ok(path.file_name().and_then(|name| name.to_str()).context("put the app in a folder with a name")?.into())
+}
+
+/// Says what was deployed.
+pub fn deploy(cluster: &Cluster, folder: &Path) -> Result<String> {
+    let app = app_in(folder)?;
+    let _spinner = spinner(format!("Deploying {app}"));
+    let (bundle, manifest) = bundler::bundle(folder)?;
+    let functions = manifest.functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
+    let map = cluster.edit(Edit::Deploy { app: app.as_str().into(), bundle: Arc::new(bundle), manifest })?;
+    Ok(format!("Deployed {app} {}: {functions}", short(app_named(&map, &app)?.code)))
+}
+
+pub fn short(code: CodeId) -> String {
+    format!("{:08x}", code.0 >> 96)
+}
+
+/// Goes back to the app's previous deploy. Its state stays as it is
+#[derive(clap::Args)]
+pub struct Rollback {
+    app: String,
+}
+
+impl Rollback {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let from = app_named(&cluster.status()?.map, &self.app)?.code;
+        let map = cluster.edit(Edit::Rollback { app: self.app.as_str().into(), from })?;
+        print(format!(
+            "{} went back from {} to {}",
+            self.app,
+            short(from),
+            short(app_named(&map, &self.app)?.code)
+        ));
+        Ok(())
+    }
+}
+
+/// Bounds how many executors an app has. Between the bounds they follow the load
+#[derive(clap::Args)]
+pub struct Scale {
+    app: String,
+    #[arg(long, value_name = "N")]
+    min: Option<u32>,
+    /// With 0, calls are refused as retryable
+    #[arg(long, value_name = "N")]
+    max: Option<u32>,
+    /// How long the last executor outlives the last call
+    #[arg(long, value_name = "N")]
+    idle_s: Option<u32>,
+}
+
+impl Scale {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let Scale { app, min, max, idle_s } = self;
+        let idle = idle_s.map(|seconds| Duration::from_secs(seconds.into()));
+        let map = cluster.edit(Edit::Scale { app: app.as_str().into(), min, max, idle })?;
+        let scale = app_named(&map, &app)?.scale;
+        print(format!("{app} is to have {} to {} executors", scale.min, scale.max));
+        Ok(())
+    }
+}
+
+/// Shows the cluster's settings, after changing those that are given
+#[derive(clap::Args)]
+pub struct Settings {
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Settings {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let flags = Tuning::flags(&tune(cluster, &self.tuning)?);
+        table(&flags.into_iter().map(|(flag, value)| vec![flag, value.to_string()]).collect::<Vec<_>>());
+        Ok(())
+    }
+}
+
+pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<wire::Settings> {
+    let old = cluster.status()?.map.settings.clone();
+    let new = tuning.applied_to(old.clone())?;
+    if new != old {
+        cluster.edit(Edit::Settings(new.clone()))?;
+    }
+    Ok(new)
+}

@@ -1,0 +1,98 @@
+//! The command line as a client, through a gateway like any other.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use wire::map::Role;
+use wire::message::admin::Status;
+
+use crate::cluster::{Cluster, app_named, write_file};
+use crate::terminal::{print, spinner};
+
+const GIVE_UP: Duration = Duration::from_secs(30);
+
+/// Calls a function and prints its result. Calls from one folder are one session
+#[derive(clap::Args)]
+pub struct Call {
+    app: String,
+    function: String,
+    /// JSON
+    #[arg(default_value = "{}", allow_hyphen_values = true)]
+    arguments: String,
+    /// Calls with the same one are applied once [default: a new one]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+}
+
+impl Call {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let (Call { app, function, arguments, idempotency_key }, status) = (self, cluster.status()?);
+        let functions = &app_named(&status.map, &app)?.manifest.functions;
+        let names = functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
+        ensure!(
+            functions.contains_key(function.as_str()),
+            "{app} has no function {function}; call one of {names}"
+        );
+        let key = super::keys::usual(cluster, &status.map, &app)?;
+        let idempotency_key = idempotency_key.unwrap_or_else(crate::random_hex::<16>);
+        let session = cluster.dir.join("session");
+        let (http, gateways) = (http(cluster)?, gateways(&status)?);
+
+        let (spinner, began) = (spinner(format!("Calling {function}")), Instant::now());
+        for gateway in gateways.iter().cycle() {
+            let sent = (http.post(format!("{gateway}/v1/apps/{app}/call/{function}")))
+                .header("Authorization", format!("Bearer {key}"))
+                .header("Idempotency-Key", &idempotency_key)
+                .header("Hence-Session", std::fs::read_to_string(&session).unwrap_or_default())
+                .send(&arguments)
+                .and_then(|mut answer| Ok((answer.body_mut().read_to_string()?, answer)));
+            let problem = match sent {
+                Ok((body, answer)) => {
+                    if let Some(token) = answer.headers().get("Hence-Session") {
+                        // A read-only folder makes each call a session of its own.
+                        let _ = write_file(&session, token.to_str()?);
+                    }
+                    if answer.status() == 200 {
+                        drop(spinner);
+                        print(body);
+                        break;
+                    }
+                    let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
+                    let detail = problem["detail"].as_str().unwrap_or(&body).to_owned();
+                    ensure!(answer.status() == 429 || answer.status().is_server_error(), detail);
+                    detail
+                }
+                Err(error) => format!("{gateway}: {error}"),
+            };
+            if began.elapsed() > GIVE_UP {
+                bail!(
+                    "the outcome is unknown ({problem}); call again with --idempotency-key {idempotency_key}"
+                );
+            }
+            spinner.set_message(format!("Calling {function} again: {problem}"));
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    }
+}
+
+/// The URLs of those that are up.
+pub fn gateways(status: &Status) -> Result<Vec<String>> {
+    let up = status.roles.iter().filter(|role| role.role == Role::Gateway && role.up);
+    let urls: Vec<_> = up.filter_map(|role| status.map.nodes.get(&role.node)?.url.clone()).collect();
+    ensure!(!urls.is_empty(), "no gateway is up; see `hence status`");
+    Ok(urls)
+}
+
+fn http(cluster: &Cluster) -> Result<ureq::Agent> {
+    let mut tls = TlsConfig::builder();
+    if let Some(path) = cluster.credentials().authority() {
+        let authority =
+            Certificate::from_pem(&std::fs::read(path)?).context("cannot read the cluster's authority")?;
+        tls = tls.root_certs(RootCerts::new_with_certs(&[authority]));
+    }
+    let config =
+        ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls.build());
+    Ok(config.timeout_connect(Some(Duration::from_secs(2))).timeout_global(Some(GIVE_UP)).build().into())
+}

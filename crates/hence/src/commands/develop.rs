@@ -1,0 +1,98 @@
+//! Starting an app, and the loop of saving a file and seeing what it does.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+
+use super::apps::{app_in, deploy};
+use super::logs::Tail;
+use super::up::{Up, down};
+use crate::cluster::Cluster;
+use crate::local::Local;
+use crate::terminal::{catch_interrupts, print};
+
+/// Makes a folder with a small typed app in it
+#[derive(clap::Args)]
+pub struct New {
+    /// The app is named after it
+    folder: PathBuf,
+}
+
+impl New {
+    pub fn run(self) -> Result<()> {
+        let shown = self.folder.display();
+        ensure!(!self.folder.exists(), "{shown} exists already; choose another name");
+        let files = [
+            ("index.ts", include_str!("../../template/index.ts")),
+            ("tsconfig.json", include_str!("../../template/tsconfig.json")),
+            ("hence.d.ts", bundler::DECLARATIONS),
+            (".gitignore", ".hence\nnode_modules\n"),
+        ];
+        std::fs::create_dir_all(&self.folder).with_context(|| format!("cannot make {shown}"))?;
+        files.iter().try_for_each(|(name, text)| std::fs::write(self.folder.join(name), text))?;
+        print(format!("Made {shown}. Run it with `hence dev {shown}`, then from another terminal:"));
+        print(format!("  hence call {} visit '{{\"name\": \"Ada\"}}'", app_in(&self.folder)?));
+        Ok(())
+    }
+}
+
+/// Deploys an app at every save and shows what it prints, on a cluster that it starts if need be
+#[derive(clap::Args)]
+pub struct Dev {
+    #[arg(default_value = ".")]
+    folder: PathBuf,
+    /// The gateway's port [default: as before, or 7700]
+    #[arg(long)]
+    port: Option<u16>,
+}
+
+impl Dev {
+    pub fn run(self, dir: &Path) -> Result<()> {
+        let (app, interrupted) = (app_in(&self.folder)?, catch_interrupts());
+        let serves = |cluster: &Cluster| Local::of(cluster).map_or(true, |local| local.is_running());
+        if let Some(cluster) = Cluster::open(dir).ok().filter(serves) {
+            return self.watch(&cluster, &app, interrupted);
+        }
+        let (cluster, _started) = Up::small(self.port).start(dir)?;
+        self.watch(&cluster, &app, interrupted).and(down(dir))
+    }
+
+    fn watch(&self, cluster: &Cluster, app: &str, interrupted: impl Fn() -> bool) -> Result<()> {
+        let gateway = super::call::gateways(&cluster.status()?)?.swap_remove(0);
+        print(format!(
+            "Serving {gateway}/v1/apps/{app}/call/FUNCTION. `hence key {app}` prints a key; Ctrl-C stops."
+        ));
+        let (mut tail, mut deployed) = (Tail::new(app), None);
+        tail.more(cluster);
+        while !interrupted() {
+            let sources = Some(sources(&self.folder, &cluster.dir));
+            if sources != deployed {
+                deployed = sources;
+                print(
+                    deploy(cluster, &self.folder).unwrap_or_else(|error| format!("Not deployed: {error:#}")),
+                );
+            }
+            tail.more(cluster).iter().for_each(print);
+            std::thread::sleep(Duration::from_millis(150));
+        }
+        Ok(())
+    }
+}
+
+/// Each file and when it last changed. A change to `node_modules` shows in its lock file.
+fn sources(folder: &Path, cluster: &Path) -> Vec<(PathBuf, Option<SystemTime>)> {
+    let mut found = Vec::new();
+    for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+        let (name, path) = (entry.file_name(), entry.path());
+        if name.as_encoded_bytes().starts_with(b".") || name == "node_modules" {
+            continue;
+        } else if !entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            let changed = path.metadata().and_then(|metadata| metadata.modified()).ok();
+            found.push((path, changed));
+        } else if path.canonicalize().ok() != cluster.canonicalize().ok() {
+            found.extend(sources(&path, cluster));
+        }
+    }
+    found
+}

@@ -1,0 +1,93 @@
+//! What functions have printed, which agents keep for a while, and what local nodes have.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use causal::Time;
+use wire::Address;
+use wire::map::Role;
+use wire::message::admin::{Command, LogLine, Reply};
+
+use crate::cluster::{Cluster, app_named, ask};
+use crate::local::Local;
+use crate::terminal::print;
+
+/// Shows what an app's functions have lately printed and thrown
+#[derive(clap::Args)]
+pub struct Logs {
+    /// Leave it out for the logs of a local cluster's own nodes
+    app: Option<String>,
+    /// Go on showing lines as they come
+    #[arg(long, short, requires = "app")]
+    follow: bool,
+    /// How many to begin with
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    lines: usize,
+}
+
+impl Logs {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let Some(app) = self.app else {
+            let local =
+                Local::of(cluster).ok().context("name an app; a node's own log is its standard error")?;
+            for node in &local.plan.nodes {
+                let log = std::fs::read_to_string(local.log(node)).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                last(&lines, self.lines).iter().for_each(|line| print(format!("{}  {line}", node.name())));
+            }
+            return Ok(());
+        };
+        app_named(&cluster.status()?.map, &app)?;
+        let mut tail = Tail::new(&app);
+        last(&tail.more(cluster), self.lines).iter().for_each(print);
+        if self.follow {
+            loop {
+                std::thread::sleep(Duration::from_millis(250));
+                tail.more(cluster).iter().for_each(print);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn last<T>(lines: &[T], count: usize) -> &[T] {
+    &lines[lines.len().saturating_sub(count)..]
+}
+
+/// How far each agent's lines have been read.
+pub struct Tail {
+    app: String,
+    /// By the agent's address and pid, since one that restarts counts from zero again.
+    read: BTreeMap<(Address, Option<u32>), u64>,
+}
+
+impl Tail {
+    pub fn new(app: &str) -> Tail {
+        Tail { app: app.into(), read: BTreeMap::new() }
+    }
+
+    /// The lines that are new since the last call, from the agents that answer.
+    pub fn more(&mut self, cluster: &Cluster) -> Vec<String> {
+        let Ok(status) = cluster.status() else { return Vec::new() };
+        let mut all: Vec<LogLine> = Vec::new();
+        for agent in status.roles.iter().filter(|role| role.role == Role::Agent && role.up) {
+            let Some(address) = status.map.address(agent.node, Role::Agent) else { continue };
+            let read = self.read.entry((address, agent.pid)).or_default();
+            let command = Command::Logs { app: self.app.as_str().into(), after: *read };
+            let reply = cluster
+                .connect(address)
+                .and_then(|mut agent| ask(&mut agent, command, Duration::from_secs(1)));
+            if let Ok(Reply::Logs { lines, next }) = reply {
+                all.extend(lines);
+                *read = next;
+            }
+        }
+        all.sort_by_key(|line| line.at);
+        all.iter().map(|line| format!("{}  {}", date(line.at), line.text)).collect()
+    }
+}
+
+pub fn date(time: Time) -> impl std::fmt::Display {
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_micros(time.0))
+}

@@ -1,0 +1,232 @@
+//! A cluster on many machines: `init` once, then `etcd` on five of them and `join` on all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, ToSocketAddrs};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use net::tls::Acceptor;
+use wire::Address;
+use wire::map::{Node, Role};
+
+use crate::cluster::{self, Cluster, Credentials, Description, Tuning};
+use crate::terminal::print;
+
+/// Makes the folder for a cluster on many machines, with its credentials. Copy it to each of them
+#[derive(clap::Args)]
+pub struct Init {
+    /// etcds:// for members that `hence etcd` runs; etcd:// for an etcd without TLS
+    #[arg(long, value_name = "etcds://HOST:PORT,...")]
+    registry: cluster::Etcd,
+    /// Fixed for the cluster's life. One for three to six storage nodes, at the size it will grow to
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    ledgers: u16,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Init {
+    pub fn run(self, dir: &Path) -> Result<()> {
+        ensure!(!Cluster::exists(dir), "{} holds a cluster already; choose another --dir", dir.display());
+        self.tuning.applied_to(wire::Settings::default())?;
+        let hosts: Vec<_> = self.registry.members.iter().map(|(host, _)| host.clone()).collect();
+        Credentials::of(dir).create(&hosts)?;
+        Cluster::described(dir, Description::new(Some(self.registry), self.ledgers, self.tuning, None))?
+            .save()?;
+        print(format!("Made {}. Whoever has it controls the cluster.", dir.display()));
+        print("Copy it to each machine; run `hence etcd` on the registry's hosts and `hence join` on all.");
+        Ok(())
+    }
+}
+
+/// Runs this machine's member of the registry in the foreground. It needs `etcd` on the PATH
+#[derive(clap::Args)]
+pub struct Etcd {
+    /// This machine as `hence init --registry` named it. Members talk to each other on the next port
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: String,
+    /// The folder for its data
+    #[arg(long)]
+    data: PathBuf,
+    /// More arguments for etcd
+    #[arg(last = true)]
+    more: Vec<String>,
+}
+
+impl Etcd {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let etcd = cluster
+            .description
+            .etcd
+            .as_ref()
+            .context("this cluster's registry is embedded; see `hence init`")?;
+        let is_this =
+            |(host, port): &&(String, u16)| self.address == *host || self.address == format!("{host}:{port}");
+        let (host, port) = (etcd.members.iter().find(is_this)).with_context(|| {
+            format!("{} is not one of the hosts that `hence init --registry` named", self.address)
+        })?;
+        let url =
+            |host: &str, port: u16| format!("{}://{host}:{port}", if etcd.tls { "https" } else { "http" });
+        let members =
+            etcd.members.iter().map(|(host, port)| format!("{host}-{port}={}", url(host, port + 1)));
+        let listen = resolve(host)?.to_string();
+
+        let mut command = std::process::Command::new("etcd");
+        command.arg("--data-dir").arg(&self.data).args([
+            format!("--name={host}-{port}"),
+            format!("--listen-client-urls={}", url(&listen, *port)),
+            format!("--advertise-client-urls={}", url(host, *port)),
+            format!("--listen-peer-urls={}", url(&listen, port + 1)),
+            format!("--initial-advertise-peer-urls={}", url(host, port + 1)),
+            format!("--initial-cluster={}", members.collect::<Vec<_>>().join(",")),
+            format!("--initial-cluster-token={}", cluster.description.name),
+        ]);
+        // A member that returns from a partition must not unseat the leader, and old maps are of no use.
+        command.args(["--pre-vote", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]);
+        if etcd.tls {
+            let registry::Tls { ca, certificate, key } = cluster.credentials().paths();
+            for side in ["", "peer-"] {
+                command
+                    .arg(format!("--{side}client-cert-auth"))
+                    .arg(format!("--{side}trusted-ca-file"))
+                    .arg(&ca);
+                command
+                    .arg(format!("--{side}cert-file"))
+                    .arg(&certificate)
+                    .arg(format!("--{side}key-file"))
+                    .arg(&key);
+            }
+            // The certificate proves membership. The address that a peer dials from adds nothing.
+            command.arg("--experimental-peer-skip-client-san-verification");
+        }
+        Err(command.args(self.more).exec()).context("cannot run etcd; install it (on Debian, etcd-server)")
+    }
+}
+
+/// Joins this machine to a cluster, and runs its node in the foreground
+#[derive(clap::Args)]
+pub struct Join {
+    /// Its failure domain
+    #[arg(long)]
+    zone: String,
+    /// The name or IP address by which the others reach it
+    #[arg(long, value_name = "HOST")]
+    address: String,
+    /// The folder for its data
+    #[arg(long)]
+    data: PathBuf,
+    #[arg(long, value_delimiter = ',', required = true)]
+    roles: Vec<Duty>,
+    /// For HTTP. Its roles take the next six ports, and its executors those from 100 further up
+    #[arg(long, default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..=65_000))]
+    port: u16,
+    /// What `hence status` calls it. A node that joins under a name replaces the last [default: HOST:PORT]
+    #[arg(long)]
+    name: Option<String>,
+    /// Listen on all of the machine's addresses
+    #[arg(long)]
+    listen_everywhere: bool,
+    /// Hold no data until disk use or load calls for another store
+    #[arg(long)]
+    spare: bool,
+    /// The cores that its executors may keep busy [default: all]
+    #[arg(long, value_name = "N")]
+    cores: Option<u32>,
+    /// The most executors that it runs
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    executors: u16,
+    /// Serve HTTPS, with a certificate that clients trust by way of credentials/authority.pem
+    #[arg(long)]
+    https: bool,
+    /// Serve HTTPS with this PEM file, which holds a certificate chain and its key
+    #[arg(long, value_name = "FILE", conflicts_with = "https")]
+    https_certificate: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Duty {
+    Gateway,
+    /// Runs executors, as many as the controllers ask for
+    #[value(alias = "agent")]
+    Executor,
+    Relay,
+    Ledger,
+    Store,
+    /// Ledger, store and relay
+    Storage,
+    Controller,
+}
+
+impl Duty {
+    fn roles(&self) -> &'static [Role] {
+        match self {
+            Duty::Gateway => &[Role::Gateway],
+            Duty::Executor => &[Role::Agent],
+            Duty::Relay => &[Role::Relay],
+            Duty::Ledger => &[Role::Ledger],
+            Duty::Store => &[Role::Store],
+            Duty::Storage => &[Role::Ledger, Role::Store, Role::Relay],
+            Duty::Controller => &[Role::Controller],
+        }
+    }
+}
+
+impl Join {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        ensure!(
+            cluster.description.local.is_none(),
+            "that is a local cluster; make one to join with `hence init`"
+        );
+        ensure!(
+            cluster.tls.is_some(),
+            "there are no credentials; copy the whole folder that `hence init` made"
+        );
+        let (Join { address: host, port, .. }, ip) = (&self, resolve(&self.address)?);
+        let roles: BTreeSet<Role> = self.roles.iter().flat_map(Duty::roles).copied().collect();
+        let roles: BTreeMap<_, _> =
+            roles.into_iter().map(|role| (role, Address::new(ip, port + 1 + role as u16))).collect();
+
+        let http = roles
+            .contains_key(&Role::Gateway)
+            .then(|| anyhow::Ok((Address::new(ip, *port), self.https(cluster)?)));
+        let http = http.transpose()?;
+        let url = http
+            .as_ref()
+            .map(|(_, https)| format!("http{}://{host}:{port}", if https.is_some() { "s" } else { "" }));
+        let node = Node {
+            name: self.name.clone().unwrap_or_else(|| format!("{host}:{port}")),
+            zone: self.zone.clone(),
+            dir: std::path::absolute(&self.data)?.display().to_string(),
+            roles,
+            url,
+            draining: self.spare,
+            spare: self.spare,
+        };
+        let ports = (port + 100..(port + 100).saturating_add(self.executors)).collect();
+        let executors =
+            control::AgentConfig { host: ip, ports, cores: self.cores.unwrap_or_else(crate::node::cores) };
+        crate::node::serve(
+            cluster,
+            crate::node::Config { node, listen_everywhere: self.listen_everywhere, http, executors },
+        )
+    }
+
+    fn https(&self, cluster: &Cluster) -> Result<Option<Acceptor>> {
+        if let Some(path) = &self.https_certificate {
+            let pem =
+                std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            return Ok(Some(Acceptor::https(&pem, &pem)?));
+        }
+        self.https.then(|| cluster.credentials().https(std::slice::from_ref(&self.address))).transpose()
+    }
+}
+
+/// Many systems map their own name to a loopback address as well, which no other machine can reach.
+fn resolve(host: &str) -> Result<IpAddr> {
+    let found = (host, 0).to_socket_addrs().into_iter().flatten().map(|address| address.ip());
+    let best = found.min_by_key(|ip| (ip.is_loopback(), ip.is_ipv6()));
+    best.with_context(|| {
+        format!("cannot resolve {host}; give this machine's name or IP address, without a port")
+    })
+}

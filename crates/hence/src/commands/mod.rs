@@ -1,0 +1,103 @@
+//! The command line. A command's `--help` is the comment on its arguments.
+
+mod apps;
+mod bench;
+mod call;
+mod develop;
+mod keys;
+mod logs;
+mod machines;
+mod state;
+mod status;
+mod storage;
+mod up;
+mod verify;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::cluster::Cluster;
+
+/// Short functions over shared state, where no user sees an effect before its cause.
+#[derive(clap::Parser)]
+#[command(version, after_help = "To begin: `hence new hello`, then `hence dev hello`.")]
+pub struct Hence {
+    /// The cluster's folder
+    #[arg(long, global = true, env = "HENCE_DIR", default_value = ".hence")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    New(develop::New),
+    Dev(develop::Dev),
+    Deploy(apps::Deploy),
+    Rollback(apps::Rollback),
+    Key(keys::Key),
+    Call(call::Call),
+    Logs(logs::Logs),
+    State(state::State),
+    Scale(apps::Scale),
+    Bench(bench::Bench),
+
+    Up(up::Up),
+    /// Stops every process of a local cluster, and keeps its data
+    Down,
+    Status(status::Status),
+    /// Compares the copies of every key and ledger; fails unless all are there and identical
+    Verify,
+    Settings(apps::Settings),
+    /// Starts a dead node, or forgets one
+    #[command(subcommand)]
+    Node(up::Node),
+    /// Adds and drains the nodes that hold ledgers and stores
+    #[command(subcommand)]
+    Storage(storage::Storage),
+    /// Decides what a ledger cannot decide by itself
+    #[command(subcommand)]
+    Ledger(storage::Ledger),
+
+    Init(machines::Init),
+    Etcd(machines::Etcd),
+    Join(machines::Join),
+    Executor(crate::node::Executor),
+}
+
+impl Hence {
+    pub fn run(self) -> Result<()> {
+        let dir = std::path::absolute(&self.dir)?;
+        let cluster = || Cluster::open(&dir);
+        match self.command {
+            Command::New(new) => new.run(),
+            Command::Dev(dev) => dev.run(&dir),
+            Command::Deploy(deploy) => deploy.run(&cluster()?),
+            Command::Rollback(rollback) => rollback.run(&cluster()?),
+            Command::Key(key) => key.run(&cluster()?),
+            Command::Call(call) => call.run(&cluster()?),
+            Command::Logs(logs) => logs.run(&cluster()?),
+            Command::State(state) => state.run(&cluster()?),
+            Command::Scale(scale) => scale.run(&cluster()?),
+            Command::Bench(bench) => bench.run(&dir),
+            Command::Up(up) => up.run(&dir),
+            Command::Down => up::down(&dir),
+            Command::Status(status) => status.run(&cluster()?),
+            Command::Verify => verify::run(&cluster()?),
+            Command::Settings(settings) => settings.run(&cluster()?),
+            Command::Node(node) => node.run(&dir),
+            Command::Storage(storage) => storage.run(&dir),
+            Command::Ledger(ledger) => ledger.run(&cluster()?),
+            Command::Init(init) => init.run(&dir),
+            Command::Etcd(etcd) => etcd.run(&cluster()?),
+            Command::Join(join) => join.run(&cluster()?),
+            Command::Executor(executor) => executor.run(&cluster()?),
+        }
+    }
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    <Hence as clap::CommandFactory>::command().debug_assert();
+}

@@ -1,0 +1,71 @@
+//! Looking at an app's state, straight from the stores.
+
+use anyhow::{Context, Result, anyhow};
+use lattice::{Family, Json, Key, Kind, Selector, Value};
+use serde_json::json;
+use wire::message::read::Want;
+
+use crate::cluster::{Cluster, app_named};
+use crate::terminal::{print, table};
+
+/// Lists an app's families, lists a family's ids, or prints one value as JSON
+#[derive(clap::Args)]
+pub struct State {
+    app: String,
+    family: Option<String>,
+    id: Option<String>,
+    /// The most ids, members, fields or entries to show
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    limit: u32,
+}
+
+impl State {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let (State { app, family, id, limit }, status) = (self, cluster.status()?);
+        let families = &app_named(&status.map, &app)?.manifest.families;
+        let Some(name) = family else {
+            let rows = families
+                .iter()
+                .map(|(name, kind)| vec![name.to_string(), format!("{kind:?}").to_lowercase()]);
+            table(&rows.collect::<Vec<_>>());
+            return Ok(());
+        };
+        let kind = families.get(name.as_str());
+        let kind =
+            *kind.with_context(|| format!("there is no family {name}; `hence state {app}` lists them"))?;
+        let family = Family::new(&app, &name, kind);
+        let failed = |why: String| anyhow!("{why}; see `hence status`");
+
+        let Some(id) = id else {
+            let ids = cluster.run(store::List::new(&status, family, limit as usize), store::List::outcome)?;
+            ids.map_err(failed)?.iter().for_each(print);
+            return Ok(());
+        };
+        let selector = match kind {
+            Kind::Set | Kind::Map => Selector::Page { after: None, limit },
+            Kind::Feed => Selector::Newest(limit),
+            _ => Selector::Whole,
+        };
+        let want = Want { key: Key { family, id: id.into() }, selector };
+        let value =
+            cluster.run(store::Lookup::new(&status, want), store::Lookup::outcome)?.map_err(failed)?;
+        print(to_json(&value, limit));
+        Ok(())
+    }
+}
+
+fn to_json(value: &Value, limit: u32) -> serde_json::Value {
+    let parse = |text: &Json| serde_json::from_str(text).unwrap_or_else(|_| json!(**text));
+    let number = |number: f64| parse(&number.to_string().as_str().into());
+    match value {
+        Value::Register(held) => held.as_ref().map(parse).into(),
+        Value::Versions(versions) => versions.values().map(parse).collect(),
+        Value::Counter(count) => number(count.to_number()),
+        Value::Max(held) => held.map(number).into(),
+        Value::Set(set) => set.page(None, limit).map(|(member, _)| member.as_str()).collect(),
+        Value::Map(map) => {
+            map.page(None, limit).map(|(field, value)| (field.as_str(), parse(value))).collect()
+        }
+        Value::Feed(feed) => feed.newest(limit).map(parse).collect(),
+    }
+}

@@ -1,0 +1,208 @@
+//! Every process of a cluster, and what the cluster is waiting for.
+
+use anyhow::Result;
+use serde::Serialize;
+use wire::map::Role;
+use wire::message::admin;
+
+use crate::cluster::{Cluster, complaints, obstacle_to_serving};
+use crate::local::{Condition, Local, Slot};
+use crate::node::role_name;
+use crate::terminal::{print, table};
+
+/// Shows the nodes and apps, and what the cluster is waiting for
+#[derive(clap::Args)]
+pub struct Status {
+    /// For programs; it lists every executor too
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    /// Of every gateway, up or not.
+    gateways: Vec<String>,
+    nodes: Vec<Process>,
+    apps: Vec<App>,
+    serving: bool,
+    waiting_for: Vec<String>,
+}
+
+#[derive(Default, Serialize)]
+struct Process {
+    id: String,
+    roles: Vec<&'static str>,
+    zone: String,
+    up: bool,
+    pid: Option<u32>,
+    dir: Option<String>,
+    addresses: Vec<wire::Address>,
+    /// For an executor.
+    app: Option<String>,
+    draining: bool,
+    /// The ledgers that it is a member of, and how many ranges it answers for.
+    ledgers: Vec<usize>,
+    ranges: usize,
+    gauges: serde_json::Map<String, serde_json::Value>,
+}
+
+#[derive(Serialize)]
+struct App {
+    name: String,
+    code: String,
+    executors: usize,
+    min: u32,
+    max: u32,
+}
+
+impl Status {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let report = match Local::of(cluster) {
+            Ok(local) => Report::local(&local),
+            Err(_) => Report::from(&cluster.status()?),
+        };
+        if self.json {
+            print(serde_json::to_string(&report)?);
+        } else {
+            report.show();
+        }
+        Ok(())
+    }
+}
+
+impl From<&admin::Status> for Report {
+    fn from(status: &admin::Status) -> Report {
+        let map = &status.map;
+        let mut nodes = Vec::new();
+        for (&id, node) in &map.nodes {
+            let roles: Vec<_> = status.roles.iter().filter(|role| role.node == id).collect();
+            let up = roles.iter().all(|role| role.up);
+            let is_member =
+                |ledger: &usize| map.ledgers[*ledger].members.iter().any(|member| member.node == id);
+            let gauges = roles.iter().flat_map(|its| {
+                let gauges = its.report.gauges.iter();
+                gauges.map(|(name, value)| (format!("{}.{name}", role_name(its.role)), (*value).into()))
+            });
+            nodes.push(Process {
+                up,
+                pid: roles.iter().find_map(|role| role.pid).filter(|_| up),
+                ledgers: (0..map.ledgers.len()).filter(is_member).collect(),
+                ranges: map.ranges.iter().filter(|range| range.replicas.contains(&id)).count(),
+                gauges: gauges.collect(),
+                ..Process::from(node)
+            });
+        }
+        for executor in status.executors.iter().filter(|executor| executor.seat.pid.is_some()) {
+            let agent_is_up =
+                |its: &admin::RoleStatus| (its.node, its.role, its.up) == (executor.agent, Role::Agent, true);
+            nodes.push(Process {
+                id: format!("executor-{}-{}.{}", executor.app, executor.agent, executor.seat.slot),
+                roles: vec!["executor"],
+                zone: map.nodes.get(&executor.agent).map(|node| node.zone.clone()).unwrap_or_default(),
+                up: status.roles.iter().any(agent_is_up),
+                pid: executor.seat.pid,
+                addresses: vec![executor.seat.address],
+                app: Some(executor.app.to_string()),
+                ..Process::default()
+            });
+        }
+        let apps = map.apps.iter().map(|(name, app)| App {
+            name: name.to_string(),
+            code: super::apps::short(app.code),
+            executors: nodes.iter().filter(|node| node.up && node.app.as_deref() == Some(name)).count(),
+            min: app.scale.min,
+            max: app.scale.max,
+        });
+        let obstacle = obstacle_to_serving(status, causal::Time::ZERO);
+        Report {
+            gateways: map.nodes.values().filter_map(|node| node.url.clone()).collect(),
+            apps: apps.collect(),
+            nodes,
+            serving: obstacle.is_none(),
+            waiting_for: obstacle.into_iter().chain(complaints(status)).collect(),
+        }
+    }
+}
+
+impl From<&wire::map::Node> for Process {
+    fn from(node: &wire::map::Node) -> Process {
+        Process {
+            id: node.name.clone(),
+            roles: node.roles.keys().map(|&role| role_name(role)).collect(),
+            zone: node.zone.clone(),
+            dir: Some(node.dir.clone()),
+            addresses: node.roles.values().copied().collect(),
+            draining: node.draining,
+            ..Process::default()
+        }
+    }
+}
+
+impl Report {
+    /// On this machine the kernel knows who is alive sooner than controllers do, and without them.
+    fn local(local: &Local) -> Report {
+        let planned: Vec<_> = local.plan.nodes(&local.cluster.dir).collect();
+        let mut report = match local.cluster.status() {
+            Ok(status) => Report::from(&status),
+            Err(error) => Report {
+                gateways: planned.iter().filter_map(|node| node.url.clone()).collect(),
+                nodes: planned.iter().map(Process::from).collect(),
+                waiting_for: vec![error.to_string()],
+                ..Report::default()
+            },
+        };
+        let stopped = !local.is_running();
+        for process in &mut report.nodes {
+            let condition = match (local.plan.named(&process.id), process.pid) {
+                (Some(node), _) => local.condition(node),
+                (None, Some(pid)) => local.presence.condition(Slot::Executor(pid)),
+                (None, None) => Condition::Dead,
+            };
+            (process.up, process.pid) = (matches!(condition, Condition::Running(_)), condition.pid());
+            if process.app.is_none() && !stopped {
+                report.waiting_for.extend(match condition {
+                    Condition::Running(_) => None,
+                    Condition::Frozen(pid) => Some(format!("{} is frozen: `kill -CONT {pid}`", process.id)),
+                    _ => Some(format!(
+                        "{0} is dead: see `hence logs`, then `hence node start {0}`",
+                        process.id
+                    )),
+                });
+            }
+        }
+        report.nodes.retain(|process| process.app.is_none() || process.pid.is_some());
+        report
+    }
+
+    fn show(&self) {
+        let headings = |words: &str| vec![words.split(' ').map(String::from).collect::<Vec<_>>()];
+        let mut nodes = headings("NODE ZONE ROLES STATE PID LEDGERS RANGES");
+        for node in self.nodes.iter().filter(|node| node.app.is_none()) {
+            let state = if node.up { ["up", "draining"][usize::from(node.draining)] } else { "DOWN" };
+            nodes.push(vec![
+                node.id.clone(),
+                node.zone.clone(),
+                node.roles.join(","),
+                state.into(),
+                node.pid.map(|pid| pid.to_string()).unwrap_or_default(),
+                node.ledgers.iter().map(usize::to_string).collect::<Vec<_>>().join(","),
+                if node.ranges > 0 { node.ranges.to_string() } else { String::new() },
+            ]);
+        }
+        table(&nodes);
+        if !self.apps.is_empty() {
+            let mut apps = headings("APP CODE EXECUTORS BOUNDS");
+            apps.extend(self.apps.iter().map(|App { name, code, executors, min, max }| {
+                vec![name.clone(), code.clone(), executors.to_string(), format!("{min} to {max}")]
+            }));
+            print("");
+            table(&apps);
+        }
+        print(if self.serving {
+            format!("\nServing at {}", self.gateways.join(" "))
+        } else {
+            "\nNot serving".into()
+        });
+        self.waiting_for.iter().for_each(|what| print(format!("  - {what}")));
+    }
+}

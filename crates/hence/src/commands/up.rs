@@ -1,0 +1,262 @@
+//! Starting and stopping a local cluster and its nodes.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use wire::message::admin::{Edit, Status};
+
+use crate::cluster::{Cluster, Description, Etcd, Tuning, node_named, obstacle_to_serving};
+use crate::local::{Condition, Kind, Local, Plan, Planned, Presence, Slot, Started, take_turn};
+use crate::terminal::{catch_interrupts, print, wait};
+
+const DEFAULT_PORT: u16 = 7700;
+const START_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Starts a cluster on this machine, a process for each node; or starts the folder's cluster again
+#[derive(Default, clap::Args)]
+pub struct Up {
+    /// The first gateway's port. The cluster uses ports from here up [default: as before, or 7700]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Return once it serves, and leave it running until `hence down`
+    #[arg(long)]
+    detach: bool,
+    /// Nodes that hold the ledgers and stores, over three failure domains [default: 6]
+    #[arg(long, value_name = "N")]
+    storage: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    gateways: Option<u16>,
+    /// Fixed for the cluster's life [default: one for three storage nodes]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    ledgers: Option<u16>,
+    /// [default: embedded in the folder]
+    #[arg(long, value_name = "etcd://HOST:PORT,...")]
+    registry: Option<Etcd>,
+    /// Have nodes speak mutual TLS, as they do on many machines
+    #[arg(long)]
+    tls: bool,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Up {
+    /// The least that serves, for `hence dev`.
+    pub fn small(port: Option<u16>) -> Up {
+        Up { port, storage: Some(3), gateways: Some(1), ..Up::default() }
+    }
+
+    pub fn run(self, dir: &Path) -> Result<()> {
+        let interrupted = (!self.detach).then(catch_interrupts);
+        let (cluster, mut started) = self.start(dir)?;
+        let urls: Vec<_> = Local::of(&cluster)?.plan.nodes(dir).filter_map(|node| node.url).collect();
+        print(format!("Serving at {}", urls.join(" and ")));
+        let Some(interrupted) = interrupted else { return Ok(()) };
+        eprintln!("Press Ctrl-C to stop.");
+        while !interrupted() {
+            if let Err(death) = started.check() {
+                eprintln!("{death}");
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        down(dir)
+    }
+
+    /// Starts the nodes that are not running, and returns once the cluster serves.
+    pub fn start(&self, dir: &Path) -> Result<(Cluster, Started)> {
+        std::fs::create_dir_all(dir)
+            .with_context(|| format!("cannot make {}; choose another --dir", dir.display()))?;
+        let _turn = take_turn(dir)?;
+        let is_new = !Cluster::exists(dir);
+        let cluster = if is_new { self.create(dir)? } else { self.reopen(dir)? };
+        let local = Local::of(&cluster)?;
+        let (was_running, dead) = (local.is_running(), local.startable(&local.plan.nodes)?);
+        if !was_running {
+            // Executors that outlived their agents would hold the ports of their successors.
+            local.stop_all()?;
+            self.register(&local, is_new)?;
+        }
+        cluster.save()?;
+
+        let started = local.start(&dead).and_then(|mut started| {
+            wait_until_serving(&cluster, &mut started, !was_running)?;
+            Ok(started)
+        });
+        // One that is merely waiting is left running, so that `hence status` can say what for.
+        if started.is_err() && is_new {
+            local.stop_all()?;
+        }
+        let started = started?;
+        if was_running {
+            super::apps::tune(&cluster, &self.tuning)?;
+        }
+        Ok((cluster, started))
+    }
+
+    /// It is saved only once its ports have been found free and its registry answers.
+    fn create(&self, dir: &Path) -> Result<Cluster> {
+        let storage = self.storage.unwrap_or(6);
+        ensure!((3..=999).contains(&storage), "everything is kept on three nodes; give --storage 3 to 999");
+        let plan = Plan::new(self.port.unwrap_or(DEFAULT_PORT), self.gateways.unwrap_or(2), storage)?;
+        let ledgers = self.ledgers.unwrap_or(storage / 3);
+        if self.tls {
+            crate::cluster::Credentials::of(dir).create(&[])?;
+        }
+        Cluster::described(
+            dir,
+            Description::new(self.registry.clone(), ledgers, self.tuning.clone(), Some(plan)),
+        )
+    }
+
+    fn reopen(&self, dir: &Path) -> Result<Cluster> {
+        let mut cluster = Cluster::open(dir)?;
+        let running = Local::of(&cluster)?.is_running();
+        let description = &mut cluster.description;
+        let plan = description.local.as_mut().expect("it is local");
+        match self.port.filter(|&port| port != plan.port) {
+            Some(_) if running => eprintln!("It is running, so it stays on port {}.", plan.port),
+            Some(port) => plan.move_to(port)?,
+            None => {}
+        }
+        if self.storage.is_some_and(|count| usize::from(count) != plan.count(Kind::Storage)) {
+            eprintln!("It keeps its {} storage nodes; see `hence storage`.", plan.count(Kind::Storage));
+        }
+        for _ in plan.count(Kind::Gateway)..self.gateways.map_or(0, usize::from) {
+            plan.add(Kind::Gateway)?;
+        }
+        if self.registry.is_some() {
+            ensure!(description.etcd.is_some(), "this cluster's registry is embedded; leave out --registry");
+            description.etcd.clone_from(&self.registry);
+        }
+        Ok(cluster)
+    }
+
+    /// Brings the map into line with the plan, before any node can dial an old address.
+    fn register(&self, local: &Local, is_new: bool) -> Result<()> {
+        let (cluster, registry) = (local.cluster, local.cluster.registry()?);
+        let nodes: Vec<_> = local.plan.nodes(&cluster.dir).collect();
+        let advice = "the registry does not answer; start it, or correct --registry";
+        let written = match registry.read().context(advice)? {
+            None if is_new => registry.create(&cluster.first_map(nodes)?),
+            None => bail!("the registry has lost this cluster's map; restore it, or correct --registry"),
+            Some(mut map) => {
+                for listed in map.nodes.values_mut() {
+                    if let Some(node) = nodes.iter().find(|node| node.name == listed.name) {
+                        *listed = wire::map::Node { draining: listed.draining, ..node.clone() };
+                    }
+                }
+                map.settings = self.tuning.applied_to(map.settings)?;
+                map.version += 1;
+                registry.swap(&map)
+            }
+        };
+        ensure!(written.context(advice)?, "something else is changing this cluster's map; try again");
+        Ok(())
+    }
+}
+
+/// With `everyone`, every node must have reported too, and not just enough of them.
+fn wait_until_serving(cluster: &Cluster, started: &mut Started, everyone: bool) -> Result<()> {
+    let mut first_frontier = None;
+    wait("Starting", START_PATIENCE, || {
+        started.check()?;
+        let Ok(status) = cluster.status() else { return Ok(Some("no controller answers".into())) };
+        let since = *first_frontier.get_or_insert(status.frontier);
+        let unheard = status.roles.iter().find(|role| everyone && !(role.up && role.map_version > 0));
+        let unheard = unheard.map(|role| format!("{} has not reported", status.map.nodes[&role.node].name));
+        Ok(unheard
+            .or_else(|| started_but_unheard(&status, started))
+            .or_else(|| obstacle_to_serving(&status, since)))
+    })
+}
+
+fn started_but_unheard(status: &Status, started: &Started) -> Option<String> {
+    let heard = |name: &str, pid| {
+        let mut roles =
+            status.roles.iter().filter(|role| status.map.nodes[&role.node].name == name).peekable();
+        roles.peek().is_some() && roles.all(|role| role.pid == Some(pid) && role.map_version > 0)
+    };
+    started.nodes().find(|&(name, pid)| !heard(name, pid)).map(|(name, _)| format!("{name} has not reported"))
+}
+
+/// Starts nodes of a running cluster, and stays long enough to see one that fails at once.
+pub fn start_nodes(local: &Local, nodes: &[Planned]) -> Result<()> {
+    let (mut started, began) = (local.start(&local.startable(nodes)?)?, Instant::now());
+    wait("Starting", START_PATIENCE, || {
+        started.check()?;
+        let status = local.cluster.status().ok().filter(|_| began.elapsed() < Duration::from_secs(5));
+        Ok(status.and_then(|status| started_but_unheard(&status, &started)))
+    })
+}
+
+pub fn down(dir: &Path) -> Result<()> {
+    let cluster = Cluster::open(dir)?;
+    // First without waiting for a turn, which an `up` that cannot finish may be holding.
+    Local::of(&cluster)?.stop_all()?;
+    let _turn = take_turn(dir)?;
+    Local::of(&cluster)?.stop_all()
+}
+
+#[derive(clap::Subcommand)]
+pub enum Node {
+    /// Starts a dead node of a local cluster again, on whatever its folder now holds
+    Start { id: String },
+    /// Forgets a node that has gone for good, once its data has been copied elsewhere
+    Remove { id: String },
+    /// The process that `start` starts
+    #[command(hide = true)]
+    Run { id: String },
+}
+
+impl Node {
+    pub fn run(self, dir: &Path) -> Result<()> {
+        let cluster = Cluster::open(dir)?;
+        match self {
+            Node::Start { id } => {
+                let local = Local::of(&cluster)?;
+                let Some(node) = local.plan.named(&id) else {
+                    ensure!(id.starts_with("executor-"), "there is no node {id}; `hence status` lists them");
+                    eprintln!("Executors are replaced without being asked.");
+                    return Ok(());
+                };
+                match local.condition(node) {
+                    Condition::Running(_) => eprintln!("{id} is running already."),
+                    Condition::Frozen(pid) => {
+                        bail!("{id} is frozen, not dead; wake it with `kill -CONT {pid}`")
+                    }
+                    Condition::Dying | Condition::Dead => start_nodes(&local, std::slice::from_ref(node))?,
+                }
+                Ok(())
+            }
+            Node::Remove { id } => remove(dir, &id),
+            Node::Run { id } => {
+                let plan = cluster.description.local.as_ref().context("use `hence join` on many machines")?;
+                let planned = plan.named(&id).context("there is no such node")?;
+                Presence::open(dir)?.take(Slot::Node(planned.offset))?;
+                crate::node::serve(&cluster, plan.config(planned, dir))
+            }
+        }
+    }
+}
+
+/// Takes a node out of the map and, if it is local, stops it and deletes its folder.
+pub fn remove(dir: &Path, name: &str) -> Result<()> {
+    let _turn = take_turn(dir)?;
+    let mut cluster = Cluster::open(dir)?;
+    cluster.edit(Edit::Remove { node: node_named(&cluster.status()?.map, name)? })?;
+    let Some(planned) = cluster.description.local.as_ref().and_then(|plan| plan.named(name)).cloned() else {
+        return Ok(());
+    };
+    let local = Local::of(&cluster)?;
+    local.stop(&planned)?;
+    let folder = local.plan.node(&planned, dir).dir;
+    cluster
+        .description
+        .local
+        .iter_mut()
+        .for_each(|plan| plan.nodes.retain(|node| node.offset != planned.offset));
+    cluster.save()?;
+    std::fs::remove_dir_all(&folder)
+        .with_context(|| format!("{name} is gone, but {folder} is left; delete it"))
+}

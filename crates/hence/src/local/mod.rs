@@ -1,0 +1,142 @@
+//! A cluster on this machine: a process for each node, with nothing that supervises them.
+//!
+//! A node's own folder holds only its data. Who it is comes from the [`Plan`], so it can be started
+//! on a folder that has been emptied. Nodes are stopped by killing them: a crash must lose nothing
+//! anyway, and so recovery is the one path that every restart takes.
+
+mod plan;
+mod presence;
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+
+pub use plan::{Kind, Plan, Planned};
+pub use presence::{Condition, Presence, Slot};
+
+use crate::cluster::Cluster;
+use crate::terminal::wait;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Local<'a> {
+    pub cluster: &'a Cluster,
+    pub plan: &'a Plan,
+    pub presence: Presence,
+}
+
+/// Nodes that have been started by this process.
+pub struct Started(Vec<(String, PathBuf, Child)>);
+
+/// Commands that change which processes run take turns, each holding this.
+pub fn take_turn(dir: &Path) -> Result<File> {
+    let folder = File::open(dir)
+        .with_context(|| format!("there is no cluster in {}; name its folder with --dir", dir.display()))?;
+    folder.lock()?;
+    Ok(folder)
+}
+
+impl<'a> Local<'a> {
+    pub fn of(cluster: &'a Cluster) -> Result<Local<'a>> {
+        let advice = "this cluster is on many machines; start and stop `hence join` on each of them instead";
+        let plan = cluster.description.local.as_ref().context(advice)?;
+        Ok(Local { cluster, plan, presence: Presence::open(&cluster.dir)? })
+    }
+
+    pub fn condition(&self, node: &Planned) -> Condition {
+        self.presence.condition(Slot::Node(node.offset))
+    }
+
+    pub fn log(&self, node: &Planned) -> PathBuf {
+        self.cluster.dir.join("logs").join(node.name()).with_extension("log")
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.plan.nodes.iter().any(|node| self.condition(node).pid().is_some())
+    }
+
+    /// Those of `nodes` that are dead, once it is sure that their ports are free.
+    pub fn startable(&self, nodes: &[Planned]) -> Result<Vec<Planned>> {
+        wait("Waiting for killed nodes to exit", PATIENCE, || {
+            Ok(nodes.iter().find(|node| self.condition(node) == Condition::Dying).map(Planned::name))
+        })?;
+        let dead: Vec<_> =
+            nodes.iter().filter(|node| self.condition(node) == Condition::Dead).cloned().collect();
+        for address in dead.iter().flat_map(|node| self.plan.addresses(node)) {
+            if let Err(error) = crate::node::bind(address, net::Listener::bind) {
+                bail!(
+                    "{error:#}; free the port, or after `hence down` move the cluster with `hence up --port`"
+                );
+            }
+        }
+        Ok(dead)
+    }
+
+    /// Returns once each has taken its place, and will outlive this process and its terminal.
+    pub fn start(&self, nodes: &[Planned]) -> Result<Started> {
+        std::fs::create_dir_all(self.cluster.dir.join("logs"))?;
+        let mut started = Started(Vec::new());
+        for node in nodes {
+            let log = File::options().append(true).create(true).open(self.log(node))?;
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args(["node", "run", &node.name(), "--dir"]).arg(&self.cluster.dir);
+            command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            // SAFETY: `setsid` is safe between fork and exec.
+            unsafe {
+                command.pre_exec(|| {
+                    libc::setsid();
+                    Ok(())
+                })
+            };
+            started.0.push((node.name(), self.log(node), command.spawn()?));
+        }
+        wait("Starting nodes", PATIENCE, || {
+            started.check()?;
+            Ok(nodes.iter().find(|node| self.condition(node) == Condition::Dead).map(Planned::name))
+        })?;
+        Ok(started)
+    }
+
+    pub fn stop(&self, node: &Planned) -> Result<()> {
+        wait("Stopping", PATIENCE, || {
+            self.condition(node).pid().into_iter().for_each(kill);
+            Ok((self.condition(node) != Condition::Dead).then(|| node.name()))
+        })
+    }
+
+    pub fn stop_all(&self) -> Result<()> {
+        wait("Stopping", PATIENCE, || {
+            let everyone = self.presence.everyone();
+            everyone.iter().copied().for_each(kill);
+            Ok((!everyone.is_empty()).then(|| format!("{} processes are left", everyone.len())))
+        })
+    }
+}
+
+impl Started {
+    /// Fails, once for each, with the last words of a node that has exited.
+    pub fn check(&mut self) -> Result<()> {
+        let Some(index) = self.0.iter_mut().position(|(_, _, child)| matches!(child.try_wait(), Ok(Some(_))))
+        else {
+            return Ok(());
+        };
+        let (name, log, mut child) = self.0.remove(index);
+        let text = std::fs::read_to_string(&log).unwrap_or_default();
+        let last = text.lines().last().unwrap_or("").trim_start_matches("error: ");
+        bail!("{name} stopped ({}): {last}; see {}", child.wait()?, log.display());
+    }
+
+    /// Their names and pids.
+    pub fn nodes(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.0.iter().map(|(name, _, child)| (name.as_str(), child.id()))
+    }
+}
+
+fn kill(pid: u32) {
+    // SAFETY: `kill` takes no pointers.
+    unsafe { libc::kill(pid as libc::pid_t, libc::SIGKILL) };
+}

@@ -1,0 +1,47 @@
+//! The one program: every role of a cluster, and every command for it.
+//!
+//! - [`cluster`] finds a cluster from its folder and talks to its controllers.
+//! - [`node`] turns the roles' machines into a process.
+//! - [`local`] starts and stops such processes on this machine.
+//! - [`commands`] is what people type.
+
+#![allow(clippy::disallowed_methods)]
+
+mod cluster;
+mod commands;
+mod local;
+mod node;
+mod terminal;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    net::raise_file_limit();
+    match commands::Hence::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// From the operating system, so fit for secrets.
+fn random<const BYTES: usize>() -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    getrandom::fill(&mut bytes).expect("the system has a source of randomness");
+    bytes
+}
+
+fn random_hex<const BYTES: usize>() -> String {
+    random::<BYTES>().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn random_seed() -> u64 {
+    u64::from_le_bytes(random())
+}

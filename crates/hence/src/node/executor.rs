@@ -1,0 +1,129 @@
+//! An executor's process. Its agent holds the other ends of its standard input and output.
+
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use net::{Driver, Listener, Waker};
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use crate::cluster::Cluster;
+use crate::local::{Presence, Slot};
+
+/// Longer than a request may take.
+const LONGEST_DRAIN: Duration = Duration::from_secs(60);
+const STACK_BYTES: usize = 8 << 20;
+
+/// Runs one executor until its standard input closes. Agents do this; so could another scheduler.
+#[derive(Clone, clap::Args)]
+pub struct Executor {
+    #[arg(long)]
+    app: String,
+    /// Where gateways and other executors reach it
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Address,
+    /// The relays to read through, best first
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', required = true)]
+    relays: Vec<Address>,
+}
+
+impl Executor {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        super::prepare_process(1024);
+        if cluster.description.local.is_some() {
+            Presence::open(&cluster.dir)?.take(Slot::Executor(std::process::id()))?;
+        }
+        let mut driver = Driver::new(Some(Listener::bind(self.listen)?), cluster.tls.clone())?;
+        let (options, tls) = (self.clone(), cluster.tls.clone());
+        let slow_lane = move || {
+            let started = options.clone().start_slow_lane(tls.clone());
+            started
+                .inspect_err(|error| tracing::warn!("cannot start a thread for slow functions: {error:#}"))
+                .ok()
+        };
+        let config = executor::Config {
+            slow_lane: Some(Box::new(slow_lane)),
+            ..self.config(runtime::Limits::default())
+        };
+        let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
+        tell_agent("ready");
+        Ok(driver.run(&mut machine)?)
+    }
+
+    /// A second executor, on a thread of its own, for the functions that run long.
+    fn start_slow_lane(self, tls: Option<net::Tls>) -> Result<Address> {
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let address = listener.address();
+        let mut driver = Driver::new(Some(listener), tls)?;
+        std::thread::Builder::new().name("slow lane".into()).stack_size(STACK_BYTES).spawn(move || {
+            let config = self.config(runtime::Limits { slice: None, ..Default::default() });
+            let ended = driver.run(&mut executor::Executor::new(config));
+            tracing::error!("the slow lane stopped: {ended:?}");
+            std::process::exit(1);
+        })?;
+        Ok(address)
+    }
+
+    fn config(&self, limits: runtime::Limits) -> executor::Config {
+        executor::Config {
+            app: self.app.as_str().into(),
+            address: self.listen,
+            relays: self.relays.clone(),
+            seed: crate::random_seed(),
+            limits,
+            slow_lane: None,
+            log: Box::new(|function, level, line| tell_agent(&format!("{level} {function}: {line}"))),
+        }
+    }
+}
+
+fn tell_agent(line: &str) {
+    // An agent that has gone is noticed by the closing of standard input.
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// An executor that drains once standard input closes, and then stops its driver.
+struct UntilDismissed {
+    executor: executor::Executor,
+    dismissed: Arc<AtomicBool>,
+    waker: Waker,
+}
+
+impl UntilDismissed {
+    fn new(executor: executor::Executor, waker: Waker) -> UntilDismissed {
+        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone() };
+        let dismissed = machine.dismissed.clone();
+        std::thread::spawn(move || {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            dismissed.store(true, Ordering::Relaxed);
+            waker.wake();
+            std::thread::sleep(LONGEST_DRAIN);
+            std::process::exit(1);
+        });
+        machine
+    }
+}
+
+impl Machine for UntilDismissed {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.executor.receive(from, message, io);
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.executor.lost(peer, io);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let next = self.executor.poll(io);
+        if self.dismissed.load(Ordering::Relaxed) {
+            self.executor.drain();
+            if self.executor.is_idle() {
+                self.waker.stop();
+            }
+        }
+        next
+    }
+}

@@ -1,0 +1,63 @@
+//! Results go to standard output, and progress to standard error, so that commands can be piped.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressFinish};
+
+/// Prints a line of the result. A reader that has seen enough, as `head` does, is no error.
+pub fn print(line: impl std::fmt::Display) {
+    if writeln!(std::io::stdout(), "{line}").is_err() {
+        std::process::exit(0);
+    }
+}
+
+pub fn table(rows: &[Vec<String>]) {
+    let width = |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..rows.iter().map(Vec::len).max().unwrap_or(0)).map(width).collect();
+    for row in rows {
+        let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        print(line.trim_end());
+    }
+}
+
+/// Shows on a terminal until it is dropped.
+pub fn spinner(doing: impl Into<String>) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(doing.into()).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner
+}
+
+/// Asks `obstacle` again and again, showing what it says, until there is none.
+pub fn wait(
+    doing: &str,
+    patience: Duration,
+    mut obstacle: impl FnMut() -> Result<Option<String>>,
+) -> Result<()> {
+    let (spinner, began) = (spinner(doing), Instant::now());
+    while let Some(obstacle) = obstacle()? {
+        if began.elapsed() > patience {
+            bail!("{doing} is not done after {} s: {obstacle}; see `hence status`", patience.as_secs());
+        }
+        spinner.set_message(format!("{doing}: {obstacle}"));
+        std::thread::sleep(
+            (began.elapsed() / 20).clamp(Duration::from_millis(10), Duration::from_millis(500)),
+        );
+    }
+    Ok(())
+}
+
+/// From now on Ctrl-C, a hang-up or a request to terminate only makes the returned check true.
+pub fn catch_interrupts() -> impl Fn() -> bool {
+    static INTERRUPTED: AtomicBool = AtomicBool::new(false);
+    extern "C" fn note(_: libc::c_int) {
+        INTERRUPTED.store(true, Ordering::Relaxed);
+    }
+    for signal in [libc::SIGINT, libc::SIGTERM, libc::SIGHUP] {
+        // SAFETY: the handler only stores to an atomic.
+        unsafe { libc::signal(signal, note as *const () as libc::sighandler_t) };
+    }
+    || INTERRUPTED.load(Ordering::Relaxed)
+}

@@ -1,0 +1,5 @@
+type Reason = string;
+
+export function refuse(reason: Reason): never {
+  throw new Error(reason);
+}

@@ -1,0 +1,139 @@
+//! The commands for building an app.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::json;
+
+use crate::harness::{Client, Cluster, eventually, succeeds, together};
+use crate::machines::Foreground;
+
+#[test]
+fn a_new_app_is_deployed_at_every_save() {
+    let cluster = Cluster::unstarted();
+    cluster.run("new hello");
+    assert!(cluster.refuses("new hello").contains("exists"));
+    let (log, source) = (cluster.scratch.path().join("log"), cluster.scratch.path().join("hello/index.ts"));
+    let mut dev =
+        Foreground::start(&mut cluster.command(&format!("dev hello --port {}", cluster.ports.first)), &log);
+    let shows =
+        |text: &str| eventually(text, || std::fs::read_to_string(&log).unwrap().contains(text).then_some(()));
+    let visit = r#"call hello visit {"name":"Ada"}"#;
+
+    shows("Deployed hello");
+    assert_eq!(cluster.run(visit), r#""Hello, Ada! This is visit 1.""#);
+    shows("Ada is here");
+
+    let template = std::fs::read_to_string(&source).unwrap();
+    std::fs::write(&source, format!("const = ;\n{template}")).unwrap();
+    shows("index.ts:1");
+    std::fs::write(
+        &source,
+        format!("export const oops = query(() => {{ throw new Error('oh no'); }});\n{template}"),
+    )
+    .unwrap();
+    shows("oops");
+    assert_eq!(cluster.run(visit), r#""Hello, Ada! This is visit 2.""#);
+    cluster.refuses("call hello oops");
+    shows("oh no");
+    assert!(cluster.run("logs hello").contains("Ada is here"));
+
+    dev.interrupt();
+    assert!(cluster.status().nodes.iter().all(|node| !node.up));
+}
+
+#[test]
+fn state_can_be_listed_and_read() {
+    let (cluster, mut client) = Cluster::serving();
+    let steps = json!([
+        ["register.put", "a", {"x": 1}], ["register.put", "b", 2], ["versions.put", "a", 3], ["counter.add", "a", 4],
+        ["max.raise", "a", 5.5], ["set.add", "a", "m"], ["map.put", "a", "f", 6], ["feed.append", "a", 7], ["feed.append", "a", 8],
+    ]);
+    client.call("barrier", json!({ "steps": steps })).ok();
+    assert_eq!(cluster.run("state contract").lines().count(), 7);
+    let ids = eventually("the ids are listed", || {
+        Some(cluster.run("state contract register")).filter(|ids| !ids.is_empty())
+    });
+    assert!(ids == "a\nb" || ids == "b\na", "{ids}");
+    let families = ["register", "versions", "counter", "max", "set", "map", "feed"];
+    let values = families.map(|family| cluster.run(&format!("state contract {family} a")));
+    assert_eq!(values, [r#"{"x":1}"#, "[3]", "4", "5.5", r#"["m"]"#, r#"{"f":6}"#, "[8,7]"]);
+}
+
+#[test]
+fn keys_can_be_listed_and_revoked() {
+    let (cluster, mut client) = Cluster::serving();
+    assert_eq!(cluster.run("key contract"), client.key);
+    let mut second = Client { key: cluster.run("key contract --new"), ..client.clone() };
+    second.call("nothing", json!({})).ok();
+    let listed = cluster.run("key contract --list");
+    let labels: Vec<_> = listed.lines().map(|line| line.split(' ').next().unwrap()).collect();
+    assert!(
+        client.key.starts_with(labels[0])
+            && second.key.starts_with(labels[1])
+            && !listed.contains(&client.key)
+    );
+
+    cluster.run(&format!("key contract --revoke {}", labels[1]));
+    assert_eq!(second.call("nothing", json!({})).status, 401);
+    client.call("nothing", json!({})).ok();
+}
+
+#[test]
+fn deploys_and_rollbacks_fail_no_request_and_mix_no_versions() {
+    let (cluster, _) = Cluster::serving();
+    let deploy = |version: u32| {
+        let source = format!(
+            "import {{ query }} from 'hence';
+            export const one = query(() => {version});
+            export const all = query((ctx) => Promise.all([...'abcdef'].map((affinity) => ctx.call(one, {{}}, {{ affinity }}))));"
+        );
+        cluster.deploy(&cluster.write_app("versions", &source))
+    };
+    let (client, done) = (deploy(1), AtomicBool::new(false));
+    cluster.run("scale versions --min 3");
+    together(3, |role| {
+        let mut client = client.stranger();
+        if role == 0 {
+            let versions: Vec<_> =
+                (2..=5).map(|version| deploy(version).call("one", json!({})).body).collect();
+            let back =
+                [(); 2].map(|()| (cluster.run("rollback versions"), client.call("one", json!({})).body).1);
+            done.store(true, Ordering::Relaxed);
+            assert_eq!(json!([versions, back]), json!([[2, 3, 4, 5], [4, 3]]));
+        }
+        while !done.load(Ordering::Relaxed) {
+            let seen = client.post("all", None, b"{}").unwrap().ok();
+            assert_eq!(seen, json!(vec![&seen[0]; 6]));
+        }
+    });
+}
+
+/// The tutorial's TypeScript blocks make up the app. In its console blocks, what follows each
+/// `$ hence` line is what that command must print.
+#[test]
+fn the_tutorial_is_true() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let mut source = String::new();
+    for block in include_str!("../../../../docs/tutorial.md").split("```").skip(1).step_by(2) {
+        if let Some(code) = block.strip_prefix("ts\n") {
+            source += code;
+            cluster.deploy(&cluster.write_app("board", &source));
+        }
+        for example in block.strip_prefix("console").unwrap_or("").split("\n$ hence ").skip(1) {
+            let (line, expected) = example.split_once('\n').unwrap_or((example, ""));
+            let (words, arguments) = line.split_once(" '").unwrap();
+            let mut command = cluster.command(words);
+            command.arg(arguments.trim_end_matches('\''));
+            let printed = if expected.starts_with("error") {
+                crate::harness::fails(&mut command)
+            } else {
+                succeeds(&mut command)
+            };
+            assert!(
+                printed.starts_with(expected.trim_end().trim_end_matches(" ...")),
+                "{line} printed {printed}"
+            );
+        }
+    }
+}

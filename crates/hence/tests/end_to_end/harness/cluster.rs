@@ -1,0 +1,182 @@
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use super::{Client, eventually};
+
+/// A run of ports that no other test will take, in this process or another.
+pub struct Ports {
+    pub first: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    pub fn claim() -> Ports {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        eventually("a run of free ports", || {
+            (22_000..32_000).step_by(200).find_map(|start: u16| {
+                let claim = bind(start)?;
+                (start + 1..start + 200)
+                    .all(|port| bind(port).is_some())
+                    .then(|| Ports { first: start + 1, _claim: claim })
+            })
+        })
+    }
+}
+
+pub fn hence() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_hence"));
+    command.env_remove("HENCE_DIR");
+    command
+}
+
+/// Gives what it printed.
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim_end().into()
+}
+
+/// Gives its complaint.
+#[track_caller]
+pub fn fails(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{command:?}: {output:?}");
+    String::from_utf8(output.stderr).unwrap().trim_end().into()
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub gateways: Vec<String>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Node {
+    pub id: String,
+    pub roles: Vec<String>,
+    pub zone: String,
+    pub up: bool,
+    pub pid: Option<i32>,
+    pub dir: Option<PathBuf>,
+}
+
+impl Node {
+    pub fn signal(&self, signal: i32) {
+        // SAFETY: `kill` takes no pointers.
+        unsafe { libc::kill(self.pid.unwrap(), signal) };
+    }
+
+    pub fn kill(&self) {
+        self.signal(libc::SIGKILL);
+    }
+}
+
+/// A cluster's folder. Its processes are stopped when this is dropped.
+pub struct Cluster {
+    pub scratch: TempDir,
+    pub ports: Ports,
+}
+
+impl Cluster {
+    /// Nothing is running yet.
+    pub fn unstarted() -> Cluster {
+        Cluster { scratch: TempDir::with_prefix("hence-test-").unwrap(), ports: Ports::claim() }
+    }
+
+    /// Three storage nodes, serving the app in `tests/apps/contract` on three executors.
+    pub fn serving() -> (Cluster, Client) {
+        Cluster::serving_with("--storage 3")
+    }
+
+    pub fn serving_with(options: &str) -> (Cluster, Client) {
+        let cluster = Cluster::unstarted();
+        cluster.up(options);
+        let client = cluster.deploy_contract();
+        (cluster, client)
+    }
+
+    pub fn up(&self, options: &str) {
+        self.run(&format!("up --detach --port {} {options}", self.ports.first));
+    }
+
+    pub fn deploy_contract(&self) -> Client {
+        let client = self.deploy(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/apps/contract"));
+        self.run("scale contract --min 3 --max 3");
+        self.wait_for_executors(3);
+        client
+    }
+
+    pub fn deploy(&self, folder: &Path) -> Client {
+        succeeds(self.command("deploy").arg(folder));
+        let app = folder.file_name().unwrap().to_str().unwrap();
+        Client::new(self.status().gateways, app, self.run(&format!("key {app}")))
+    }
+
+    /// Writes an app of one file, and gives its folder.
+    pub fn write_app(&self, name: &str, source: &str) -> PathBuf {
+        let folder = self.scratch.path().join(name);
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("index.ts"), source).unwrap();
+        folder
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.scratch.path().join("cluster")
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = hence();
+        command.current_dir(&self.scratch).args(words.split_whitespace()).arg("--dir").arg(self.dir());
+        command
+    }
+
+    #[track_caller]
+    pub fn run(&self, words: &str) -> String {
+        succeeds(&mut self.command(words))
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, words: &str) -> String {
+        fails(&mut self.command(words))
+    }
+
+    pub fn status(&self) -> Status {
+        serde_json::from_str(&self.run("status --json")).unwrap()
+    }
+
+    /// Those that are up.
+    pub fn nodes(&self, role: &str) -> Vec<Node> {
+        self.status()
+            .nodes
+            .into_iter()
+            .filter(|node| node.up && node.roles.iter().any(|its| its == role))
+            .collect()
+    }
+
+    pub fn wait_for_executors(&self, count: usize) {
+        eventually(&format!("{count} executors"), || (self.nodes("executor").len() == count).then_some(()));
+    }
+
+    pub fn wait_until_whole(&self) {
+        eventually("verify passes", || {
+            self.command("verify").output().unwrap().status.success().then_some(())
+        });
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for words in ["status", "logs --lines 15"] {
+                let output = self.command(words).output().unwrap();
+                eprintln!("$ hence {words}\n{}", String::from_utf8_lossy(&output.stdout));
+            }
+        }
+        let _ = self.command("down").output();
+    }
+}

@@ -1,0 +1,187 @@
+//! A cluster made as on many machines, with etcd and TLS. Each "machine" is a loopback address.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use serde_json::json;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use wire::message::admin::{self, Admin};
+
+use crate::harness::{Client, Cluster, eventually, hence, succeeds};
+
+/// A process that is killed when this is dropped.
+pub struct Foreground(Child);
+
+impl Foreground {
+    pub fn start(command: &mut Command, log: &Path) -> Foreground {
+        let log = File::options().create(true).append(true).open(log).unwrap();
+        Foreground(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+    }
+
+    pub fn interrupt(&mut self) {
+        // SAFETY: `kill` takes no pointers.
+        unsafe { libc::kill(self.0.id() as i32, libc::SIGINT) };
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Foreground {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+struct Fleet {
+    cluster: Cluster,
+    etcd_port: u16,
+}
+
+fn host(machine: usize) -> String {
+    format!("127.0.2.{}", machine + 1)
+}
+
+impl Fleet {
+    fn init(scheme: &str, members: usize) -> Fleet {
+        let cluster = Cluster::unstarted();
+        let etcd_port = cluster.ports.first + 90;
+        let members: Vec<_> = (0..members).map(|machine| format!("{}:{etcd_port}", host(machine))).collect();
+        cluster.run(&format!("init --ledgers 2 --registry {scheme}://{}", members.join(",")));
+        Fleet { cluster, etcd_port }
+    }
+
+    fn start(&self, words: &str, machine: usize) -> Foreground {
+        let program = words.split(' ').next().unwrap();
+        let words = format!("{words} --address {} --data {program}-{machine}", host(machine));
+        Foreground::start(
+            &mut self.cluster.command(&words),
+            &self.cluster.scratch.path().join(format!("{program}-{machine}.log")),
+        )
+    }
+
+    fn join(&self, machine: usize, roles: &str) -> Foreground {
+        let port = self.cluster.ports.first;
+        self.start(&format!("join --https --zone z{} --port {port} --roles {roles}", machine % 3), machine)
+    }
+
+    fn wait_until_serving(&self, nodes: usize) {
+        eventually("the cluster serves", || {
+            let output = self.cluster.command("status --json").output().unwrap();
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+            let up =
+                status["nodes"].as_array()?.iter().filter(|node| node["up"] == true && node["app"].is_null());
+            (status["serving"] == true && up.count() == nodes).then_some(())
+        });
+    }
+
+    fn client(&self) -> Client {
+        let authority = std::fs::read(self.cluster.dir().join("credentials/authority.pem")).unwrap();
+        let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&authority).unwrap()]);
+        let http = Client::http().tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+        Client { http, ..self.cluster.deploy_contract() }
+    }
+}
+
+const EVERYTHING: &str = "controller,storage,gateway,executor";
+
+#[test]
+fn machines_join_in_any_order_and_outlive_the_loss_of_two() {
+    let fleet = Fleet::init("etcds", 5);
+    let mut nodes: Vec<_> = (0..5).map(|machine| fleet.join(machine, EVERYTHING)).collect();
+    let mut etcd: Vec<_> = (0..5).map(|machine| fleet.start("etcd", machine)).collect();
+    fleet.wait_until_serving(5);
+    let mut client = fleet.client();
+    assert!(client.gateways.iter().all(|url| url.starts_with("https://")));
+    let barrier = json!({"steps": [["counter.add", "a", 1], ["counter.get", "a"]]});
+    assert_eq!(client.call("barrier", barrier.clone()).ok(), json!([1]));
+    fleet.cluster.wait_until_whole();
+
+    nodes.drain(..2);
+    etcd.drain(..2);
+    assert_eq!(client.call("barrier", barrier.clone()).ok(), json!([2]));
+    fleet.cluster.wait_until_whole();
+
+    // Requests and status need no registry, nor does a node that starts again.
+    etcd.clear();
+    assert_eq!(client.call("barrier", barrier.clone()).ok(), json!([3]));
+    assert_eq!(fleet.cluster.run(r#"call contract read {"steps":[["counter.get","a"]]}"#), "[3]");
+    nodes.push(fleet.join(0, EVERYTHING));
+    eventually("it is back", || (fleet.cluster.nodes("gateway").len() == 4).then_some(()));
+}
+
+#[test]
+fn each_role_runs_alone_and_strangers_are_kept_out() {
+    let fleet = Fleet::init("etcds", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let roles = [
+        "controller",
+        "gateway",
+        "executor",
+        "relay",
+        "ledger",
+        "ledger",
+        "ledger",
+        "store",
+        "store",
+        "store",
+    ];
+    let _nodes: Vec<_> = roles.iter().enumerate().map(|(machine, role)| fleet.join(machine, role)).collect();
+    fleet.wait_until_serving(roles.len());
+    assert_eq!(fleet.client().write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([1]));
+
+    // Neither with no certificate, nor with another cluster's, does any port say a word.
+    let strange = net::tls::Authority::generate().unwrap().issue("stranger", &[]).unwrap();
+    let status: serde_json::Value = serde_json::from_str(&fleet.cluster.run("status --json")).unwrap();
+    for address in
+        status["nodes"].as_array().unwrap().iter().flat_map(|node| node["addresses"].as_array().unwrap())
+    {
+        for tls in [None, Some(net::Tls::new(&strange).unwrap())] {
+            let mut stranger = net::Client::new(address.as_str().unwrap().parse().unwrap(), tls).unwrap();
+            stranger.send(Admin::Ask { id: 1, command: Box::new(admin::Command::Status) });
+            let error = stranger.receive(Duration::from_secs(30)).unwrap_err();
+            assert_ne!(error.kind(), std::io::ErrorKind::TimedOut, "{address} kept the connection");
+        }
+    }
+
+    // Nor does etcd, to one who knows the cluster's name and trusts its authority.
+    let other = fleet.cluster.scratch.path().join("other");
+    succeeds(
+        hence()
+            .args(["init", "--registry", &format!("etcds://{}:{}", host(0), fleet.etcd_port), "--dir"])
+            .arg(&other),
+    );
+    for file in ["cluster.json", "credentials/authority.pem"] {
+        std::fs::copy(fleet.cluster.dir().join(file), other.join(file)).unwrap();
+    }
+    let mut join = hence();
+    join.args(["join", "--roles", "controller", "--zone", "z", "--address", &host(50), "--port"]);
+    join.arg(fleet.cluster.ports.first.to_string())
+        .arg("--data")
+        .arg(other.join("data"))
+        .arg("--dir")
+        .arg(&other);
+    let _stranger = Foreground::start(&mut join, &other.join("log"));
+    eventually("it is refused", || {
+        std::fs::read_to_string(other.join("log")).unwrap().contains("waiting to join").then_some(())
+    });
+    assert_eq!(fleet.cluster.nodes("controller").len(), 1);
+}
+
+#[test]
+fn a_local_cluster_can_use_etcd_and_tls() {
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    eventually("etcd listens", || std::net::TcpStream::connect((host(0), fleet.etcd_port)).ok());
+    let (cluster, mut client) = Cluster::serving_with(&format!(
+        "--storage 3 --tls --registry etcd://{}:{}",
+        host(0),
+        fleet.etcd_port
+    ));
+    client.write(json!([["counter.add", "a", 1]]));
+    cluster.run("down");
+    cluster.run("up --detach");
+    assert_eq!(client.read(json!([["counter.get", "a"]])), json!([1]));
+    assert!(!cluster.dir().join("registry").exists());
+}

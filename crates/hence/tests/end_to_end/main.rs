@@ -1,0 +1,14 @@
+//! The program as its users meet it: real processes, driven by its commands and through HTTP.
+//!
+//! Each test has a cluster of its own. None asserts a speed; deadlines only keep a hang short.
+
+#![allow(clippy::disallowed_methods)]
+
+mod bad_input;
+mod calls;
+mod developing;
+mod families;
+mod harness;
+mod machines;
+mod operating;
+mod sessions;

@@ -1,0 +1,147 @@
+//! Starting, stopping, scaling and repairing a local cluster.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+
+use crate::harness::{Client, Cluster, Ports, eventually};
+
+/// Writes to many keys, so that every range and ledger holds something.
+fn add_everywhere(client: &mut Client) {
+    for batch in 0..10 {
+        client.write((0..10).map(|index| json!(["counter.add", format!("{batch}{index}"), 1])).collect());
+    }
+}
+
+#[track_caller]
+fn assert_everywhere(client: &mut Client, count: u32) {
+    let ids: Vec<_> = (0..100).map(|id| format!("{id:02}")).collect();
+    assert_eq!(client.read(json!([["counter.getMany", ids]])), json!([vec![count; 100]]));
+}
+
+#[test]
+fn status_lists_every_process_whatever_state_they_are_in() {
+    let (cluster, _) = Cluster::serving_with("");
+    let status = cluster.status();
+    assert_eq!(status.gateways[0], format!("http://127.0.0.1:{}", cluster.ports.first));
+    let counts = ["gateway", "ledger", "store", "relay", "controller", "executor"]
+        .map(|role| cluster.nodes(role).len());
+    assert_eq!(counts, [2, 6, 6, 6, 3, 3]);
+    assert_eq!(cluster.nodes("store").iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len(), 3);
+    assert!(
+        status
+            .nodes
+            .iter()
+            .flat_map(|node| &node.dir)
+            .all(|dir| dir.starts_with(cluster.dir()) && dir.is_dir())
+    );
+
+    let pids = || cluster.status().nodes.iter().map(|node| node.pid).collect::<BTreeSet<_>>();
+    let before = pids();
+    assert_eq!(before.len(), status.nodes.len());
+    cluster.up("");
+    assert_eq!(pids(), before, "a second `up` changes nothing");
+
+    let controllers = cluster.nodes("controller");
+    controllers[0].kill();
+    controllers[1..].iter().for_each(|controller| controller.signal(libc::SIGSTOP));
+    eventually("no controller is up", || cluster.nodes("controller").is_empty().then_some(()));
+    assert_eq!(cluster.nodes("store").len(), 6);
+    assert!(cluster.run("status").contains(&format!("hence node start {}", controllers[0].id)));
+
+    cluster.run("down");
+    assert!(cluster.status().nodes.iter().all(|node| !node.up));
+    for pid in before.into_iter().flatten() {
+        let running = || std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|words| !words.is_empty());
+        eventually("every process has gone", || (!running()).then_some(()));
+    }
+}
+
+#[test]
+fn nothing_is_lost_when_every_process_is_killed() {
+    let (mut cluster, mut client) = Cluster::serving_with("");
+    let first = client.send("gamble", "once", json!({"id": "g"})).ok();
+    let mut earlier_ports = Vec::new();
+    for round in 1..=3 {
+        add_everywhere(&mut client);
+        cluster.status().nodes.iter().filter(|node| node.up).for_each(|node| node.kill());
+        if round == 2 {
+            earlier_ports.push(std::mem::replace(&mut cluster.ports, Ports::claim()));
+            cluster.up("");
+            client.gateways = cluster.status().gateways;
+        } else {
+            cluster.run("up --detach");
+        }
+        assert_everywhere(&mut client, round);
+        assert_eq!(client.stranger().send("gamble", "once", json!({"id": "g"})).ok(), first);
+    }
+    cluster.run("down");
+    cluster.run("up --detach");
+    assert_everywhere(&mut client.stranger(), 3);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn wiped_nodes_become_whole_again() {
+    let (cluster, mut client) = Cluster::serving_with("");
+    // In turn every node loses its disk, so in the end nothing is left of the first copies.
+    for (round, victims) in (1..).zip(cluster.nodes("store").chunks(2)) {
+        add_everywhere(&mut client);
+        victims.iter().for_each(|victim| victim.kill());
+        eventually("they are down", || (cluster.nodes("store").len() == 4).then_some(()));
+        add_everywhere(&mut client);
+        for victim in victims {
+            std::fs::remove_dir_all(victim.dir.as_ref().unwrap()).unwrap();
+            cluster.run(&format!("node start {}", victim.id));
+        }
+        cluster.wait_until_whole();
+        assert_everywhere(&mut client, 2 * round);
+    }
+}
+
+#[test]
+fn verify_fails_while_a_copy_is_missing() {
+    let (cluster, mut client) = Cluster::serving();
+    add_everywhere(&mut client);
+    cluster.run("verify");
+    let victim = &cluster.nodes("store")[0];
+    victim.kill();
+    cluster.refuses("verify");
+    assert_everywhere(&mut client, 1);
+    cluster.run(&format!("node start {}", victim.id));
+    add_everywhere(&mut client);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn executors_follow_their_bounds() {
+    let (cluster, mut client) = Cluster::serving();
+    cluster.run("scale contract --min 5 --max 5");
+    cluster.wait_for_executors(5);
+
+    cluster.run("scale contract --max 0");
+    cluster.wait_for_executors(0);
+    let refused = client.post("nothing", None, b"{}").unwrap();
+    assert_eq!(refused.body["retryable"], true);
+
+    cluster.run("scale contract --min 0 --max 2 --idle-s 1");
+    client.call("nothing", json!({})).ok();
+    cluster.wait_for_executors(0);
+    client.post("nothing", None, b"{}").unwrap().ok();
+}
+
+#[test]
+fn storage_grows_and_shrinks() {
+    let (cluster, mut client) = Cluster::serving();
+    add_everywhere(&mut client);
+    let first_three = cluster.nodes("store");
+    cluster.run("storage add 3");
+    add_everywhere(&mut client);
+    for node in &first_three {
+        cluster.run(&format!("storage drain {}", node.id));
+    }
+    assert_eq!(cluster.nodes("store").len(), 3);
+    assert_everywhere(&mut client, 2);
+    cluster.wait_until_whole();
+    cluster.refuses(&format!("storage drain {}", cluster.nodes("store")[0].id));
+}

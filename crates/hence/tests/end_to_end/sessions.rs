@@ -1,0 +1,128 @@
+//! Tokens, idempotency keys, guards and barriers.
+
+use std::time::{Duration, SystemTime};
+
+use serde_json::json;
+
+use crate::harness::{Cluster, eventually, together, uuid_v7};
+
+#[test]
+fn a_session_reads_its_writes_and_can_be_handed_over() {
+    // A long tick keeps the frontier far behind, so more references pile up than a token holds.
+    let (_cluster, mut client) = Cluster::serving_with("--tick-ms 100");
+    for count in 1..=100 {
+        client.write(json!([["counter.add", "a", 1]]));
+        let mut friend = client.stranger();
+        friend.join(&client);
+        assert_eq!(friend.read(json!([["counter.get", "a"]])), json!([count]));
+        friend.write(json!([["max.raise", "seen", count]]));
+
+        let seen = client.stranger().read(json!([["max.get", "seen"], ["counter.get", "a"]]));
+        assert!(seen[0].as_u64() <= seen[1].as_u64(), "an effect before its cause: {seen}");
+    }
+}
+
+#[test]
+fn every_attempt_with_a_key_gets_the_first_outcome() {
+    let (_cluster, mut client) = Cluster::serving();
+    for key in [uuid_v7(SystemTime::now()), "any string at all".into()] {
+        let arguments = json!({ "id": key });
+        let attempts = together(8, |_| {
+            let mut attempt = client.stranger();
+            let result = attempt.send("gamble", &key, arguments.clone()).ok();
+            (result, attempt.read(json!([["counter.get", key], ["set.members", key]])))
+        });
+        let first = &attempts[0].0;
+        assert!(
+            attempts.iter().all(|attempt| *attempt == (first.clone(), json!([1, [first["drawn"]]]))),
+            "{attempts:?}"
+        );
+
+        let reused = client.send("gamble", &key, json!({"id": "another"}));
+        assert_eq!((reused.status, &reused.body["code"]), (409, &json!("key_reused")));
+    }
+    assert_eq!(client.read(json!([["counter.get", "another"]])), json!([0]));
+
+    // Without a key, each request is its own.
+    for _ in 0..2 {
+        client.post("gamble", None, br#"{"id": "keyless"}"#).unwrap().ok();
+    }
+    assert_eq!(client.read(json!([["counter.get", "keyless"]])), json!([2]));
+}
+
+#[test]
+fn a_throw_is_an_outcome_and_keys_belong_to_their_app() {
+    let (cluster, mut contract) = Cluster::serving();
+    let source = r#"import { mutation, register } from "hence";
+        const flags = register("register");
+        export const open = mutation((ctx) => flags.put(ctx, "open", true));
+        export const enter = mutation(async (ctx) => { if (!(await flags.get(ctx, "open"))) throw new Error("shut"); });"#;
+    let mut door = cluster.deploy(&cluster.write_app("door", source));
+    let first = door.send("enter", "once", json!({}));
+    door.call("open", json!({})).ok();
+    assert_eq!(door.send("enter", "once", json!({})).thrown(), first.thrown());
+    door.call("enter", json!({})).ok();
+
+    contract.join(&door);
+    assert_eq!(
+        contract.send("write", "once", json!({"steps": [["register.get", "open"]]})).ok(),
+        json!(["undefined"])
+    );
+}
+
+#[test]
+fn an_old_key_is_refused_and_never_applied_twice() {
+    let (_cluster, mut client) = Cluster::serving_with("--storage 3 --receipt-life-s 2");
+    let (key, arguments) = (uuid_v7(SystemTime::now()), json!({"id": "a"}));
+    let first = client.send("gamble", &key, arguments.clone()).ok();
+    let expired = eventually("the key expires", || {
+        let answer = client.send("gamble", &key, arguments.clone());
+        (answer.body != first).then_some(answer)
+    });
+    assert_eq!((expired.status, &expired.body["code"]), (410, &json!("key_expired")));
+
+    let day = Duration::from_secs(86_400);
+    assert_eq!(client.send("gamble", &uuid_v7(SystemTime::now() - day), arguments.clone()).status, 410);
+    assert_eq!(client.send("gamble", &uuid_v7(SystemTime::now() + 400 * day), arguments).status, 400);
+    assert_eq!(client.read(json!([["counter.get", "a"]])), json!([1]));
+}
+
+#[test]
+fn guarded_mutations_run_one_at_a_time() {
+    let (_cluster, mut client) = Cluster::serving_with("");
+    let draw =
+        |_| [(); 5].map(|()| client.stranger().call("ticket", json!({"lock": "a"})).ok().as_u64().unwrap());
+    let mut tickets = together(8, draw).concat();
+    tickets.sort();
+    assert_eq!(tickets, Vec::from_iter(1..=40));
+
+    // A key is scoped to its guard's value.
+    assert_eq!(client.send("ticket", "k", json!({"lock": "a"})).ok(), 41);
+    assert_eq!(client.send("ticket", "k", json!({"lock": "b"})).ok(), 1);
+    assert_eq!(client.send("ticket", "k", json!({"lock": "a"})).ok(), 41);
+
+    for affinity in [None, Some("a"), Some("b"), Some("c")] {
+        let steps = json!([["call", "guarded", {"lock": "a", "steps": []}, affinity]]);
+        client.call("write", json!({ "steps": steps })).thrown();
+        client.call("guarded", json!({"lock": "b", "steps": steps})).thrown();
+        client.call("guarded", json!({"lock": "a", "steps": steps})).ok();
+    }
+}
+
+#[test]
+fn no_request_misses_a_barrier() {
+    let (_cluster, mut client) = Cluster::serving_with("--tick-ms 50");
+    let add = json!({"steps": [["counter.add", "a", 1]]});
+    for count in 1..=12 {
+        match count % 3 {
+            0 => client.call("barrier", add.clone()).ok(),
+            1 => client.write(json!([["call", "barrier", add]])),
+            _ => client.write(json!([["call", "barrier", add, count.to_string()]])),
+        };
+        let mut stranger = client.stranger();
+        for _ in 0..4 {
+            assert_eq!(stranger.read(json!([["counter.get", "a"]])), json!([count]));
+            stranger = stranger.stranger();
+        }
+    }
+}
