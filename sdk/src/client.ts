@@ -97,7 +97,7 @@ export class Client<App = Record<string, unknown>> {
         key = randomHex(16);
         continue;
       }
-      if (answer.status !== 0 && answer.status !== 429 && answer.status < 500) {
+      if (![0, 408, 429].includes(answer.status) && answer.status < 500) {
         // Only a 422 speaks for the attempts before it as well.
         const settled = answer.status === 422 || (first && answer.status !== 410);
         throw new HenceError(detail, code, answer.status, settled ? "no" : "unknown", key);
