@@ -15,6 +15,8 @@ use crate::local::{Presence, Slot};
 
 /// Longer than a request may take.
 const LONGEST_DRAIN: Duration = Duration::from_secs(60);
+/// A function that computes for longer without waiting is moved to the slow lane.
+const SLICE: Duration = Duration::from_millis(20);
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input closes. Agents do this; so could another scheduler.
@@ -44,10 +46,7 @@ impl Executor {
                 .inspect_err(|error| tracing::warn!("cannot start a thread for slow functions: {error:#}"))
                 .ok()
         };
-        let config = executor::Config {
-            slow_lane: Some(Box::new(slow_lane)),
-            ..self.config(runtime::Limits::default())
-        };
+        let config = executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(Some(SLICE)) };
         let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
         tell_agent("ready");
         Ok(driver.run(&mut machine)?)
@@ -59,7 +58,7 @@ impl Executor {
         let address = listener.address();
         let mut driver = Driver::new(Some(listener), tls)?;
         std::thread::Builder::new().name("slow lane".into()).stack_size(STACK_BYTES).spawn(move || {
-            let config = self.config(runtime::Limits { slice: None, ..Default::default() });
+            let config = self.config(None);
             let ended = driver.run(&mut executor::Executor::new(config));
             tracing::error!("the slow lane stopped: {ended:?}");
             std::process::exit(1);
@@ -67,13 +66,13 @@ impl Executor {
         Ok(address)
     }
 
-    fn config(&self, limits: runtime::Limits) -> executor::Config {
+    fn config(&self, slice: Option<Duration>) -> executor::Config {
         executor::Config {
             app: self.app.as_str().into(),
             address: self.listen,
             relays: self.relays.clone(),
             seed: crate::random_seed(),
-            limits,
+            limits: runtime::Limits { slice, ..Default::default() },
             slow_lane: None,
             log: Box::new(|function, level, line| tell_agent(&format!("{level} {function}: {line}"))),
         }
