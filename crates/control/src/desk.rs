@@ -84,7 +84,8 @@ impl Desk {
     pub fn draft(&mut self, map: &Map, council_may_change: bool, io: &mut dyn Io) -> Option<Map> {
         let mut chosen = None;
         self.pending.retain_mut(|pending| {
-            if pending.stage != Stage::Ready || chosen.is_some() {
+            // After a pause, its caller may have gone on to later commands that this would undo.
+            if pending.stage != Stage::Ready || chosen.is_some() || io.now() >= pending.deadline {
                 return true;
             }
             let mut draft = map.clone();

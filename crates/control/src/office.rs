@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use causal::Time;
 use follow::Follower;
 use registry::Registry;
 use wire::map::{Map, NodeId, Role};
@@ -36,6 +37,7 @@ pub struct Office {
     pub knows_council: bool,
     pub census: Census,
     pulse: Pulse,
+    pulse_taken: Moment,
     pub follower: Follower,
     pub leases: Leases,
     pub library: Library,
@@ -53,6 +55,7 @@ impl Office {
             knows_council: false,
             census: Census::new(io.now()),
             pulse: Pulse::default(),
+            pulse_taken: io.now(),
             follower: Follower::new(None, Vec::new()),
             leases: Leases::new(&map, io),
             library: Library::default(),
@@ -97,7 +100,11 @@ impl Office {
             attendee.sent_version = self.map.version;
             io.send(from, Control::Map(self.map.clone()).into());
         }
-        io.send(from, Control::Pulse(self.pulse.clone()).into());
+        let mut pulse = self.pulse.clone();
+        if pulse.wall > Time::ZERO {
+            pulse.wall = pulse.wall + now.since(self.pulse_taken);
+        }
+        io.send(from, Control::Pulse(pulse).into());
         if role == Role::Gateway && guide == own_address && before.is_none_or(|before| before.guide != guide)
         {
             self.fleet.rosters().for_each(|roster| io.send(from, Invoke::Roster(roster.clone()).into()));
@@ -150,7 +157,7 @@ impl Office {
     fn chores(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) {
         let (now, map) = (io.now(), &self.map);
         self.pulse.down = self.census.down(map, now);
-        self.pulse.wall = self.census.wall(map, now);
+        (self.pulse.wall, self.pulse_taken) = (self.census.wall(map, now), now);
         self.pulse.trim = placement::trim(map, &self.census.stores(map, now));
         self.placement_due = true;
         if self.controllers_up(now).count() < self.majority() {
