@@ -1,0 +1,45 @@
+// The app that the scenarios call.
+import { counter, mutation, query, register, set } from "hence";
+
+const text = register<string>("text");
+const total = counter("total");
+const members = set("members");
+const links = counter("links");
+
+const LINKS = 10;
+
+/** Made on the first call, so it tells one executor process from all others. */
+let executor: string | undefined;
+
+export const touch = mutation(async (ctx, { id, member }: { id: string; member: string }) => {
+  text.put(ctx, id, "x".repeat(198));
+  total.add(ctx, id, 1);
+  members.add(ctx, id, member);
+  return (executor ??= ctx.uuid());
+});
+
+export const touches = query(async (ctx, { id }: { id: string }) => total.get(ctx, id));
+
+// A chain is ten counters, each visited by a function on another executor. `raise` adds one to all
+// of them, so in any whole snapshot they are equal.
+type Walk = { chain: number; link: number; spins: number };
+
+export const raise: any = mutation(async (ctx, walk: Walk) => {
+  links.add(ctx, name(walk), 1);
+  return onward(ctx, raise, walk);
+});
+
+export const look: any = query(async (ctx, walk: Walk) => onward(ctx, look, walk));
+
+function name({ chain, link }: Walk) {
+  return `${chain}/${link}`;
+}
+
+/** Reads this link before or after the rest, by turns, so that reads are far apart in time. */
+async function onward(ctx: any, self: any, walk: Walk): Promise<number[]> {
+  const early = walk.link % 2 === 0 ? await links.get(ctx, name(walk)) : undefined;
+  for (let spin = 0; spin < walk.spins; spin++);
+  const next = { ...walk, link: walk.link + 1 };
+  const rest = next.link < LINKS ? await ctx.call(self, next, { affinity: name(next) }) : [];
+  return [early ?? (await links.get(ctx, name(walk))), ...(rest as number[])];
+}

@@ -1,0 +1,130 @@
+//! A local cluster that lasts as long as one scenario.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tempfile::TempDir;
+use tokio::process::Command;
+use wire::message::admin::{self, Admin, Reply, Status};
+use wire::message::fleet::{Seat, Stage};
+use wire::{Address, Message};
+
+use crate::Options;
+
+pub const APP: &str = "app";
+
+pub struct Cluster {
+    program: PathBuf,
+    folder: TempDir,
+    controller: Address,
+    pub target: bench::Target,
+}
+
+impl Cluster {
+    /// With the scenarios' own app.
+    pub async fn start(options: &Options, up: &str) -> Result<Cluster> {
+        let folder = tempfile::tempdir()?;
+        let app = folder.path().join(APP);
+        std::fs::create_dir(&app)?;
+        std::fs::write(app.join("index.ts"), include_str!("../app/index.ts"))?;
+        Cluster::start_with(options, up, &app).await
+    }
+
+    pub async fn start_with(options: &Options, up: &str, app: &Path) -> Result<Cluster> {
+        let name = app.file_name().context("an app is a folder")?.to_string_lossy().into_owned();
+        let mut cluster = Cluster {
+            program: options.hence.clone().unwrap_or(std::env::current_exe()?.with_file_name("hence")),
+            folder: tempfile::Builder::new()
+                .prefix("hence-scenario-")
+                .disable_cleanup(options.keep)
+                .tempdir()?,
+            controller: ([127, 0, 0, 1], 0).into(),
+            target: bench::Target { urls: Vec::new(), key: None, app: name.clone(), ca: None },
+        };
+        if options.keep {
+            crate::show("the cluster's folder", cluster.folder.path().display());
+        }
+        cluster.hence(&format!("up --detach --port {} {up}", options.port)).await?;
+        cluster.run([String::from("deploy"), app.display().to_string()]).await?;
+        cluster.target.key = Some(cluster.hence(&format!("key {name}")).await?);
+
+        let status: serde_json::Value = serde_json::from_str(&cluster.hence("status --json").await?)?;
+        let nodes = status["nodes"].as_array().context("a status lists nodes")?;
+        let controller =
+            nodes.iter().find(|node| node["roles"][0] == "controller").context("no controller")?;
+        cluster.controller = serde_json::from_value(controller["addresses"][0].clone())?;
+        cluster.target.urls = serde_json::from_value(status["gateways"].clone())?;
+        Ok(cluster)
+    }
+
+    /// Runs a command line, and returns what it printed.
+    pub async fn hence(&self, line: &str) -> Result<String> {
+        self.run(line.split_whitespace().map(String::from)).await.with_context(|| format!("hence {line}"))
+    }
+
+    async fn run(&self, arguments: impl IntoIterator<Item = String>) -> Result<String> {
+        let output =
+            Command::new(&self.program).args(arguments).arg("--dir").arg(self.folder.path()).output();
+        let output = output.await.with_context(|| format!("cannot run {}", self.program.display()))?;
+        let [printed, complaint] =
+            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        ensure!(output.status.success(), "{printed}{complaint}");
+        Ok(printed.trim().to_owned())
+    }
+
+    /// Straight from a controller: `hence status` is too dear to run many times a second.
+    pub async fn status(&self) -> Result<Status> {
+        let ask = Admin::Ask { id: 0, command: Box::new(admin::Command::Status) };
+        let mut controller = net::Client::new(self.controller, None)?;
+        controller.send(ask);
+        match tokio::task::spawn_blocking(move || controller.receive(Duration::from_secs(20))).await?? {
+            Message::Admin(Admin::Answer { reply: Ok(Reply::Status(status)), .. }) => Ok(status),
+            other => bail!("a controller answered {other:?}"),
+        }
+    }
+
+    /// The executors that have a process, those that are leaving too.
+    pub async fn executors(&self) -> Result<Vec<Seat>> {
+        let seats = self.status().await?.executors.into_iter().map(|executor| executor.seat);
+        Ok(seats.filter(|seat| seat.pid.is_some()).collect())
+    }
+
+    /// Returns how long it took until there were just that many processes.
+    pub async fn scale(&self, count: usize) -> Result<Duration> {
+        let began = Instant::now();
+        self.hence(&format!("scale {} --min {count} --max {count}", self.target.app)).await?;
+        self.await_executors(count).await.map(|()| began.elapsed())
+    }
+
+    pub async fn await_executors(&self, count: usize) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let executors = self.executors().await?;
+            if executors.len() == count && executors.iter().all(|seat| seat.stage == Stage::Serving) {
+                return Ok(());
+            }
+            ensure!(began.elapsed().as_secs() < 300, "stuck at {} executors, not {count}", executors.len());
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let down = std::process::Command::new(&self.program)
+            .arg("down")
+            .arg("--dir")
+            .arg(self.folder.path())
+            .output();
+        if !down.is_ok_and(|output| output.status.success()) {
+            eprintln!("the cluster in {} may still be running", self.folder.path().display());
+        }
+    }
+}
+
+/// Says whether there was such a process.
+pub fn kill(executor: &Seat) -> bool {
+    // SAFETY: a signal touches none of this process's memory.
+    executor.pid.is_some_and(|pid| unsafe { libc::kill(pid as libc::pid_t, libc::SIGKILL) } == 0)
+}
