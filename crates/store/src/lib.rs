@@ -1,30 +1,28 @@
-//! The shape of the stores and their clients. It holds nothing yet.
-#![allow(clippy::all)]
-use wire::message::admin::Status;
-use wire::*;
-pub struct Store(follow::Uplink);
-impl Store {
-    pub fn on_disk(i: follow::Identity, _: std::path::PathBuf, _: impl Fn()) -> Store {
-        Store(follow::Uplink::new(i, map::Role::Store))
-    }
-}
-impl Machine for Store {
-    fn receive(&mut self, f: Peer, m: Message, io: &mut dyn Io) {
-        if let Message::Control(c) = m {
-            self.0.receive(f, c, io);
-        }
-    }
-    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
-    fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        self.0.poll(io, Default::default)
-    }
-}
-macro_rules! m{($n:ident,$o:ty,$($a:ty),*)=>{pub struct $n; impl $n{pub fn new($(_:$a),*)->Self{$n} pub fn outcome(&mut self)->Option<$o>{None}} impl Machine for $n{fn receive(&mut self,_:Peer,_:Message,_:&mut dyn Io){} fn lost(&mut self,_:Peer,_:&mut dyn Io){} fn poll(&mut self,_:&mut dyn Io)->Moment{Moment::NEVER}}}}
-pub struct Findings {
-    pub ranges: u64,
-    pub keys: u64,
-    pub problems: Vec<String>,
-}
-m!(Verify, Findings, Status);
-m!(List, Result<Vec<String>, String>, &Status, lattice::Family, usize);
-m!(Lookup,Result<lattice::Value,String>,&Status,message::read::Want);
+//! The store: one of three leaderless replicas of some ranges of keys.
+//!
+//! The ledgers are its write-ahead log. It follows them, keeps the recent records in memory
+//! (`history`), and every few seconds folds them into sorted rows on disk (`fold`, `layout`,
+//! `engine`), in one atomic batch that also says how far the rows go. A read is the rows plus the
+//! records up to its snapshot. After a crash it follows the ledgers again from where the rows end.
+//!
+//! Rows depend only on the records folded into them, never on when the folds fell. So replicas are
+//! compared by hashing rows, and a missing range is repaired by copying them (`survey`).
+//!
+//! The serving thread never writes to the disk, and reads from it only while that is quick. All
+//! else is a job for `workers`. Which store holds what is not decided here: see `control::placement`.
+
+mod client;
+mod engine;
+mod fold;
+mod history;
+mod layout;
+mod machine;
+mod replica;
+mod serve;
+mod spans;
+mod survey;
+mod workers;
+
+pub use client::{Findings, List, Lookup, Verify};
+pub use engine::{DiskImage, MemoryDisk};
+pub use machine::Store;

@@ -1,0 +1,10 @@
+//! What an operator's commands ask of stores. Each is a machine to drive until it has an `outcome`.
+
+mod errand;
+mod list;
+mod lookup;
+mod verify;
+
+pub use list::List;
+pub use lookup::Lookup;
+pub use verify::{Findings, Verify};

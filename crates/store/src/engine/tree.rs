@@ -1,0 +1,249 @@
+//! The real engine: `lsm-tree`, the library under fjall, with no journal and no memtable.
+//!
+//! A batch is already sorted and the ledgers are the journal, so each batch is written straight to a
+//! table. A snapshot is a hold on the tables of the moment, which are read directly: the tree's own
+//! reads take a lock that its writers keep while they sync.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::{fs, io};
+
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::{HashRatioPolicy, RestartIntervalPolicy};
+use lsm_tree::merge::Merger;
+use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Batch, Bytes, Disk, Engine, Fault, Result, Row, Rows};
+use crate::workers::give_way;
+
+/// Small tables keep the first level small, and every few folds rewrite all of that.
+const TABLE_BYTES: u64 = 16 << 20;
+/// Commits wait for compaction when a read would have this many new runs to look through.
+const MOST_NEW_RUNS: usize = 12;
+const OPEN_FILES: usize = 4096;
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Fault {
+        use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        match error.kind() {
+            NotFound | UnexpectedEof | InvalidData | InvalidInput => Fault::Damaged(error.to_string()),
+            _ => Fault::Failed(error.to_string()),
+        }
+    }
+}
+
+impl From<lsm_tree::Error> for Fault {
+    fn from(error: lsm_tree::Error) -> Fault {
+        match error {
+            lsm_tree::Error::Io(error) => error.into(),
+            other => Fault::Damaged(format!("{other:?}")),
+        }
+    }
+}
+
+/// A store's folder. The rows are in the `rows-N` with the highest number. The one before it, if
+/// any, was found damaged, and is kept in case no other replica is left.
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    fn numbered(&self, number: u64) -> PathBuf {
+        self.0.join(format!("rows-{number}"))
+    }
+
+    fn numbers(&self) -> io::Result<Vec<u64>> {
+        fs::create_dir_all(&self.0)?;
+        let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix("rows-")?.parse().ok();
+        fs::read_dir(&self.0)?.filter_map(|entry| entry.map(number).transpose()).collect()
+    }
+}
+
+impl Disk for Folder {
+    fn open(&self, cache_bytes: u64) -> Result<Arc<dyn Engine>> {
+        let path = self.numbered(self.numbers()?.into_iter().max().unwrap_or(1));
+        if path.try_exists()? {
+            check_table_list(&path)?;
+        }
+        let (next, visible) = (SequenceNumberCounter::default(), SequenceNumberCounter::default());
+        let tree = Config::new(&path, next.clone(), visible.clone())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES))))
+            .data_block_restart_interval_policy(RestartIntervalPolicy::all(4))
+            .data_block_hash_ratio_policy(HashRatioPolicy::all(2.0))
+            .open()?;
+        fs::File::open(&self.0)?.sync_all()?;
+        next.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
+        visible.set(next.get());
+
+        let shared = Arc::new(Shared { tree, path, visible, state: Mutex::default(), changed: Condvar::new() });
+        let compactor = std::thread::Builder::new().name("store-compact".into()).spawn({
+            let shared = shared.clone();
+            move || shared.compact_until_closed()
+        })?;
+        Ok(Arc::new(Tree { shared, compactor: Some(compactor) }))
+    }
+
+    fn set_aside(&self) -> Result<()> {
+        let numbers = self.numbers()?;
+        let newest = numbers.iter().copied().max().unwrap_or(0);
+        for number in numbers.into_iter().filter(|&number| number < newest) {
+            fs::remove_dir_all(self.numbered(number))?;
+        }
+        fs::create_dir(self.numbered(newest + 1))?;
+        Ok(fs::File::open(&self.0)?.sync_all()?)
+    }
+}
+
+/// The tree saves a checksum of its list of tables, but does not check it when it opens.
+fn check_table_list(path: &Path) -> Result<()> {
+    if fs::read_dir(path)?.next().is_none() {
+        return Ok(());
+    }
+    let current = fs::read(path.join("current"))?;
+    let damaged = || Fault::Damaged("the list of tables fails its checksum".into());
+    let (version, rest) = current.split_first_chunk().ok_or_else(damaged)?;
+    let list = fs::read(path.join(format!("v{}", u64::from_le_bytes(*version))))?;
+    if rest.starts_with(&xxh3_128(&list).to_le_bytes()) { Ok(()) } else { Err(damaged()) }
+}
+
+struct Tree {
+    shared: Arc<Shared>,
+    compactor: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    tree: AnyTree,
+    path: PathBuf,
+    visible: SequenceNumberCounter,
+    state: Mutex<Compaction>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Compaction {
+    wanted: bool,
+    closed: bool,
+    fault: Option<Fault>,
+}
+
+impl Shared {
+    fn update(&self, change: impl FnOnce(&mut Compaction)) {
+        change(&mut self.wait_until(|_| true));
+        self.changed.notify_all();
+    }
+
+    fn wait_until(&self, ready: impl Fn(&Compaction) -> bool) -> MutexGuard<'_, Compaction> {
+        let state = self.state.lock().expect("no holder panics");
+        self.changed.wait_while(state, |state| !ready(state)).expect("no holder panics")
+    }
+
+    fn compact_until_closed(&self) {
+        give_way();
+        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+        while !self.wait_until(|state| state.wanted || state.closed).closed {
+            self.update(|state| state.wanted = false);
+            let before = self.tree.current_version().id();
+            // Snapshots hold their own tables, so nothing that is overwritten need be kept.
+            let outcome = self.tree.compact(strategy.clone(), self.visible.get());
+            let progressed = self.tree.current_version().id() != before;
+            match outcome.map_err(Fault::from).and_then(|()| self.release_tables()) {
+                Ok(()) => self.update(|state| state.wanted |= progressed),
+                Err(fault) => return self.update(|state| state.fault = Some(fault)),
+            }
+        }
+    }
+
+    /// Lets replaced tables be deleted, once no snapshot holds them.
+    fn release_tables(&self) -> Result<()> {
+        Ok(self.tree.get_version_history_lock().maintenance(&self.path, SeqNo::MAX)?)
+    }
+}
+
+impl Drop for Tree {
+    fn drop(&mut self) {
+        self.shared.update(|state| state.closed = true);
+        self.compactor.take().map(JoinHandle::join);
+    }
+}
+
+impl Engine for Tree {
+    fn rows(&self) -> Arc<dyn Rows> {
+        let version = self.shared.tree.current_version();
+        let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect();
+        Arc::new(Tables { runs, bytes: version.iter_levels().map(|level| level.size()).sum() })
+    }
+
+    fn commit(&self, batch: Batch) -> Result<()> {
+        let shared = &self.shared;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        shared.update(|state| state.wanted = true);
+        let roomy = |state: &Compaction| state.fault.is_some() || shared.tree.l0_run_count() < MOST_NEW_RUNS;
+        shared.wait_until(roomy).fault.clone().map_or(Ok(()), Err)?;
+
+        let mut ingestion = shared.tree.ingestion()?;
+        for (key, value) in batch {
+            match value {
+                Some(value) => ingestion.write(key, value)?,
+                None => ingestion.write_tombstone(key)?,
+            }
+        }
+        ingestion.finish()?;
+        shared.update(|state| state.wanted = true);
+        Ok(())
+    }
+
+    fn shed(&self, from: &[u8], to: &[u8]) -> Result<()> {
+        self.shared.tree.drop_range(from..to)?;
+        self.shared.release_tables()
+    }
+}
+
+struct Tables {
+    /// Newest first. The tables of one run are in order and do not overlap.
+    runs: Vec<Vec<Table>>,
+    bytes: u64,
+}
+
+/// The tables of a run that do not end before `key`.
+fn onward<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
+    &run[run.partition_point(|table| **table.metadata.key_range.max() < *key)..]
+}
+
+impl Rows for Tables {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let hash = Bloom::get_hash(key);
+        for table in self.runs.iter().filter_map(|run| onward(run, key).first()) {
+            if let Some(item) = table.get(key, SeqNo::MAX, hash)? {
+                return Ok((!item.is_tombstone()).then_some(item.value));
+            }
+        }
+        Ok(None)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
+        let runs = self.runs.iter().map(|run| {
+            let (bounds, end) = (Bytes::from(from)..Bytes::from(to), Bytes::from(to));
+            let tables = onward(run, from).iter().take_while(move |table| *table.metadata.key_range.min() < end);
+            tables.flat_map(move |table| table.range(bounds.clone()))
+        });
+        // The newest version of a row comes first.
+        let mut previous = None;
+        Box::new(Merger::new(runs.collect()).filter_map(move |item| match item {
+            Ok(item) if previous.as_ref() == Some(&item.key.user_key) => None,
+            Ok(item) => {
+                previous = Some(item.key.user_key.clone());
+                (!item.is_tombstone()).then_some(Ok((item.key.user_key, item.value)))
+            }
+            Err(error) => Some(Err(error.into())),
+        }))
+    }
+
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}

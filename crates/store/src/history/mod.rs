@@ -1,0 +1,89 @@
+//! Every snapshot that a store can answer for.
+//!
+//! ```text
+//!   rows A + records ───────────────┐
+//!                      rows B + records ───────────────┐
+//!                                         rows C + records ──────► frontier
+//! ```
+//!
+//! A [`Generation`] is the rows as one fold left them, and the records since. A read uses the newest
+//! one that begins at or before its snapshot, so it never looks through more than a fold's worth of
+//! records, and old history is let go a generation at a time, with no work for each key.
+
+mod generation;
+mod read;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+pub use generation::{Generation, weigh};
+use lattice::Span;
+pub use read::Unread;
+use wire::Moment;
+use wire::message::read::Unable;
+
+use crate::engine::Rows;
+use crate::spans::Spans;
+
+pub struct History {
+    /// Oldest first, each with the moment at which the next took over.
+    older: VecDeque<(Generation, Moment)>,
+    pub newest: Generation,
+}
+
+impl History {
+    pub fn new(rows: Arc<dyn Rows>, base: Time, whole: Spans) -> History {
+        History { older: VecDeque::new(), newest: Generation::new(rows, base, whole) }
+    }
+
+    pub fn frontier(&self) -> Time {
+        self.newest.end
+    }
+
+    pub fn weight(&self) -> usize {
+        self.newest.weight + self.older.iter().map(|(generation, _)| generation.weight).sum::<usize>()
+    }
+
+    /// The generation that answers for `span` at `snapshot`.
+    pub fn at(&mut self, snapshot: Time, span: Span) -> Result<&mut Generation, Unable> {
+        if !self.newest.whole.covers(span) {
+            return Err(Unable::NotHere);
+        }
+        if causal::rules::holds(10) && snapshot > self.frontier() {
+            return Err(Unable::Behind);
+        }
+        self.covering(snapshot).filter(|generation| generation.whole.covers(span)).ok_or(Unable::Expired)
+    }
+
+    pub fn covering(&mut self, snapshot: Time) -> Option<&mut Generation> {
+        let older = self.older.iter_mut().rev().map(|(generation, _)| generation);
+        std::iter::once(&mut self.newest).chain(older).find(|generation| generation.base <= snapshot)
+    }
+
+    /// Begins a generation on the rows of a fold up to `base`.
+    pub fn succeed(&mut self, rows: Arc<dyn Rows>, base: Time, whole: Spans, now: Moment) {
+        let mut next = Generation::new(rows, base, whole);
+        next.extend(self.newest.records(base, Time::MAX).iter().cloned(), self.frontier());
+        self.older.push_back((std::mem::replace(&mut self.newest, next), now));
+    }
+
+    /// Stops answering for all but these spans.
+    pub fn restrict(&mut self, spans: &Spans) {
+        for generation in self.older.iter_mut().map(|(generation, _)| generation).chain([&mut self.newest]) {
+            generation.whole = generation.whole.intersection(spans);
+        }
+    }
+
+    /// Takes out the oldest generation if the next has served for `age`. A frontier may stall and
+    /// then leap, so that must be true both of the frontier and of this machine's clock.
+    pub fn expire(&mut self, age: Duration, now: Moment) -> Option<Generation> {
+        let (_, superseded) = self.older.front()?;
+        let next = self.older.get(1).map_or(&self.newest, |(generation, _)| generation);
+        let old = now.since(*superseded) >= age && self.frontier().since(next.base) >= age;
+        self.older.pop_front_if(|_| old).map(|(generation, _)| generation)
+    }
+}

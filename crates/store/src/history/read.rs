@@ -1,0 +1,258 @@
+//! A key's value at a snapshot: its rows, and its changes up to there.
+//!
+//! A hot key may have a hundred thousand changes, and a read must not go through them. So each is
+//! looked at once, by the first read that sees it, which leaves a running figure in the key's memo.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use lattice::{Adds, Count, Elements, Feed, Json, Kind, Op, Record, Selector, Text, Value};
+use smallvec::SmallVec;
+
+use super::generation::Change;
+use crate::engine::{Fault, Rows};
+use crate::layout::collection::{Collection, Element};
+use crate::layout::{self, Delta, Prefix, feed, scalar};
+
+/// A small set or map with no more elements than this is sent whole, whatever was asked.
+const WHOLE_ELEMENTS: u64 = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unread {
+    #[error("the answer is over its allowance")]
+    TooLarge,
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+fn spend(allowance: &mut usize, bytes: usize) -> Result<(), Unread> {
+    *allowance = allowance.checked_sub(bytes + 8).ok_or(Unread::TooLarge)?;
+    Ok(())
+}
+
+#[derive(Default)]
+pub(super) struct Memo {
+    /// After each change: a counter's sum, which change is a max's highest, the most entries that a
+    /// feed can have, or how much a set or map has grown.
+    running: Vec<i128>,
+    /// Which of the first `named` changes are to each element.
+    by_name: BTreeMap<Text, SmallVec<[u32; 4]>>,
+    named: usize,
+}
+
+impl Memo {
+    pub const BYTES_AN_ELEMENT: usize = 100;
+}
+
+/// One key's changes up to the snapshot, in order.
+#[derive(Clone, Copy)]
+pub(super) struct Changes<'a> {
+    pub records: &'a [Arc<Record>],
+    pub all: &'a [Change],
+    pub own: &'a [u32],
+}
+
+impl<'a> Changes<'a> {
+    fn delta(self, change: u32) -> Delta<'a> {
+        let change = self.all[change as usize];
+        let record = &self.records[change.record as usize];
+        Delta { op: &record.writes[change.write as usize].op, origin: &record.origin }
+    }
+
+    /// Of changes to one register, versions or element, those that the last has not overruled. It
+    /// overrules at least all that were in its snapshot, whatever they had done to each other.
+    fn standing(self, changes: &[u32]) -> impl Iterator<Item = Delta<'a>> {
+        let overruled = changes.split_last().map_or(0, |(&last, earlier)| match self.delta(last) {
+            Delta { op: Op::Assign(_) | Op::AssignField(..), .. } => earlier.len(),
+            Delta { origin, .. } => {
+                earlier.partition_point(|&change| self.all[change as usize].time <= origin.view.snapshot())
+            }
+        });
+        changes[overruled..].iter().map(move |&change| self.delta(change))
+    }
+
+    /// What an element's changes make of it, leaving out those that are not among these.
+    fn apply<T: Element>(self, stored: Option<T>, its: &[u32]) -> Option<T> {
+        let seen = its.partition_point(|change| Some(change) <= self.own.last());
+        self.standing(&its[..seen]).fold(stored, T::apply)
+    }
+}
+
+pub(super) struct Reading<'a> {
+    pub rows: &'a dyn Rows,
+    pub prefix: Prefix,
+    pub changes: Changes<'a>,
+    pub memo: &'a mut Memo,
+}
+
+impl Reading<'_> {
+    pub fn value(self, kind: Kind, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
+        match kind {
+            Kind::Set => self.collection::<Adds>(selector, allowance),
+            Kind::Map => self.collection::<Json>(selector, allowance),
+            Kind::Feed => self.feed(if let Selector::Newest(width) = selector { *width } else { 0 }, allowance),
+            _ => self.scalar(kind).map_err(Unread::from).and_then(|value| {
+                spend(allowance, value.weight())?;
+                Ok(value)
+            }),
+        }
+    }
+
+    /// The running figure after the last change, if there is one. `step` makes each from the last.
+    fn running(&mut self, step: impl Fn(Option<i128>, u32) -> i128) -> Option<i128> {
+        let running = &mut self.memo.running;
+        for &change in self.changes.own.iter().skip(running.len()) {
+            running.push(step(running.last().copied(), change));
+        }
+        Some(running[self.changes.own.len().checked_sub(1)?])
+    }
+
+    fn scalar(mut self, kind: Kind) -> Result<Value, Fault> {
+        let changes = self.changes;
+        let overwritten = kind == Kind::Register && !changes.own.is_empty();
+        let mut value = if overwritten { Value::empty(kind) } else { scalar::load(self.rows, &self.prefix, kind)? };
+        match &mut value {
+            Value::Counter(count) => {
+                let amount = |change| if let Op::Add(amount) = changes.delta(change).op { amount.0 } else { 0 };
+                let sum = self.running(|sum, change| sum.unwrap_or(0).wrapping_add(amount(change)));
+                *count += Count(sum.unwrap_or(0));
+            }
+            Value::Max(_) => {
+                let number = |change| if let Op::Raise(to) = changes.delta(change).op { *to } else { f64::MIN };
+                let highest = self.running(|highest, change| {
+                    highest.filter(|&highest| number(highest as u32) >= number(change)).unwrap_or(change.into())
+                });
+                if let Some(delta) = highest.map(|change| changes.delta(change as u32)) {
+                    value.apply(delta.op, delta.origin);
+                }
+            }
+            _ => changes.standing(changes.own).for_each(|delta| value.apply(delta.op, delta.origin)),
+        }
+        Ok(value)
+    }
+
+    fn feed(mut self, width: u32, allowance: &mut usize) -> Result<Value, Unread> {
+        let changes = self.changes;
+        let append = |change| match changes.delta(change).op {
+            Op::Append { entry, keep } => (entry, i128::from(*keep)),
+            _ => unreachable!("only ops of a family's kind are logged"),
+        };
+        let head = feed::Head::load(self.rows, &self.prefix)?;
+        let most = self.running(|most, change| append(change).1.min(most.map_or(i128::MAX, |most| most + 1)));
+        let size = (head.size + changes.own.len() as u64).min(most.map_or(u64::MAX, |most| most as u64));
+
+        let wanted = size.min(width.into()) as usize;
+        let mut newest = Vec::with_capacity(wanted.min(256));
+        for &change in changes.own.iter().rev().take(wanted) {
+            spend(allowance, append(change).0.len())?;
+            newest.push(append(change).0.clone());
+        }
+        let mut spent = Ok(());
+        if newest.len() < wanted {
+            head.scan(self.rows, &self.prefix, |entry| {
+                spent = spend(allowance, entry.len());
+                newest.push(entry.into());
+                spent.is_ok() && newest.len() < wanted
+            })?;
+        }
+        spent.map(|()| Value::Feed(Box::new(Feed::new(size, width, newest))))
+    }
+
+    /// Does now what the next read of this set's size would have to.
+    pub fn count_members(self) -> Result<u64, Fault> {
+        Named::new(&Collection::load(self.rows, &self.prefix)?, self.changes, self.memo).size::<Adds>()
+    }
+
+    fn collection<T: Element>(self, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
+        let stored = Collection::load(self.rows, &self.prefix)?;
+        let mut named = Named::new(&stored, self.changes, self.memo);
+        if stored.is_small() && stored.size + named.memo.by_name.len() as u64 <= WHOLE_ELEMENTS {
+            // Recent values may be large, and then only what was asked for is sent.
+            let mut small = (*allowance).min(8 << 10);
+            let before = small;
+            if let Ok(all) = named.page::<T>(None, usize::MAX, &mut small) {
+                *allowance -= before - small;
+                return Ok(T::value(all));
+            }
+        }
+        Ok(T::value(match selector {
+            Selector::Element(name) | Selector::Page { after: Some(name), .. } if !layout::fits(name) => {
+                return Err(Unread::TooLarge);
+            }
+            Selector::Element(name) => {
+                let element = named.element::<T>(name, named.changes)?;
+                spend(allowance, 3 * name.len() + element.as_ref().map_or(0, T::weight))?;
+                Elements::one(name, element)
+            }
+            Selector::Page { after, limit } => named.page(after.as_deref(), *limit as usize, allowance)?,
+            _ => Elements::sized(named.size::<T>()?),
+        }))
+    }
+}
+
+/// A set or a map, with its changes sorted by element.
+struct Named<'a> {
+    stored: &'a Collection<'a>,
+    changes: Changes<'a>,
+    memo: &'a mut Memo,
+}
+
+impl<'a> Named<'a> {
+    fn new(stored: &'a Collection<'a>, changes: Changes<'a>, memo: &'a mut Memo) -> Named<'a> {
+        for &change in changes.own.iter().skip(memo.named) {
+            if let Some(name) = changes.delta(change).op.element() {
+                memo.by_name.entry(name.clone()).or_default().push(change);
+            }
+            memo.named += 1;
+        }
+        Named { stored, changes, memo }
+    }
+
+    fn element<T: Element>(&self, name: &str, changes: Changes) -> Result<Option<T>, Fault> {
+        Ok(changes.apply(self.stored.get(name)?, self.memo.by_name.get(name).map_or(&[], |its| its)))
+    }
+
+    fn size<T: Element>(&mut self) -> Result<u64, Fault> {
+        let own = self.changes.own;
+        for counted in self.memo.running.len()..own.len() {
+            let delta = self.changes.delta(own[counted]);
+            let earlier = Changes { own: &own[..counted], ..self.changes };
+            let before = self.element::<T>(delta.op.element().map_or("", |name| name), earlier)?;
+            let growth = -i128::from(before.is_some()) + i128::from(T::apply(before, delta).is_some());
+            self.memo.running.push(self.memo.running.last().unwrap_or(&0) + growth);
+        }
+        let growth = own.len().checked_sub(1).map_or(0, |last| self.memo.running[last]);
+        Ok(self.stored.size.saturating_add_signed(growth as i64))
+    }
+
+    fn page<T: Element>(&self, after: Option<&str>, limit: usize, allowance: &mut usize) -> Result<Elements<T>, Unread> {
+        // One more than was asked for tells whether these are the last.
+        let (mut page, mut more, mut spent) = (Vec::new(), false, Ok(()));
+        let mut offer = |name: &str, element: Option<T>| {
+            let Some(element) = element else { return true };
+            more = page.len() == limit;
+            if !more {
+                spent = spend(allowance, name.len() + element.weight());
+                page.push((Text::from(name), element));
+            }
+            !more && spent.is_ok()
+        };
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut changed = self.memo.by_name.range::<str, _>((start, Bound::Unbounded)).peekable();
+        let mut going = true;
+        self.stored.scan(after, |name, element: T| {
+            while going && let Some((new, its)) = changed.next_if(|(changed, _)| changed.as_str() < name) {
+                going = offer(new, self.changes.apply(None, its));
+            }
+            let its = changed.next_if(|(changed, _)| changed.as_str() == name).map_or(&[][..], |(_, its)| its);
+            going = going && offer(name, self.changes.apply(Some(element), its));
+            going
+        })?;
+        while going && let Some((new, its)) = changed.next() {
+            going = offer(new, self.changes.apply(None, its));
+        }
+        spent?;
+        Ok(if after.is_none() && !more { Elements::all(page) } else { Elements::stretch(after, page, !more) })
+    }
+}

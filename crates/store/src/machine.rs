@@ -1,0 +1,211 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use follow::{Identity, Uplink};
+use lattice::Span;
+use wire::map::Role;
+use wire::message::control::Report;
+use wire::message::read::{Read, Unable};
+use wire::message::survey::Survey;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use crate::engine::{Bytes, Disk, Engine, Fault, Folder, MemoryDisk, Result};
+use crate::layout;
+use crate::replica::Replica;
+use crate::serve::{Get, Server};
+use crate::survey::Surveys;
+use crate::workers::{Done, Lane, Workers};
+
+/// After a start, every row is read once at this pace, so that damage is found before it matters.
+const SCRUB_BYTES: usize = 2 << 20;
+const SCRUB_PAUSE: Duration = Duration::from_millis(40);
+/// A disk that damages what is written to it is broken, and copying to it again will not help.
+const MOST_DAMAGES: u32 = 5;
+
+pub struct Store {
+    uplink: Uplink,
+    disk: Box<dyn Disk>,
+    workers: Workers,
+    /// Opened when the first map says how much memory it may use.
+    engine: Option<Arc<dyn Engine>>,
+    replica: Option<Replica>,
+    /// A map has come that the replica has not been opened with.
+    may_open: bool,
+    server: Server,
+    surveys: Surveys,
+    scrub: Option<(Bytes, Moment)>,
+    damages: u32,
+}
+
+impl Store {
+    /// A store that keeps its rows under `folder`. Its threads call `wake` when it needs a turn.
+    pub fn on_disk(identity: Identity, folder: PathBuf, wake: impl Fn() + Send + Sync + 'static) -> Store {
+        Store::new(identity, Box::new(Folder(folder)), Workers::threads(wake))
+    }
+
+    /// A store with no threads or files, whose every choice comes from its `Io`.
+    pub fn simulated(identity: Identity, disk: MemoryDisk) -> Store {
+        Store::new(identity, Box::new(disk), Workers::simulated())
+    }
+
+    fn new(identity: Identity, disk: Box<dyn Disk>, workers: Workers) -> Store {
+        Store {
+            uplink: Uplink::new(identity, Role::Store),
+            disk,
+            workers,
+            engine: None,
+            replica: None,
+            may_open: false,
+            server: Server::default(),
+            surveys: Surveys::default(),
+            scrub: None,
+            damages: 0,
+        }
+    }
+
+    fn frontier(&self) -> Time {
+        self.replica.as_ref().and_then(Replica::history).map_or(Time::ZERO, |history| history.frontier())
+    }
+
+    fn survey(&mut self, from: Peer, message: Survey, io: &mut dyn Io) {
+        let (id, outcome) = match (message, &mut self.replica) {
+            (Survey::Begin { id, span, snapshot, purpose }, replica) => {
+                let begin = |replica: &mut Replica| {
+                    let memory = replica.memory();
+                    let (history, _) = replica.serving().filter(|_| span.first <= span.last)?;
+                    Some(self.surveys.begin((from, id), (span, snapshot, purpose), history, memory, &mut self.workers))
+                };
+                (id, replica.as_mut().and_then(begin).unwrap_or(Err(Unable::NotHere)))
+            }
+            (Survey::Next { id }, _) => (id, self.surveys.next((from, id), &mut self.workers)),
+            (answer, Some(replica)) => return replica.copied(from, &answer, io.now()),
+            (_, None) => return,
+        };
+        if let Err(why) = outcome {
+            io.send(from, Survey::Refused { id, why, frontier: self.frontier() }.into());
+        }
+    }
+
+    fn open(&mut self, now: Moment) -> Result<()> {
+        let Some(map) = self.uplink.map() else { return Ok(()) };
+        let engine = match &self.engine {
+            Some(engine) => engine,
+            None => {
+                self.scrub = Some((layout::bounds(Span::ALL).0, now));
+                self.engine.insert(self.disk.open(map.settings.store_memory_bytes / 4)?)
+            }
+        };
+        self.replica = Replica::open(self.uplink.node(), map, engine.clone())?;
+        Ok(())
+    }
+
+    fn scrub(&mut self, now: Moment) -> Moment {
+        if let Some(engine) = self.engine.clone()
+            && let Some((from, _)) = self.scrub.take_if(|(_, due)| *due <= now)
+        {
+            self.workers.run(Lane::Bulk, move || {
+                let (rows, mut bytes) = (engine.rows(), 0);
+                for row in rows.scan(&from, &layout::bounds(Span::ALL).1) {
+                    let (key, value) = row?;
+                    bytes += 64 + key.len() + value.len();
+                    if bytes > SCRUB_BYTES {
+                        return Ok(Done::Scrubbed(Some(layout::successor(&key))));
+                    }
+                }
+                Ok(Done::Scrubbed(None))
+            });
+        }
+        self.scrub.as_ref().map_or(Moment::NEVER, |(_, due)| *due)
+    }
+
+    fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
+        let now = io.now();
+        while let Some(done) = self.workers.finished(now) {
+            match done? {
+                Done::Nothing => {}
+                Done::Written(written) => {
+                    self.replica.as_mut().expect("a replica outlives its writes").written(written, now);
+                }
+                Done::Paged(paged) => self.surveys.paged(paged, io),
+                Done::Answered(to, answer) => self.server.answered(to, answer, io),
+                Done::Scrubbed(next) => self.scrub = next.map(|from| (from, now + SCRUB_PAUSE)),
+            }
+        }
+        if std::mem::take(&mut self.may_open) || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now)) {
+            self.open(now)?;
+        }
+        self.surveys.prune(None, now, &mut self.workers);
+        let next = self.scrub(now);
+        let Some(replica) = &mut self.replica else { return Ok(next) };
+        replica.advance(now);
+        let next = next.min(self.server.poll(replica, &mut self.workers, io)?);
+        Ok(next.min(replica.poll(&self.uplink.pulse().down, &mut self.workers, io)))
+    }
+
+    /// Carries on as a store with an empty disk.
+    fn start_afresh(&mut self, damage: Fault) -> Result<()> {
+        self.damages += 1;
+        if self.damages > MOST_DAMAGES {
+            return Err(Fault::Failed(format!("again and again, {damage}")));
+        }
+        tracing::error!("{damage}; it is set aside, and will be copied from other replicas");
+        self.workers.disown();
+        self.workers.discard((self.engine.take(), self.replica.take(), std::mem::take(&mut self.surveys)));
+        (self.server, self.scrub, self.may_open) = (Server::default(), None, true);
+        self.disk.set_aside()
+    }
+}
+
+impl Machine for Store {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match (message, &mut self.replica) {
+            (Message::Read(Read::Get { id, snapshot, wants }), replica) => {
+                let get = Get { from, id, snapshot, wants };
+                match replica {
+                    Some(_) => self.server.receive(get, io),
+                    None => get.refuse(Unable::NotHere, io),
+                }
+            }
+            (Message::Publish(message), Some(replica)) => replica.publish(message, io),
+            (Message::Survey(message), _) => self.survey(from, message, io),
+            (Message::Control(message), replica) => {
+                if self.uplink.receive(from, message, io) {
+                    match (replica, self.uplink.map()) {
+                        (Some(replica), Some(map)) => replica.adopt(map.clone()),
+                        _ => self.may_open = true,
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.surveys.prune(Some(peer), io.now(), &mut self.workers);
+        self.replica.iter_mut().for_each(|replica| replica.lost(peer, io));
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let next = match self.turn(io) {
+            Err(damage @ Fault::Damaged(_)) => self.start_afresh(damage).map(|()| io.now()),
+            other => other,
+        };
+        let next = next.unwrap_or_else(|fault| {
+            io.halt(fault.to_string());
+            Moment::NEVER
+        });
+        let now = io.now();
+        let heartbeat = self.uplink.poll(io, || {
+            let mut report = self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
+            if self.replica.is_none() {
+                report.waiting_for.push("a map that has ranges, and is no older than its disk".into());
+            }
+            report.gauges.push(("keys_read".into(), self.server.keys_read as f64));
+            report.gauges.push(("keys_read_by_workers".into(), self.server.keys_handed_off as f64));
+            report
+        });
+        next.min(heartbeat).min(self.workers.poll(io))
+    }
+}

@@ -1,0 +1,275 @@
+//! What a store holds, and how that keeps up with the ledgers and the map.
+//!
+//! A span is **whole** when the store has every record of it up to the frontier, in rows or in
+//! memory. Only whole spans are answered for or reported as durable. A span becomes whole in one of
+//! three ways: the manifest says so; the disk is new and the ledgers still have everything; or it is
+//! copied. An old disk needs no detecting: either the ledgers can bring it up to date, or they say
+//! that they have trimmed what it needs, and then nothing on it is whole.
+
+mod copy;
+mod load;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use copy::Copy;
+use follow::{Advance, Follower};
+use lattice::Place;
+use load::Load;
+use wire::map::{Map, NodeId, Range};
+use wire::message::control::{Detail, RangeReport, Report};
+use wire::message::publish::Publish;
+use wire::message::survey::Survey;
+use wire::{Io, Moment, Peer};
+use write::Writer;
+pub use write::Written;
+
+use crate::engine::{Engine, Fault, NoRows, Result};
+use crate::history::History;
+use crate::layout::Manifest;
+use crate::spans::Spans;
+use crate::workers::Workers;
+
+const MOST_COPIES: usize = 4;
+/// A frontier that has stood for this long is worth telling an operator about.
+const STALLED: Duration = Duration::from_secs(2);
+
+pub struct Replica {
+    node: NodeId,
+    map: Arc<Map>,
+    /// The spans in which the map gives this store any part, and those that it must have.
+    held: Spans,
+    needed: Spans,
+    /// Follows all that is held.
+    follower: Option<Follower>,
+    /// `None` while the follower has no time to start from.
+    history: Option<History>,
+    copies: Vec<Copy>,
+    writer: Writer,
+    load: Load,
+    /// When the frontier last moved. Until it has, the rows may be too old to catch up.
+    advanced: Option<Moment>,
+    /// Since when the ledgers have had a gap after the rows, and no peer has sent better ones.
+    stranded: Option<Moment>,
+}
+
+impl Replica {
+    /// `None` if the map is too old to act on, or has no ranges yet.
+    pub fn open(node: NodeId, map: &Arc<Map>, engine: Arc<dyn Engine>) -> Result<Option<Replica>> {
+        let rows = engine.rows();
+        let cluster = u64::from_le_bytes(blake3::derive_key("hence store disk", &map.secret).as_chunks().0[0]);
+        let manifest = Manifest::load(&*rows)?;
+        let (base, whole) = match &manifest {
+            Some(manifest) if manifest.cluster != cluster => {
+                return Err(Fault::Failed("it is another cluster's: give this node an empty folder".into()));
+            }
+            Some(manifest) if manifest.map_version > map.version => return Ok(None),
+            Some(manifest) => (manifest.base, manifest.whole.clone()),
+            None if map.ranges.is_empty() => return Ok(None),
+            None => (Time::ZERO, spans(map, |range| range.replicas.contains(&node))),
+        };
+        let mut replica = Replica {
+            node,
+            map: map.clone(),
+            held: Spans::default(),
+            needed: Spans::default(),
+            follower: None,
+            history: Some(History::new(rows, base, whole)),
+            copies: Vec::new(),
+            writer: Writer::new(engine, cluster, manifest),
+            load: Load::default(),
+            advanced: None,
+            stranded: None,
+        };
+        replica.hold(spans(map, |range| range.involves(node)));
+        replica.adopt(map.clone());
+        Ok(Some(replica))
+    }
+
+    pub fn history(&self) -> Option<&History> {
+        self.history.as_ref()
+    }
+
+    pub fn serving(&mut self) -> Option<(&mut History, &mut Load)> {
+        Some((self.history.as_mut()?, &mut self.load))
+    }
+
+    /// The bytes that the store may use. A quarter is the engine's cache, and half is history.
+    pub fn memory(&self) -> usize {
+        self.map.settings.store_memory_bytes as usize
+    }
+
+    pub fn adopt(&mut self, map: Arc<Map>) {
+        let held = spans(&map, |range| range.involves(self.node));
+        self.needed = spans(&map, |range| range.needs(self.node));
+        self.load.track(map.ranges.iter().filter(|range| range.involves(self.node)).map(|range| range.span));
+        self.copies.retain(|copy| self.needed.covers(copy.span));
+        self.map = map;
+        if held != self.held {
+            self.hold(held);
+        }
+    }
+
+    fn hold(&mut self, held: Spans) {
+        self.writer.restrict(&held);
+        self.history.iter_mut().for_each(|history| history.restrict(&held));
+        self.held = held;
+        if self.whole().is_empty() && self.copies.is_empty() {
+            self.history = None;
+            self.writer.abandon_fold();
+        }
+        self.follow();
+    }
+
+    /// What is whole, or will be when the fold under way is done.
+    fn whole(&self) -> Spans {
+        let folded = self.writer.folding().or(self.history.as_ref().map(|history| &history.newest.whole));
+        folded.cloned().unwrap_or_default()
+    }
+
+    fn follow(&mut self) {
+        let after = self.history.as_ref().map(History::frontier);
+        self.follower = (!self.held.is_empty()).then(|| Follower::new(after, self.held.iter().collect()));
+    }
+
+    pub fn publish(&mut self, message: Publish, io: &mut dyn Io) {
+        if let Some(follower) = &mut self.follower {
+            follower.receive(message, io);
+        }
+    }
+
+    pub fn copied(&mut self, from: Peer, message: &Survey, now: Moment) {
+        if self.copies.iter_mut().any(|copy| copy.receive(from, message, now)) {
+            self.stranded = None;
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.follower.iter_mut().for_each(|follower| follower.lost(peer, io));
+        self.copies.iter_mut().for_each(|copy| copy.lost(peer, io.now()));
+    }
+
+    /// Takes in the records that have become complete, unless the disk is too far behind.
+    pub fn advance(&mut self, now: Moment) {
+        if self.follower.as_ref().is_some_and(Follower::trimmed) && causal::rules::holds(9) {
+            tracing::warn!("the ledgers no longer have what this store lacks, so it copies its ranges");
+            self.writer.abandon_fold();
+            self.copies.clear();
+            (self.history, self.stranded) = (None, Some(now));
+            self.follow();
+        }
+        if self.history.as_ref().is_some_and(|history| history.newest.weight > self.memory() / 4) {
+            return;
+        }
+        let Some(Advance { after, frontier, records }) = self.follower.as_mut().and_then(Follower::advance) else {
+            return;
+        };
+        self.copies.iter_mut().for_each(|copy| copy.follow(&records));
+        // A write to many keys is counted at a few of them.
+        for write in records.iter().flat_map(|record| &record.writes) {
+            for ids in write.ids.chunks(16) {
+                self.load.add(Place::of(&ids[0]), ids.len() as u64);
+            }
+        }
+        let history = self.history.get_or_insert_with(|| History::new(Arc::new(NoRows), after, Spans::default()));
+        assert_eq!(history.frontier(), after, "an advance begins where the last one ended");
+        history.newest.extend(records, frontier);
+        self.advanced = Some(now);
+    }
+
+    /// Whether to open the disk again: its rows are still as they were, and they are all there is.
+    pub fn is_stranded(&self, now: Moment) -> bool {
+        !self.writer.is_busy() && self.stranded.is_some_and(|since| now.since(since) > self.map.settings.repair_after)
+    }
+
+    pub fn written(&mut self, written: Written, now: Moment) {
+        self.writer.written(written, self.history.as_mut(), now);
+    }
+
+    pub fn poll(&mut self, down: &[NodeId], workers: &mut Workers, io: &mut dyn Io) -> Moment {
+        let (now, memory) = (io.now(), self.memory());
+        self.plan_copies(now);
+        let missing = self.needed.iter().any(|span| !self.history.as_ref().is_some_and(|history| history.newest.whole.covers(span)));
+        let stretch_bytes = (memory / 128).max(1);
+        let mut next = self.writer.poll(
+            write::Chores {
+                map: &self.map,
+                history: self.history.as_mut(),
+                copies: &mut self.copies,
+                may_sweep: !missing,
+                stretch_bytes,
+            },
+            workers,
+            io,
+        );
+        for copy in &mut self.copies {
+            let shunned = |node| node == self.node || down.contains(&node);
+            next = next.min(copy.poll(&self.map, shunned, stretch_bytes, io));
+        }
+        if let Some(history) = &mut self.history {
+            let kept = self.map.settings.history;
+            loop {
+                // Even when memory is short, requests read a few ticks behind the frontier.
+                let age = match history.weight() {
+                    weight if weight > memory => Duration::ZERO,
+                    weight if weight > memory / 2 => kept / 40,
+                    _ => kept,
+                };
+                let Some(generation) = history.expire(age, now) else { break };
+                workers.discard(generation);
+            }
+        }
+        self.follower.as_mut().map_or(next, |follower| next.min(follower.poll(&self.map, io)))
+    }
+
+    fn plan_copies(&mut self, now: Moment) {
+        let Some(history) = &self.history else { return };
+        let most_weight = self.memory() / 4;
+        self.copies.retain(|copy| !copy.is_stale(now) && (copy.weight < most_weight || copy.is_complete()));
+        if self.copies.len() >= MOST_COPIES || self.needed.iter().all(|span| history.newest.whole.covers(span)) {
+            return;
+        }
+        let begun = self.whole().iter().chain(self.copies.iter().map(|copy| copy.span)).collect::<Spans>();
+        let lacking = begun.complement();
+        let mut ranges: Vec<&Range> =
+            self.map.ranges.iter().filter(|range| range.needs(self.node) && lacking.covers(range.span)).collect();
+        // In turn, so that ranges with no source left do not keep the others waiting.
+        let turn = now.0 as usize / 1000 % ranges.len().max(1);
+        ranges.rotate_left(turn);
+        for range in ranges.into_iter().take(MOST_COPIES - self.copies.len()) {
+            self.copies.push(Copy::new(range.span, history.frontier(), now));
+        }
+    }
+
+    pub fn report(&mut self, now: Moment) -> Report {
+        let newest = self.history.as_ref().map(|history| &history.newest);
+        let disk_bytes = newest.map_or(0, |newest| newest.rows.bytes()) as f64;
+        let whole: f64 = newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
+        let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
+            let newest = newest.filter(|newest| self.advanced.is_some() && newest.whole.covers(span));
+            // Places are hashes, so bytes are spread evenly over them but for the odd huge key.
+            let bytes = newest.map_or(0.0, |_| disk_bytes * span.fraction() / whole) as u64;
+            RangeReport { span, durable: newest.map(|newest| newest.base), bytes, operations_per_second }
+        });
+        let ranges: Vec<RangeReport> = ranges.collect();
+
+        let mut waiting_for = Vec::new();
+        let lacking = ranges.iter().filter(|range| range.durable.is_none() && self.needed.covers(range.span)).count();
+        if self.advanced.is_none_or(|advanced| now.since(advanced) > STALLED) {
+            let slowest = self.follower.as_ref().and_then(Follower::slowest);
+            waiting_for.extend(slowest.map(|ledger| format!("ledger {ledger} to close a time")));
+        } else if lacking > 0 {
+            waiting_for.push(format!("copies of {lacking} ranges from their other replicas"));
+        }
+        let history_bytes = self.history.as_ref().map_or(0, History::weight) as f64;
+        let gauges = [("disk_bytes", disk_bytes), ("history_bytes", history_bytes), ("ranges", ranges.len() as f64)];
+        let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
+        Report { waiting_for, gauges, detail: Detail::Store(ranges) }
+    }
+}
+
+fn spans(map: &Map, wanted: impl Fn(&Range) -> bool) -> Spans {
+    map.ranges.iter().filter(|range| wanted(range)).map(|range| range.span).collect()
+}

@@ -1,0 +1,99 @@
+use lattice::{Place, Span};
+use serde::{Deserialize, Serialize};
+
+/// A set of places, as spans that are in order and do not touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spans(Vec<Span>);
+
+impl FromIterator<Span> for Spans {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Spans {
+        let mut spans = Vec::from_iter(spans);
+        spans.sort_unstable();
+        spans.dedup_by(|next, kept| {
+            let touches = next.first.0 <= kept.last.0.saturating_add(1);
+            if touches {
+                kept.last = kept.last.max(next.last);
+            }
+            touches
+        });
+        Spans(spans)
+    }
+}
+
+impl From<Span> for Spans {
+    fn from(span: Span) -> Spans {
+        Spans(vec![span])
+    }
+}
+
+impl Spans {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Span> {
+        self.0.iter().copied()
+    }
+
+    #[inline]
+    pub fn contains(&self, place: Place) -> bool {
+        self.covers(Span { first: place, last: place })
+    }
+
+    #[inline]
+    pub fn covers(&self, span: Span) -> bool {
+        let at = self.0.partition_point(|own| own.last < span.last);
+        self.0.get(at).is_some_and(|own| own.first <= span.first)
+    }
+
+    pub fn union(&self, other: &Spans) -> Spans {
+        self.iter().chain(other.iter()).collect()
+    }
+
+    pub fn intersection(&self, other: &Spans) -> Spans {
+        self.complement().union(&other.complement()).complement()
+    }
+
+    pub fn complement(&self) -> Spans {
+        let mut gaps = Vec::new();
+        let mut next = Some(0);
+        for span in self.iter() {
+            if let Some(first) = next.filter(|&first| first < span.first.0) {
+                gaps.push(Span { first: Place(first), last: Place(span.first.0 - 1) });
+            }
+            next = span.last.0.checked_add(1);
+        }
+        gaps.extend(next.map(|first| Span { first: Place(first), last: Place(u64::MAX) }));
+        Spans(gaps)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The ten lowest places and the ten highest.
+    fn place(index: u64) -> Place {
+        Place(if index < 10 { index } else { u64::MAX - (19 - index) })
+    }
+
+    fn spans() -> impl Strategy<Value = Vec<Span>> {
+        let span = |(a, b): (u64, u64)| Span { first: place(a.min(b)), last: place(a.max(b)) };
+        prop::collection::vec((0..20u64, 0..20u64).prop_map(span), 0..4)
+    }
+
+    proptest! {
+        #[test]
+        fn they_behave_as_sets(a in spans(), b in spans()) {
+            let (left, right) = (Spans::from_iter(a.clone()), Spans::from_iter(b.clone()));
+            for place in (0..20).map(place) {
+                let within = |spans: &[Span]| spans.iter().any(|span| span.contains(place));
+                prop_assert_eq!(left.complement().contains(place), !within(&a));
+                prop_assert_eq!(left.union(&right).contains(place), within(&a) || within(&b));
+                prop_assert_eq!(left.intersection(&right).contains(place), within(&a) && within(&b));
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Answering surveys: a span's rows as a fold up to the snapshot would leave them, a page at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use lattice::Span;
+use wire::message::read::Unable;
+use wire::message::survey::{ByteBuf, Content, Purpose, Survey};
+use wire::{Io, Moment, Peer};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use crate::engine::{Batch, Bytes, Result, Row, Rows};
+use crate::fold::{Backlog, fold};
+use crate::history::History;
+use crate::layout;
+use crate::workers::{Done, Lane, Workers};
+
+const MOST_SURVEYS: usize = 32;
+/// A survey holds old tables on the disk, so one whose asker has gone quiet is ended.
+const ABANDONED: Duration = Duration::from_secs(30);
+/// How much one job reads. A copy sends all of it, in the way of the frontier on a slow network.
+const COPIED_PAGE_BYTES: usize = 1 << 20;
+const PAGE_BYTES: usize = 8 << 20;
+
+/// How far a survey has come. It goes to a worker and back for each page.
+struct Walk {
+    purpose: Purpose,
+    page_bytes: usize,
+    rows: Arc<dyn Rows>,
+    /// The records up to the snapshot, until they have been made into `newer`.
+    backlog: Option<Backlog>,
+    newer: std::iter::Peekable<<Batch as IntoIterator>::IntoIter>,
+    from: Bytes,
+    to: Bytes,
+}
+
+pub struct Paged {
+    asker: (Peer, u64),
+    content: Content,
+    /// `None` after the last page.
+    walk: Option<Box<Walk>>,
+}
+
+#[derive(Default)]
+pub struct Surveys {
+    /// Those that wait for their asker, and since when.
+    paused: BTreeMap<(Peer, u64), (Box<Walk>, Moment)>,
+    running: usize,
+}
+
+impl Surveys {
+    pub fn begin(
+        &mut self,
+        asker: (Peer, u64),
+        (span, snapshot, purpose): (Span, Time, Purpose),
+        history: &mut History,
+        memory: usize,
+        workers: &mut Workers,
+    ) -> Result<(), Unable> {
+        let generation = history.at(snapshot, span)?;
+        if self.paused.len() + self.running >= MOST_SURVEYS {
+            return Err(Unable::Behind);
+        }
+        let (from, to) = layout::bounds(span);
+        let records = generation.records(generation.base, snapshot).to_vec();
+        let walk = Walk {
+            purpose,
+            page_bytes: (memory / 256).min(if purpose == Purpose::Copy { COPIED_PAGE_BYTES } else { PAGE_BYTES }),
+            rows: generation.rows.clone(),
+            backlog: Some(Backlog { spans: span.into(), records }),
+            newer: Batch::new().into_iter().peekable(),
+            from,
+            to,
+        };
+        self.run(asker, Box::new(walk), workers);
+        Ok(())
+    }
+
+    pub fn next(&mut self, asker: (Peer, u64), workers: &mut Workers) -> Result<(), Unable> {
+        let (walk, _) = self.paused.remove(&asker).ok_or(Unable::Expired)?;
+        self.run(asker, walk, workers);
+        Ok(())
+    }
+
+    fn run(&mut self, asker: (Peer, u64), mut walk: Box<Walk>, workers: &mut Workers) {
+        self.running += 1;
+        workers.run(Lane::Bulk, move || {
+            let (rows, last) = walk.page()?;
+            Ok(Done::Paged(Paged { asker, content: digest(walk.purpose, rows), walk: (!last).then_some(walk) }))
+        });
+    }
+
+    pub fn paged(&mut self, Paged { asker, content, walk }: Paged, io: &mut dyn Io) {
+        self.running -= 1;
+        io.send(asker.0, Survey::Page { id: asker.1, content, last: walk.is_none() }.into());
+        self.paused.extend(walk.map(|walk| (asker, (walk, io.now()))));
+    }
+
+    /// Ends the surveys that have been abandoned, and those of a peer that is `lost`.
+    pub fn prune(&mut self, lost: Option<Peer>, now: Moment, workers: &mut Workers) {
+        let over = self.paused.extract_if(.., |asker, (_, since)| Some(asker.0) == lost || now.since(*since) > ABANDONED);
+        over.for_each(|survey| workers.discard(survey));
+    }
+}
+
+impl Walk {
+    /// The next rows, and whether they are the last.
+    fn page(&mut self) -> Result<(Vec<Row>, bool)> {
+        if let Some(backlog) = self.backlog.take() {
+            let mut batch = Batch::new();
+            fold(&*self.rows, &[backlog], &mut batch)?;
+            self.newer = batch.into_iter().peekable();
+        }
+        let mut stored = self.rows.scan(&self.from, &self.to);
+        let mut older = stored.next().transpose()?;
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        loop {
+            let newer = self.newer.next_if(|(key, _)| older.as_ref().is_none_or(|(old, _)| key <= old));
+            let Some((key, value)) = newer.or_else(|| older.clone().map(|(key, value)| (key, Some(value)))) else {
+                return Ok((page, true));
+            };
+            if older.as_ref().is_some_and(|(old, _)| *old == key) {
+                older = stored.next().transpose()?;
+            }
+            let Some(value) = value else { continue };
+            bytes += 16 + key.len() + value.len();
+            page.push((key.clone(), value));
+            if bytes >= self.page_bytes {
+                self.from = layout::successor(&key);
+                return Ok((page, false));
+            }
+        }
+    }
+}
+
+fn digest(purpose: Purpose, rows: Vec<Row>) -> Content {
+    let heads = rows.iter().filter_map(|(key, _)| layout::head_of(key));
+    match purpose {
+        Purpose::Copy => {
+            let rows = rows.iter().map(|(key, value)| (ByteBuf::from(&key[..]), ByteBuf::from(&value[..])));
+            Content::Rows { format: layout::FORMAT, rows: rows.collect() }
+        }
+        Purpose::Compare => {
+            let hashes = rows.iter().map(|(key, value)| xxh3_128_with_seed(value, xxh3_64(key)));
+            Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: heads.count() as u64 }
+        }
+        Purpose::List(wanted) => {
+            Content::Ids(heads.filter(|(family, _)| *family == wanted).map(|(_, id)| id.into()).collect())
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Where jobs that may wait for the disk are run: on threads, or in the simulator after a random delay.
+
+#![allow(clippy::disallowed_methods)]
+
+use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use wire::message::read::Read;
+use wire::{Io, Moment, Peer};
+
+use crate::engine::Result;
+use crate::replica::Written;
+use crate::survey::Paged;
+
+/// Each lane has threads of its own, so that one kind of job cannot hold up another. Their queues
+/// are bounded by those who fill them.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    /// Changes the rows. The replica runs one of these at a time.
+    Write,
+    /// Long scans, and freeing memory.
+    Bulk,
+    /// Reads that a request waits for.
+    Read,
+}
+
+const THREADS: [(&str, usize); 3] = [("store-write", 1), ("store-bulk", 2), ("store-read", 8)];
+
+pub enum Done {
+    Nothing,
+    Written(Written),
+    Paged(Paged),
+    Answered(Peer, Read),
+    /// Where to go on, unless every row has been read.
+    Scrubbed(Option<crate::engine::Bytes>),
+}
+
+type Job = Box<dyn FnOnce() -> Result<Done> + Send>;
+
+enum Pool {
+    Threads { lanes: Vec<Sender<(u64, Job)>>, done: Receiver<(u64, Result<Done>)> },
+    Simulated(Vec<(Option<Moment>, Job)>),
+}
+
+pub struct Workers {
+    pool: Pool,
+    /// What jobs of an earlier era come to is ignored.
+    era: u64,
+    chill: Option<Arc<Chill>>,
+}
+
+impl Workers {
+    pub fn threads(wake: impl Fn() + Send + Sync + 'static) -> Workers {
+        let (report, done) = mpsc::channel();
+        let wake = Arc::new(wake);
+        let lane = |(lane, (name, count)): (usize, (&str, usize))| {
+            let (sender, jobs) = mpsc::channel::<(u64, Job)>();
+            let jobs = Arc::new(Mutex::new(jobs));
+            for _ in 0..count {
+                let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
+                let work = move || {
+                    if lane != Lane::Read as usize {
+                        give_way();
+                    }
+                    let next = || jobs.lock().ok()?.recv().ok();
+                    while next().is_some_and(|(era, job)| report.send((era, job())).is_ok()) {
+                        wake();
+                    }
+                };
+                std::thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
+            }
+            sender
+        };
+        let lanes = THREADS.into_iter().enumerate().map(lane).collect();
+        let chill = Chill { origin: Instant::now(), until: AtomicU64::new(0) };
+        Workers { pool: Pool::Threads { lanes, done }, era: 0, chill: Some(Arc::new(chill)) }
+    }
+
+    pub fn simulated() -> Workers {
+        Workers { pool: Pool::Simulated(Vec::new()), era: 0, chill: None }
+    }
+
+    pub fn run(&mut self, lane: Lane, job: impl FnOnce() -> Result<Done> + Send + 'static) {
+        match &mut self.pool {
+            Pool::Threads { lanes, .. } => {
+                lanes[lane as usize].send((self.era, Box::new(job))).expect("workers outlive their store");
+            }
+            Pool::Simulated(jobs) => jobs.push((None, Box::new(job))),
+        }
+    }
+
+    /// Drops something that may take long to free, or may delete files as it goes.
+    pub fn discard(&mut self, garbage: impl Send + 'static) {
+        self.run(Lane::Bulk, move || {
+            drop(garbage);
+            Ok(Done::Nothing)
+        });
+    }
+
+    /// Nothing will be heard of the jobs that have been started so far.
+    pub fn disown(&mut self) {
+        self.era += 1;
+        if let Pool::Simulated(jobs) = &mut self.pool {
+            jobs.clear();
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment) -> Option<Result<Done>> {
+        match &mut self.pool {
+            Pool::Threads { done, .. } => done.try_iter().find(|(era, _)| *era == self.era).map(|(_, done)| done),
+            Pool::Simulated(jobs) => {
+                let due = jobs.iter().position(|(due, _)| due.is_some_and(|due| due <= now))?;
+                Some(jobs.remove(due).1())
+            }
+        }
+    }
+
+    /// When to call `finished`, if no thread is going to wake the store.
+    pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let Pool::Simulated(jobs) = &mut self.pool else { return Moment::NEVER };
+        let mut delay = || {
+            let longest = if io.random().is_multiple_of(16) { 60_000 } else { 2_000 };
+            io.now() + Duration::from_micros(1 + io.random() % longest)
+        };
+        jobs.iter_mut().map(|(due, _)| *due.get_or_insert_with(&mut delay)).min().unwrap_or(Moment::NEVER)
+    }
+
+    /// Whether reads have lately had to wait for the disk.
+    pub fn cold(&self, io: &mut dyn Io) -> bool {
+        match &self.chill {
+            Some(chill) => chill.origin.elapsed() < Duration::from_micros(chill.until.load(Relaxed)),
+            None => io.random().is_multiple_of(8),
+        }
+    }
+
+    /// Drop it after some reads, on the thread that made them, to keep [`Workers::cold`] true.
+    pub fn watch(&self) -> impl FnOnce() -> Option<Watch> + Send + use<> {
+        let chill = self.chill.clone();
+        || Some(Watch { chill: chill?, began: Instant::now() })
+    }
+}
+
+/// Handing a read to a thread costs more than a read from memory, so it is done only for a while
+/// after one has gone to the disk.
+struct Chill {
+    origin: Instant,
+    until: AtomicU64,
+}
+
+pub struct Watch {
+    chill: Arc<Chill>,
+    began: Instant,
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        thread_local!(static BLOCKS_READ: Cell<i64> = const { Cell::new(0) });
+        const SLOW: Duration = Duration::from_micros(150);
+        const LINGERS: Duration = Duration::from_millis(200);
+        if self.began.elapsed() < SLOW {
+            return;
+        }
+        // A thread that only lost its core is slow too, and more threads would not help it.
+        // SAFETY: all zeroes is a valid `rusage`, and the call writes only to it.
+        let blocks = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage.ru_inblock
+        };
+        if BLOCKS_READ.replace(blocks) != blocks {
+            self.chill.until.store((self.chill.origin.elapsed() + LINGERS).as_micros() as u64, Relaxed);
+        }
+    }
+}
+
+/// Lets threads that serve requests run before this one, but not so much that it starves.
+pub fn give_way() {
+    // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
+    unsafe { libc::nice(5) };
+}
