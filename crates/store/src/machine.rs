@@ -75,7 +75,13 @@ impl Store {
                 let begin = |replica: &mut Replica| {
                     let memory = replica.memory();
                     let (history, _) = replica.serving().filter(|_| span.first <= span.last)?;
-                    Some(self.surveys.begin((from, id), (span, snapshot, purpose), history, memory, &mut self.workers))
+                    Some(self.surveys.begin(
+                        (from, id),
+                        (span, snapshot, purpose),
+                        history,
+                        memory,
+                        &mut self.workers,
+                    ))
                 };
                 (id, replica.as_mut().and_then(begin).unwrap_or(Err(Unable::NotHere)))
             }
@@ -133,7 +139,9 @@ impl Store {
                 Done::Scrubbed(next) => self.scrub = next.map(|from| (from, now + SCRUB_PAUSE)),
             }
         }
-        if std::mem::take(&mut self.may_open) || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now)) {
+        if std::mem::take(&mut self.may_open)
+            || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now))
+        {
             self.open(now)?;
         }
         self.surveys.prune(None, now, &mut self.workers);
@@ -171,11 +179,10 @@ impl Machine for Store {
             (Message::Publish(message), Some(replica)) => replica.publish(message, io),
             (Message::Survey(message), _) => self.survey(from, message, io),
             (Message::Control(message), replica) => {
-                if self.uplink.receive(from, message, io) {
-                    match (replica, self.uplink.map()) {
-                        (Some(replica), Some(map)) => replica.adopt(map.clone()),
-                        _ => self.may_open = true,
-                    }
+                let changed = self.uplink.receive(from, message, io);
+                match (replica, self.uplink.map().filter(|_| changed)) {
+                    (Some(replica), Some(map)) => replica.adopt(map.clone()),
+                    _ => self.may_open |= changed,
                 }
             }
             _ => {}
@@ -198,7 +205,8 @@ impl Machine for Store {
         });
         let now = io.now();
         let heartbeat = self.uplink.poll(io, || {
-            let mut report = self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
+            let mut report =
+                self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
             if self.replica.is_none() {
                 report.waiting_for.push("a map that has ranges, and is no older than its disk".into());
             }

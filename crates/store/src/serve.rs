@@ -83,7 +83,13 @@ impl Server {
         Ok(self.held.front().map_or(Moment::NEVER, |(_, patience)| *patience))
     }
 
-    fn answer(&mut self, get: Get, replica: &mut Replica, workers: &mut Workers, io: &mut dyn Io) -> Result<()> {
+    fn answer(
+        &mut self,
+        get: Get,
+        replica: &mut Replica,
+        workers: &mut Workers,
+        io: &mut dyn Io,
+    ) -> Result<()> {
         let Some((history, load)) = replica.serving() else {
             get.refuse(Unable::NotHere, io);
             return Ok(());
@@ -108,14 +114,16 @@ impl Server {
         }
         drop(watch);
 
-        let Some(generation) = history.covering(snapshot).filter(|_| !slow.is_empty() && self.errands < MOST_ERRANDS)
+        let Some(generation) =
+            history.covering(snapshot).filter(|_| !slow.is_empty() && self.errands < MOST_ERRANDS)
         else {
             io.send(from, Read::Got { id, results }.into());
             return Ok(());
         };
         self.errands += 1;
         self.keys_handed_off += slow.len() as u64;
-        let (mut excerpt, watch) = (generation.excerpt(slow.iter().map(|(_, want)| &want.key)), workers.watch());
+        let (mut excerpt, watch) =
+            (generation.excerpt(slow.iter().map(|(_, want)| &want.key)), workers.watch());
         workers.run(Lane::Read, move || {
             let _watch = watch();
             let mut allowance = ANSWER_BYTES;
@@ -135,7 +143,12 @@ impl Server {
 }
 
 /// `None` if the answer is over the allowance.
-fn read(generation: &mut Generation, want: &Want, snapshot: Time, allowance: &mut usize) -> Result<Option<Fill>> {
+fn read(
+    generation: &mut Generation,
+    want: &Want,
+    snapshot: Time,
+    allowance: &mut usize,
+) -> Result<Option<Fill>> {
     match generation.read(want, Place::of(&want.key.id), snapshot, allowance) {
         Ok(fill) => Ok(Some(fill)),
         Err(Unread::TooLarge) => Ok(None),

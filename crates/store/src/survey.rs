@@ -67,7 +67,11 @@ impl Surveys {
         let records = generation.records(generation.base, snapshot).to_vec();
         let walk = Walk {
             purpose,
-            page_bytes: (memory / 256).min(if purpose == Purpose::Copy { COPIED_PAGE_BYTES } else { PAGE_BYTES }),
+            page_bytes: (memory / 256).min(if purpose == Purpose::Copy {
+                COPIED_PAGE_BYTES
+            } else {
+                PAGE_BYTES
+            }),
             rows: generation.rows.clone(),
             backlog: Some(Backlog { spans: span.into(), records }),
             newer: Batch::new().into_iter().peekable(),
@@ -88,7 +92,11 @@ impl Surveys {
         self.running += 1;
         workers.run(Lane::Bulk, move || {
             let (rows, last) = walk.page()?;
-            Ok(Done::Paged(Paged { asker, content: digest(walk.purpose, rows), walk: (!last).then_some(walk) }))
+            Ok(Done::Paged(Paged {
+                asker,
+                content: digest(walk.purpose, rows),
+                walk: (!last).then_some(walk),
+            }))
         });
     }
 
@@ -100,7 +108,9 @@ impl Surveys {
 
     /// Ends the surveys that have been abandoned, and those of a peer that is `lost`.
     pub fn prune(&mut self, lost: Option<Peer>, now: Moment, workers: &mut Workers) {
-        let over = self.paused.extract_if(.., |asker, (_, since)| Some(asker.0) == lost || now.since(*since) > ABANDONED);
+        let over = self
+            .paused
+            .extract_if(.., |asker, (_, since)| Some(asker.0) == lost || now.since(*since) > ABANDONED);
         over.for_each(|survey| workers.discard(survey));
     }
 }
@@ -118,7 +128,8 @@ impl Walk {
         let (mut page, mut bytes) = (Vec::new(), 0);
         loop {
             let newer = self.newer.next_if(|(key, _)| older.as_ref().is_none_or(|(old, _)| key <= old));
-            let Some((key, value)) = newer.or_else(|| older.clone().map(|(key, value)| (key, Some(value)))) else {
+            let Some((key, value)) = newer.or_else(|| older.clone().map(|(key, value)| (key, Some(value))))
+            else {
                 return Ok((page, true));
             };
             if older.as_ref().is_some_and(|(old, _)| *old == key) {

@@ -111,7 +111,9 @@ impl Workers {
 
     pub fn finished(&mut self, now: Moment) -> Option<Result<Done>> {
         match &mut self.pool {
-            Pool::Threads { done, .. } => done.try_iter().find(|(era, _)| *era == self.era).map(|(_, done)| done),
+            Pool::Threads { done, .. } => {
+                done.try_iter().find(|(era, _)| *era == self.era).map(|(_, done)| done)
+            }
             Pool::Simulated(jobs) => {
                 let due = jobs.iter().position(|(due, _)| due.is_some_and(|due| due <= now))?;
                 Some(jobs.remove(due).1())

@@ -28,7 +28,17 @@ pub struct List {
 impl List {
     pub fn new(status: &Status, family: Family, limit: usize) -> List {
         let (map, snapshot) = (status.map.clone(), status.frontier);
-        List { map, snapshot, family, limit, range: 0, attempt: 0, errand: None, ids: BTreeSet::new(), failure: None }
+        List {
+            map,
+            snapshot,
+            family,
+            limit,
+            range: 0,
+            attempt: 0,
+            errand: None,
+            ids: BTreeSet::new(),
+            failure: None,
+        }
     }
 
     fn is_done(&self) -> bool {
@@ -44,7 +54,8 @@ impl List {
 
 impl Machine for List {
     fn receive(&mut self, _from: Peer, message: Message, io: &mut dyn Io) {
-        if let Some(Content::Ids(ids)) = self.errand.as_mut().and_then(|errand| errand.receive(&message, io)) {
+        if let Some(Content::Ids(ids)) = self.errand.as_mut().and_then(|errand| errand.receive(&message, io))
+        {
             self.ids.extend(ids.iter().cloned());
         }
     }
@@ -68,8 +79,9 @@ impl Machine for List {
                         self.snapshot = self.snapshot.max(frontier);
                     }
                     self.attempt += 1;
-                    self.failure = (self.attempt == ATTEMPTS)
-                        .then(|| format!("a range cannot be read, as its store {failure}: see `hence status`"));
+                    self.failure = (self.attempt == ATTEMPTS).then(|| {
+                        format!("a range cannot be read, as its store {failure}: see `hence status`")
+                    });
                 }
             }
             self.errand = None;

@@ -36,7 +36,9 @@ impl Machine for Lookup {
         let Message::Read(Read::Got { mut results, .. }) = message else { return };
         match results.pop() {
             Some(Ok(fill)) => self.outcome = Some(Ok(fill.value)),
-            Some(Err(Unable::TooLarge)) => self.outcome = Some(Err("it is too large: ask for less of it".into())),
+            Some(Err(Unable::TooLarge)) => {
+                self.outcome = Some(Err("it is too large: ask for less of it".into()))
+            }
             _ => self.due = Moment(0),
         }
     }

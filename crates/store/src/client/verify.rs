@@ -78,7 +78,13 @@ impl Verify {
                     let errand = Errand::new(at, range.span, self.findings.snapshot, Purpose::Compare, io);
                     replicas.push((node, errand, (0, 0)));
                 }
-                None => return self.findings.problems.push(format!("{}: {} is down", label(range), name(&self.map, node))),
+                None => {
+                    return self.findings.problems.push(format!(
+                        "{}: {} is down",
+                        label(range),
+                        name(&self.map, node)
+                    ));
+                }
             }
         }
         self.running.push(Comparison { range: index, attempt, replicas });
@@ -96,7 +102,9 @@ impl Verify {
                 self.down.extend((failure == Failure::Silent).then_some(node));
                 format!("{} {failure}", name(&self.map, node))
             }
-            None if !spread(&self.map, &range.replicas) => "it lacks three copies in two failure domains".into(),
+            None if !spread(&self.map, &range.replicas) => {
+                "it lacks three copies in two failure domains".into()
+            }
             None if replicas.iter().any(|(.., digest)| *digest != replicas[0].2) => {
                 let told = |(node, _, (sum, keys)): &(NodeId, Errand, (u128, u64))| {
                     format!("{} has {keys} keys with digest {:08x}", name(&self.map, *node), *sum as u32)
@@ -123,11 +131,15 @@ impl Machine for Verify {
     }
 
     fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
-        self.running.iter_mut().flat_map(|comparison| &mut comparison.replicas).for_each(|(_, errand, _)| errand.lost(peer));
+        self.running
+            .iter_mut()
+            .flat_map(|comparison| &mut comparison.replicas)
+            .for_each(|(_, errand, _)| errand.lost(peer));
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let ended = |comparison: &Comparison| comparison.replicas.iter().all(|(_, errand, _)| errand.end.is_some());
+        let ended =
+            |comparison: &Comparison| comparison.replicas.iter().all(|(_, errand, _)| errand.end.is_some());
         for comparison in self.running.extract_if(.., |comparison| ended(comparison)).collect::<Vec<_>>() {
             self.judge(comparison);
         }
@@ -161,7 +173,8 @@ fn label(range: &Range) -> String {
 }
 
 fn spread(map: &Map, nodes: &[NodeId]) -> bool {
-    let zones: BTreeSet<_> = nodes.iter().filter_map(|node| map.nodes.get(node)).map(|node| &node.zone).collect();
+    let zones: BTreeSet<_> =
+        nodes.iter().filter_map(|node| map.nodes.get(node)).map(|node| &node.zone).collect();
     BTreeSet::from_iter(nodes).len() >= COPIES && zones.len() >= 2
 }
 
@@ -173,10 +186,13 @@ fn ledger_problems(status: &Status) -> Vec<String> {
             problems.push(format!("ledger {ledger}: it lacks three members in two failure domains"));
         }
         for node in members {
-            let role = status.roles.iter().find(|role| (role.node, role.role) == (node, Role::Ledger) && role.up);
+            let role =
+                status.roles.iter().find(|role| (role.node, role.role) == (node, Role::Ledger) && role.up);
             let problem = match role.map(|role| &role.report.detail) {
                 Some(Detail::Ledger(reports))
-                    if reports.iter().any(|its| (its.ledger, its.epoch) == (ledger, epoch.number) && its.whole) =>
+                    if reports
+                        .iter()
+                        .any(|its| (its.ledger, its.epoch) == (ledger, epoch.number) && its.whole) =>
                 {
                     continue;
                 }

@@ -78,7 +78,8 @@ impl Disk for Folder {
         next.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         visible.set(next.get());
 
-        let shared = Arc::new(Shared { tree, path, visible, state: Mutex::default(), changed: Condvar::new() });
+        let shared =
+            Arc::new(Shared { tree, path, visible, state: Mutex::default(), changed: Condvar::new() });
         let compactor = std::thread::Builder::new().name("store-compact".into()).spawn({
             let shared = shared.clone();
             move || shared.compact_until_closed()
@@ -228,7 +229,8 @@ impl Rows for Tables {
     fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
         let runs = self.runs.iter().map(|run| {
             let (bounds, end) = (Bytes::from(from)..Bytes::from(to), Bytes::from(to));
-            let tables = onward(run, from).iter().take_while(move |table| *table.metadata.key_range.min() < end);
+            let tables =
+                onward(run, from).iter().take_while(move |table| *table.metadata.key_range.min() < end);
             tables.flat_map(move |table| table.range(bounds.clone()))
         });
         // The newest version of a row comes first.

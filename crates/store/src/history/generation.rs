@@ -101,7 +101,10 @@ impl Generation {
             .into_mut();
         log.changes.push(self.changes.len() as u32 - 1);
 
-        if log.changes.len().is_multiple_of(COUNT_EVERY) && family.kind() == Kind::Set && self.whole.contains(place) {
+        if log.changes.len().is_multiple_of(COUNT_EVERY)
+            && family.kind() == Kind::Set
+            && self.whole.contains(place)
+        {
             self.weight += COUNT_EVERY * Memo::BYTES_AN_ELEMENT;
             let changes = Changes { records: &self.records, all: &self.changes, own: &log.changes };
             let (prefix, memo) = (Prefix::new(place, family, id), log.memo.get_or_insert_default());
@@ -120,7 +123,13 @@ impl Generation {
     }
 
     /// `allowance` is how many bytes the answer may take, and is reduced by them.
-    pub fn read(&mut self, want: &Want, place: Place, snapshot: Time, allowance: &mut usize) -> Result<Fill, Unread> {
+    pub fn read(
+        &mut self,
+        want: &Want,
+        place: Place,
+        snapshot: Time,
+        allowance: &mut usize,
+    ) -> Result<Fill, Unread> {
         let Key { family, id } = &want.key;
         if !layout::fits(id) {
             return Err(Unread::TooLarge);

@@ -91,7 +91,9 @@ impl Reading<'_> {
         match kind {
             Kind::Set => self.collection::<Adds>(selector, allowance),
             Kind::Map => self.collection::<Json>(selector, allowance),
-            Kind::Feed => self.feed(if let Selector::Newest(width) = selector { *width } else { 0 }, allowance),
+            Kind::Feed => {
+                self.feed(if let Selector::Newest(width) = selector { *width } else { 0 }, allowance)
+            }
             _ => self.scalar(kind).map_err(Unread::from).and_then(|value| {
                 spend(allowance, value.weight())?;
                 Ok(value)
@@ -111,17 +113,22 @@ impl Reading<'_> {
     fn scalar(mut self, kind: Kind) -> Result<Value, Fault> {
         let changes = self.changes;
         let overwritten = kind == Kind::Register && !changes.own.is_empty();
-        let mut value = if overwritten { Value::empty(kind) } else { scalar::load(self.rows, &self.prefix, kind)? };
+        let mut value =
+            if overwritten { Value::empty(kind) } else { scalar::load(self.rows, &self.prefix, kind)? };
         match &mut value {
             Value::Counter(count) => {
-                let amount = |change| if let Op::Add(amount) = changes.delta(change).op { amount.0 } else { 0 };
+                let amount =
+                    |change| if let Op::Add(amount) = changes.delta(change).op { amount.0 } else { 0 };
                 let sum = self.running(|sum, change| sum.unwrap_or(0).wrapping_add(amount(change)));
                 *count += Count(sum.unwrap_or(0));
             }
             Value::Max(_) => {
-                let number = |change| if let Op::Raise(to) = changes.delta(change).op { *to } else { f64::MIN };
+                let number =
+                    |change| if let Op::Raise(to) = changes.delta(change).op { *to } else { f64::MIN };
                 let highest = self.running(|highest, change| {
-                    highest.filter(|&highest| number(highest as u32) >= number(change)).unwrap_or(change.into())
+                    highest
+                        .filter(|&highest| number(highest as u32) >= number(change))
+                        .unwrap_or(change.into())
                 });
                 if let Some(delta) = highest.map(|change| changes.delta(change as u32)) {
                     value.apply(delta.op, delta.origin);
@@ -226,7 +233,12 @@ impl<'a> Named<'a> {
         Ok(self.stored.size.saturating_add_signed(growth as i64))
     }
 
-    fn page<T: Element>(&self, after: Option<&str>, limit: usize, allowance: &mut usize) -> Result<Elements<T>, Unread> {
+    fn page<T: Element>(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+        allowance: &mut usize,
+    ) -> Result<Elements<T>, Unread> {
         // One more than was asked for tells whether these are the last.
         let (mut page, mut more, mut spent) = (Vec::new(), false, Ok(()));
         let mut offer = |name: &str, element: Option<T>| {
@@ -245,7 +257,8 @@ impl<'a> Named<'a> {
             while going && let Some((new, its)) = changed.next_if(|(changed, _)| changed.as_str() < name) {
                 going = offer(new, self.changes.apply(None, its));
             }
-            let its = changed.next_if(|(changed, _)| changed.as_str() == name).map_or(&[][..], |(_, its)| its);
+            let its =
+                changed.next_if(|(changed, _)| changed.as_str() == name).map_or(&[][..], |(_, its)| its);
             going = going && offer(name, self.changes.apply(Some(element), its));
             going
         })?;

@@ -96,11 +96,19 @@ impl<'a> Collection<'a> {
     }
 
     /// Shows `visit` the elements after `after`, in order, until it returns false.
-    pub fn scan<T: Element>(&self, after: Option<&str>, mut visit: impl FnMut(&str, T) -> bool) -> Result<()> {
+    pub fn scan<T: Element>(
+        &self,
+        after: Option<&str>,
+        mut visit: impl FnMut(&str, T) -> bool,
+    ) -> Result<()> {
         self.scan_bytes(after.map(str::as_bytes), |name, value| Ok(visit(text(name)?, decode(value)?)))
     }
 
-    fn scan_bytes(&self, after: Option<&[u8]>, mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>) -> Result<()> {
+    fn scan_bytes(
+        &self,
+        after: Option<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>,
+    ) -> Result<()> {
         if self.is_small() {
             for (name, value) in pairs(self.inline.packed()).filter(|&(name, _)| Some(name) > after) {
                 if !visit(name, value)? {
@@ -121,7 +129,12 @@ impl<'a> Collection<'a> {
     }
 }
 
-pub fn fold<T: Element>(rows: &dyn Rows, prefix: &Prefix, deltas: &mut [Delta], batch: &mut Batch) -> Result<()> {
+pub fn fold<T: Element>(
+    rows: &dyn Rows,
+    prefix: &Prefix,
+    deltas: &mut [Delta],
+    batch: &mut Batch,
+) -> Result<()> {
     let old = Collection::load(rows, prefix)?;
     let (mut size, mut bytes) = (old.size, old.bytes);
     let mut inline = pairs(old.inline.packed()).peekable();

@@ -57,7 +57,15 @@ struct Transfer {
 
 impl Copy {
     pub fn new(span: Span, frontier: Time, now: Moment) -> Copy {
-        Copy { span, snapshot: frontier, records: Vec::new(), weight: 0, begun: now, due: now, transfer: None }
+        Copy {
+            span,
+            snapshot: frontier,
+            records: Vec::new(),
+            weight: 0,
+            begun: now,
+            due: now,
+            transfer: None,
+        }
     }
 
     pub fn follow(&mut self, records: &[Arc<Record>]) {
@@ -82,9 +90,11 @@ impl Copy {
     /// Returns whether it was a page of this copy.
     pub fn receive(&mut self, from: Peer, message: &Survey, now: Moment) -> bool {
         let (Survey::Page { id, .. } | Survey::Refused { id, .. }) = message else { return false };
-        let expected = |transfer: &&mut Transfer| transfer.asked && (transfer.source, transfer.id) == (from, *id);
+        let expected =
+            |transfer: &&mut Transfer| transfer.asked && (transfer.source, transfer.id) == (from, *id);
         let Some(transfer) = self.transfer.as_mut().filter(expected) else { return false };
-        let Survey::Page { content: Content::Rows { format: layout::FORMAT, rows }, last, .. } = message else {
+        let Survey::Page { content: Content::Rows { format: layout::FORMAT, rows }, last, .. } = message
+        else {
             (self.transfer, self.due) = (None, now + RETRY);
             return false;
         };
@@ -105,7 +115,8 @@ impl Copy {
 
     /// The next rows to write, once there are `enough` bytes of them or no more will come.
     pub fn take_stretch(&mut self, enough: usize) -> Option<Stretch> {
-        let transfer = self.transfer.as_mut().filter(|transfer| transfer.ended || transfer.bytes >= enough)?;
+        let transfer =
+            self.transfer.as_mut().filter(|transfer| transfer.ended || transfer.bytes >= enough)?;
         let next = transfer.rows.last().filter(|_| !transfer.ended).map(|(key, _)| layout::successor(key));
         let from = std::mem::replace(&mut transfer.from, next.clone())?;
         transfer.bytes = 0;
@@ -114,7 +125,13 @@ impl Copy {
     }
 
     /// Keeps pages coming while it holds less than `enough` bytes.
-    pub fn poll(&mut self, map: &Map, shunned: impl Fn(NodeId) -> bool, enough: usize, io: &mut dyn Io) -> Moment {
+    pub fn poll(
+        &mut self,
+        map: &Map,
+        shunned: impl Fn(NodeId) -> bool,
+        enough: usize,
+        io: &mut dyn Io,
+    ) -> Moment {
         let now = io.now();
         match &mut self.transfer {
             Some(transfer) if transfer.ended || transfer.bytes >= enough => return Moment::NEVER,
@@ -130,7 +147,10 @@ impl Copy {
     }
 
     fn ask(&mut self, map: &Map, shunned: impl Fn(NodeId) -> bool, io: &mut dyn Io) {
-        let holders = map.range_of(self.span.first).into_iter().flat_map(|range| range.replicas.iter().chain(&range.leaving));
+        let holders = map
+            .range_of(self.span.first)
+            .into_iter()
+            .flat_map(|range| range.replicas.iter().chain(&range.leaving));
         // Who is down is only a hint, so those come last and not never.
         let source = holders.copied().min_by_key(|&node| io.random() % 100 + 90 * u64::from(shunned(node)));
         let Some(address) = source.and_then(|node| map.address(node, Role::Store)) else {
@@ -138,10 +158,21 @@ impl Copy {
             return;
         };
         let (source, id) = (Peer::At(address), io.random());
-        io.send(source, Survey::Begin { id, span: self.span, snapshot: self.snapshot, purpose: Purpose::Copy }.into());
+        io.send(
+            source,
+            Survey::Begin { id, span: self.span, snapshot: self.snapshot, purpose: Purpose::Copy }.into(),
+        );
         let from = Some(layout::bounds(self.span).0);
-        self.transfer =
-            Some(Transfer { source, id, patience: SILENCE, asked: true, ended: false, rows: Vec::new(), bytes: 0, from });
+        self.transfer = Some(Transfer {
+            source,
+            id,
+            patience: SILENCE,
+            asked: true,
+            ended: false,
+            rows: Vec::new(),
+            bytes: 0,
+            from,
+        });
         self.due = io.now() + SILENCE;
     }
 }

@@ -29,7 +29,11 @@ impl Load {
     pub fn track(&mut self, spans: impl Iterator<Item = Span>) {
         let meter = |span: Span| {
             let old = self.index(span.first).map(|at| &self.meters[at]);
-            Meter { span, count: 0, rate: old.map_or(0.0, |old| old.rate * span.fraction() / old.span.fraction()) }
+            Meter {
+                span,
+                count: 0,
+                rate: old.map_or(0.0, |old| old.rate * span.fraction() / old.span.fraction()),
+            }
         };
         self.meters = spans.map(meter).collect();
     }
@@ -50,7 +54,8 @@ impl Load {
         let elapsed = self.sampled.replace(now).map_or(Duration::ZERO, |then| now.since(then));
         let kept = 1.0 - elapsed.div_duration_f64(SMOOTHING).min(1.0);
         self.meters.iter_mut().map(move |meter| {
-            meter.rate = meter.rate * kept + std::mem::take(&mut meter.count) as f64 / SMOOTHING.as_secs_f64();
+            meter.rate =
+                meter.rate * kept + std::mem::take(&mut meter.count) as f64 / SMOOTHING.as_secs_f64();
             (meter.span, meter.rate as u32)
         })
     }

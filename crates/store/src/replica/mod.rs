@@ -59,7 +59,8 @@ impl Replica {
     /// `None` if the map is too old to act on, or has no ranges yet.
     pub fn open(node: NodeId, map: &Arc<Map>, engine: Arc<dyn Engine>) -> Result<Option<Replica>> {
         let rows = engine.rows();
-        let cluster = u64::from_le_bytes(blake3::derive_key("hence store disk", &map.secret).as_chunks().0[0]);
+        let cluster =
+            u64::from_le_bytes(blake3::derive_key("hence store disk", &map.secret).as_chunks().0[0]);
         let manifest = Manifest::load(&*rows)?;
         let (base, whole) = match &manifest {
             Some(manifest) if manifest.cluster != cluster => {
@@ -163,7 +164,8 @@ impl Replica {
         if self.history.as_ref().is_some_and(|history| history.newest.weight > self.memory() / 4) {
             return;
         }
-        let Some(Advance { after, frontier, records }) = self.follower.as_mut().and_then(Follower::advance) else {
+        let Some(Advance { after, frontier, records }) = self.follower.as_mut().and_then(Follower::advance)
+        else {
             return;
         };
         self.copies.iter_mut().for_each(|copy| copy.follow(&records));
@@ -173,7 +175,8 @@ impl Replica {
                 self.load.add(Place::of(&ids[0]), ids.len() as u64);
             }
         }
-        let history = self.history.get_or_insert_with(|| History::new(Arc::new(NoRows), after, Spans::default()));
+        let history =
+            self.history.get_or_insert_with(|| History::new(Arc::new(NoRows), after, Spans::default()));
         assert_eq!(history.frontier(), after, "an advance begins where the last one ended");
         history.newest.extend(records, frontier);
         self.advanced = Some(now);
@@ -181,7 +184,8 @@ impl Replica {
 
     /// Whether to open the disk again: its rows are still as they were, and they are all there is.
     pub fn is_stranded(&self, now: Moment) -> bool {
-        !self.writer.is_busy() && self.stranded.is_some_and(|since| now.since(since) > self.map.settings.repair_after)
+        !self.writer.is_busy()
+            && self.stranded.is_some_and(|since| now.since(since) > self.map.settings.repair_after)
     }
 
     pub fn written(&mut self, written: Written, now: Moment) {
@@ -191,7 +195,10 @@ impl Replica {
     pub fn poll(&mut self, down: &[NodeId], workers: &mut Workers, io: &mut dyn Io) -> Moment {
         let (now, memory) = (io.now(), self.memory());
         self.plan_copies(now);
-        let missing = self.needed.iter().any(|span| !self.history.as_ref().is_some_and(|history| history.newest.whole.covers(span)));
+        let missing = self
+            .needed
+            .iter()
+            .any(|span| !self.history.as_ref().is_some_and(|history| history.newest.whole.covers(span)));
         let stretch_bytes = (memory / 128).max(1);
         let mut next = self.writer.poll(
             write::Chores {
@@ -228,13 +235,19 @@ impl Replica {
         let Some(history) = &self.history else { return };
         let most_weight = self.memory() / 4;
         self.copies.retain(|copy| !copy.is_stale(now) && (copy.weight < most_weight || copy.is_complete()));
-        if self.copies.len() >= MOST_COPIES || self.needed.iter().all(|span| history.newest.whole.covers(span)) {
+        if self.copies.len() >= MOST_COPIES
+            || self.needed.iter().all(|span| history.newest.whole.covers(span))
+        {
             return;
         }
         let begun = self.whole().iter().chain(self.copies.iter().map(|copy| copy.span)).collect::<Spans>();
         let lacking = begun.complement();
-        let mut ranges: Vec<&Range> =
-            self.map.ranges.iter().filter(|range| range.needs(self.node) && lacking.covers(range.span)).collect();
+        let mut ranges: Vec<&Range> = self
+            .map
+            .ranges
+            .iter()
+            .filter(|range| range.needs(self.node) && lacking.covers(range.span))
+            .collect();
         // In turn, so that ranges with no source left do not keep the others waiting.
         let turn = now.0 as usize / 1000 % ranges.len().max(1);
         ranges.rotate_left(turn);
@@ -246,7 +259,8 @@ impl Replica {
     pub fn report(&mut self, now: Moment) -> Report {
         let newest = self.history.as_ref().map(|history| &history.newest);
         let disk_bytes = newest.map_or(0, |newest| newest.rows.bytes()) as f64;
-        let whole: f64 = newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
+        let whole: f64 =
+            newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
             let newest = newest.filter(|newest| self.advanced.is_some() && newest.whole.covers(span));
             // Places are hashes, so bytes are spread evenly over them but for the odd huge key.
@@ -256,7 +270,8 @@ impl Replica {
         let ranges: Vec<RangeReport> = ranges.collect();
 
         let mut waiting_for = Vec::new();
-        let lacking = ranges.iter().filter(|range| range.durable.is_none() && self.needed.covers(range.span)).count();
+        let lacking =
+            ranges.iter().filter(|range| range.durable.is_none() && self.needed.covers(range.span)).count();
         if self.advanced.is_none_or(|advanced| now.since(advanced) > STALLED) {
             let slowest = self.follower.as_ref().and_then(Follower::slowest);
             waiting_for.extend(slowest.map(|ledger| format!("ledger {ledger} to close a time")));
@@ -264,7 +279,8 @@ impl Replica {
             waiting_for.push(format!("copies of {lacking} ranges from their other replicas"));
         }
         let history_bytes = self.history.as_ref().map_or(0, History::weight) as f64;
-        let gauges = [("disk_bytes", disk_bytes), ("history_bytes", history_bytes), ("ranges", ranges.len() as f64)];
+        let gauges =
+            [("disk_bytes", disk_bytes), ("history_bytes", history_bytes), ("ranges", ranges.len() as f64)];
         let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
         Report { waiting_for, gauges, detail: Detail::Store(ranges) }
     }

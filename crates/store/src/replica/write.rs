@@ -60,7 +60,16 @@ pub struct Writer {
 impl Writer {
     pub fn new(engine: Arc<dyn Engine>, cluster: u64, saved: Option<Manifest>) -> Writer {
         let dirty = Vec::new();
-        Writer { engine, cluster, saved, busy: false, folding: None, next_fold: None, folded_last: false, dirty }
+        Writer {
+            engine,
+            cluster,
+            saved,
+            busy: false,
+            folding: None,
+            next_fold: None,
+            folded_last: false,
+            dirty,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -94,7 +103,10 @@ impl Writer {
             Written::Copied => {}
             Written::Swept(span, None) => self.dirty.retain(|(dirty, _)| *dirty != span),
             Written::Swept(span, next) => {
-                self.dirty.iter_mut().filter(|(dirty, _)| *dirty == span).for_each(|(_, from)| from.clone_from(&next));
+                self.dirty
+                    .iter_mut()
+                    .filter(|(dirty, _)| *dirty == span)
+                    .for_each(|(_, from)| from.clone_from(&next));
             }
         }
     }
@@ -178,7 +190,9 @@ impl Writer {
 
     fn sweep(&mut self, chores: &Chores, workers: &mut Workers) {
         // A disk that was never written has nothing to sweep, and must stay known for a new one.
-        let Some((span, resume)) = self.dirty.first().filter(|_| self.saved.is_some()).cloned() else { return };
+        let Some((span, resume)) = self.dirty.first().filter(|_| self.saved.is_some()).cloned() else {
+            return;
+        };
         self.run(chores.map, chores.standing(), workers, move |engine, manifest| {
             engine.commit(manifest)?;
             let (start, to) = layout::bounds(span);
