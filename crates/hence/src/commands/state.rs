@@ -37,7 +37,8 @@ impl State {
         let failed = |why: String| anyhow!("{why}; see `hence status`");
 
         let Some(id) = id else {
-            let ids = cluster.run(store::List::new(&status, family, limit as usize), store::List::outcome)?;
+            let ids = cluster
+                .run(store::List::new(&status, family, limit as usize), |machine| machine.outcome())?;
             ids.map_err(failed)?.iter().for_each(print);
             return Ok(());
         };
@@ -48,7 +49,7 @@ impl State {
         };
         let want = Want { key: Key { family, id: id.into() }, selector };
         let value =
-            cluster.run(store::Lookup::new(&status, want), store::Lookup::outcome)?.map_err(failed)?;
+            cluster.run(store::Lookup::new(&status, want), |machine| machine.outcome())?.map_err(failed)?;
         print(to_json(&value, limit));
         Ok(())
     }

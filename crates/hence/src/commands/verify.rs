@@ -21,7 +21,7 @@ const ATTEMPTS: usize = 5;
 
 pub fn run(cluster: &Cluster) -> Result<()> {
     let spinner = spinner("Comparing the stores");
-    let findings = cluster.run(store::Verify::new(cluster.status()?), store::Verify::outcome)?;
+    let findings = cluster.run(store::Verify::new(cluster.status()?), |machine| machine.outcome())?;
     let (map, mut problems) = (cluster.status()?.map, findings.problems);
     for ledger in 0..map.ledgers.len() as LedgerId {
         spinner.set_message(format!("Comparing ledger {ledger}"));
