@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use wire::map::CodeId;
 use wire::message::admin::Edit;
 
@@ -27,7 +27,13 @@ pub fn app_in(folder: &Path) -> Result<String> {
     ensure!(folder.is_dir(), "there is no folder {}; `hence new` makes an app", folder.display());
     // A link's own name counts, but `..` has none.
     let path = if folder.file_name().is_some() { folder.to_owned() } else { folder.canonicalize()? };
-    Ok(path.file_name().and_then(|name| name.to_str()).context("put the app in a folder with a name")?.into())
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let fits_a_url = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
+    ensure!(
+        fits_a_url && !name.is_empty() && !name.starts_with('-'),
+        "an app is named after its folder; rename {name:?} to letters and digits, joined by - or _"
+    );
+    Ok(name.into())
 }
 
 /// Says what was deployed.

@@ -54,7 +54,7 @@ impl Dev {
         if let Some(cluster) = Cluster::open(dir).ok().filter(serves) {
             return self.watch(&cluster, &app, interrupted);
         }
-        let (cluster, _started) = Up::small(self.port).start(dir)?;
+        let (cluster, _started) = Up::small(dir, self.port).start(dir)?;
         self.watch(&cluster, &app, interrupted).and(down(dir))
     }
 

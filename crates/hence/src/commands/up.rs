@@ -42,9 +42,10 @@ pub struct Up {
 }
 
 impl Up {
-    /// The least that serves, for `hence dev`.
-    pub fn small(port: Option<u16>) -> Up {
-        Up { port, storage: Some(3), gateways: Some(1), ..Up::default() }
+    /// For `hence dev`: a new cluster is the smallest that serves.
+    pub fn small(dir: &Path, port: Option<u16>) -> Up {
+        let is_new = !Cluster::exists(dir);
+        Up { port, storage: is_new.then_some(3), gateways: is_new.then_some(1), ..Up::default() }
     }
 
     pub fn run(self, dir: &Path) -> Result<()> {

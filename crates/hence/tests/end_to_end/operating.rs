@@ -145,3 +145,26 @@ fn storage_grows_and_shrinks() {
     cluster.wait_until_whole();
     cluster.refuses(&format!("storage drain {}", cluster.nodes("store")[0].id));
 }
+
+#[test]
+fn an_operator_decides_when_a_member_never_returns_from_a_power_failure() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 4");
+    add_everywhere(&mut client);
+    let status: serde_json::Value = serde_json::from_str(&cluster.run("status --json")).unwrap();
+    let lost =
+        &status["nodes"].as_array().unwrap().iter().find(|node| node["ledgers"] == json!([0])).unwrap()["id"];
+    let nodes = cluster.status().nodes;
+    // Frozen first, so that no survivor has time to replace another.
+    nodes.iter().for_each(|node| node.signal(libc::SIGSTOP));
+    cluster.run("down");
+    for node in nodes.iter().filter(|node| node.dir.is_some() && node.id != *lost) {
+        cluster.run(&format!("node start {}", node.id));
+    }
+    eventually("status names the command", || {
+        cluster.run("status").contains("hence ledger recover 0").then_some(())
+    });
+    cluster.run("ledger recover 0");
+    assert_everywhere(&mut client, 1);
+    add_everywhere(&mut client);
+    cluster.wait_until_whole();
+}
