@@ -221,6 +221,7 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<(Response, usize)>> {
     Ok(Some((response, length.ok_or_else(|| io::Error::other("an answer has no Content-Length"))?)))
 }
 
+#[allow(deprecated, reason = "this picks ring, the only provider built, which needs just a C compiler")]
 fn connector(target: &Target) -> Result<TlsConnector> {
     let path = target.ca.as_ref().context("https needs --ca, the authority's PEM file")?;
     let mut roots = RootCertStore::empty();

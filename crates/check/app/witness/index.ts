@@ -1,0 +1,157 @@
+// The app that hence-check drives. It carries out a plan and reports exactly what it saw.
+//
+// A room has a few writers, each of whom makes one write after another. Every write also sets its
+// writer's clock, so reading the clocks tells which writes a snapshot holds. `src/plan.rs` has the
+// same types in Rust.
+
+import { counter, feed, map, max, mutation, query, register, set, versions } from "hence";
+
+/** Writer, the number of the write, and a random draw that differs between attempts. */
+type Mark = [number, number, number];
+type Look = { ask: string; [detail: string]: any };
+type Change = { family: string; id: number; element: number; amount: number; removes: boolean };
+type Plan = {
+  room: string;
+  /** The affinities of the functions that share the work. */
+  route: string[];
+  /** Whether they are called all at once, or each by the one before. */
+  parallel: boolean;
+  looks: Look[];
+  write?: {
+    writer: number;
+    number: number;
+    changes: Change[];
+    blind: boolean;
+    decoys: boolean;
+    refuseChance: number;
+    callsBarrier: boolean;
+  };
+};
+type View = { clocks: (Mark | null)[]; values: unknown[] };
+
+const WRITERS = [0, 1, 2, 3, 4, 5];
+/** The draw of values that nobody should ever see. */
+const DECOY = -1;
+
+const clocks = register<Mark>("clocks");
+const notes = register<{ mark: Mark; padding: string }>("notes");
+const registers = register<Mark>("registers");
+const siblings = versions<Mark>("siblings");
+const counters = counter("counters");
+const maxima = max("maxima");
+const sets = set("sets");
+const maps = map<Mark>("maps");
+const longFeeds = feed<Mark>("longFeeds", { keep: 1_000_000 });
+const shortFeeds = feed<Mark>("shortFeeds", { keep: 8 });
+
+const padding = (number: number) => "x".repeat(number % 128 === 0 ? 42_000 : 0);
+
+async function readNotes(ctx: any, room: string, writer: number, first: number, count: number) {
+  const ids = Array.from({ length: count }, (_, index) => `${room}/${writer}/${first + index}`);
+  const found = await notes.getMany(ctx, ids);
+  return found.map((note) => (note && note.padding === padding(note.mark[1]) ? note.mark : null));
+}
+
+async function answer(ctx: any, room: string, look: Look) {
+  const id = `${room}/${look.id}`;
+  const page = () => (look.after === null ? { limit: look.limit } : { after: `${look.after}`, limit: look.limit });
+  const feeds = look.short ? shortFeeds : longFeeds;
+  switch (look.ask) {
+    case "register": return (await registers.get(ctx, id)) ?? null;
+    case "versions": return siblings.get(ctx, id);
+    case "counter": return counters.get(ctx, id);
+    case "max": return (await maxima.get(ctx, id)) ?? null;
+    case "has": return sets.has(ctx, id, `${look.member}`);
+    case "size": return sets.size(ctx, id);
+    case "members": return (await sets.members(ctx, id, page())).map(Number);
+    case "field": return (await maps.get(ctx, id, `${look.field}`)) ?? null;
+    case "entries": return (await maps.entries(ctx, id, page())).map(([field, mark]) => [Number(field), mark]);
+    case "newest": return feeds.newest(ctx, id, look.limit);
+    case "length": return feeds.size(ctx, id);
+    case "notes": return readNotes(ctx, room, look.writer, look.first, look.count);
+    case "edge": {
+      const clock = await clocks.get(ctx, `${room}/${look.writer}`);
+      return readNotes(ctx, room, look.writer, clock?.[1] ?? 0, 2);
+    }
+  }
+}
+
+function apply(ctx: any, room: string, mark: Mark, { family, id: number, element, amount, removes }: Change) {
+  const [id, name] = [`${room}/${number}`, `${element}`];
+  switch (family) {
+    case "register": return removes ? registers.delete(ctx, id) : registers.put(ctx, id, mark);
+    case "versions": return siblings.put(ctx, id, mark);
+    case "counter": return counters.add(ctx, id, amount);
+    case "max": return maxima.raise(ctx, id, amount);
+    case "set": return removes ? sets.remove(ctx, id, name) : sets.add(ctx, id, name);
+    case "map": return removes ? maps.delete(ctx, id, name) : maps.put(ctx, id, name, mark);
+    case "feed":
+      longFeeds.append(ctx, id, mark);
+      return shortFeeds.appendMany(ctx, [id], mark);
+  }
+}
+
+/** What falls to one of the functions: the first is the request's own, then one for each affinity. */
+const share = <T>(plan: Plan, hop: number, all: T[]) =>
+  all.filter((_, index) => index % (plan.route.length + 1) === hop);
+
+/** Calls `fn` for the hops that this one is to call, and lists their results in order. */
+async function onward(ctx: any, fn: any, args: { plan: Plan; hop: number }) {
+  const { route, parallel } = args.plan;
+  const all = route.map((_, index) => index + 1);
+  const hops = parallel ? all.filter(() => args.hop === 0) : all.filter((hop) => hop === args.hop + 1);
+  return Promise.all(hops.map((hop) => ctx.call(fn, { ...args, hop }, { affinity: route[hop - 1] })));
+}
+
+export const look = query(async (ctx, args: { plan: Plan; hop: number }): Promise<View[]> => {
+  const { plan, hop } = args;
+  const [marks, values, later] = await Promise.all([
+    clocks.getMany(ctx, WRITERS.map((writer) => `${plan.room}/${writer}`)),
+    Promise.all(share(plan, hop, plan.looks).map((one) => answer(ctx, plan.room, one))),
+    onward(ctx, look, args),
+  ]);
+  return [{ clocks: marks.map((mark) => mark ?? null), values }, ...(later as View[][]).flat()];
+});
+
+export const change = mutation(async (ctx, args: { plan: Plan; hop: number; mark: Mark }) => {
+  for (const one of share(args.plan, args.hop, args.plan.write!.changes)) apply(ctx, args.plan.room, args.mark, one);
+  await onward(ctx, change, args);
+});
+
+/** Writes and then throws, so none of this may last. */
+export const stumble = mutation(async (ctx, { plan, mark }: { plan: Plan; mark: Mark }) => {
+  for (const one of plan.write!.changes) apply(ctx, plan.room, mark, one);
+  throw new Error("stumbled");
+});
+
+export const fence = mutation({ barrier: true }, async () => {});
+
+async function carryOut(ctx: any, plan: Plan) {
+  const { writer, number, changes, blind, decoys, refuseChance, callsBarrier } = plan.write!;
+  const draw = Math.floor(Math.random() * 2 ** 31);
+  const mark: Mark = [writer, number, draw];
+  const decoy: Mark = [writer, number, DECOY];
+  const before = blind ? [] : await ctx.call(look, { plan, hop: 0 });
+
+  // The real changes, made later in the request and perhaps elsewhere, must undo these.
+  const overwritten = changes.filter(({ family }) => ["register", "versions", "set", "map"].includes(family));
+  if (decoys) for (const one of overwritten) apply(ctx, plan.room, decoy, { ...one, removes: !one.removes });
+  clocks.put(ctx, `${plan.room}/${writer}`, mark);
+  await ctx.call(change, { plan, hop: 0, mark });
+  notes.put(ctx, `${plan.room}/${writer}/${number}`, { mark, padding: padding(number) });
+  if (decoys) {
+    await ctx.call(stumble, { plan, mark: decoy }, { affinity: `${draw}` }).catch((error: Error) => {
+      if (!`${error?.message}`.includes("stumbled")) throw error;
+    });
+  }
+  if (callsBarrier) await ctx.call(fence, {}, { affinity: `${draw}` });
+
+  const after = blind ? [] : await ctx.call(look, { plan, hop: 0 });
+  if (Math.random() < refuseChance) throw new Error(`refused on purpose, having drawn ${draw}`);
+  return { draw, before, after };
+}
+
+export const read = query(async (ctx, plan: Plan) => ({ before: await ctx.call(look, { plan, hop: 0 }) }));
+export const write = mutation(carryOut);
+export const barrier = mutation({ barrier: true }, carryOut);
+export const guarded = mutation({ guard: "guard" }, carryOut);

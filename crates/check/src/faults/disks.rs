@@ -1,0 +1,59 @@
+//! What can happen to a node's folder while the node is not looking.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use fastrand::Rng;
+
+use super::process::output_of;
+
+pub fn wipe(folder: &Path) -> Result<()> {
+    if folder.exists() {
+        fs::remove_dir_all(folder)?;
+    }
+    Ok(fs::create_dir_all(folder)?)
+}
+
+/// Keeps a copy for [`restore`].
+pub fn back_up(folder: &Path) -> Result<()> {
+    output_of(Command::new("cp").args(["-a", "--sparse=always"]).arg(folder).arg(backup_of(folder))).map(drop)
+}
+
+pub fn restore(folder: &Path) -> Result<()> {
+    fs::remove_dir_all(folder)?;
+    Ok(fs::rename(backup_of(folder), folder)?)
+}
+
+/// Flips a bit in about a third of the files.
+pub fn corrupt(folder: &Path, rng: &mut Rng) -> Result<()> {
+    damage(folder, rng, |file, offset, byte| file.write_all_at(&[byte ^ 0x10], offset))
+}
+
+/// Cuts about a third of the files short.
+pub fn tear(folder: &Path, rng: &mut Rng) -> Result<()> {
+    damage(folder, rng, |file, offset, _| file.set_len(offset))
+}
+
+fn damage(folder: &Path, rng: &mut Rng, at: fn(&File, u64, u8) -> std::io::Result<()>) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            damage(&path, rng, at)?;
+        } else if path.is_file() && rng.u8(..3) == 0 {
+            // Logs are often allocated ahead, and harm to their empty ends would prove nothing.
+            let bytes = fs::read(&path)?;
+            if let Some(last_used) = bytes.iter().rposition(|&byte| byte != 0) {
+                let offset = rng.usize(..=last_used);
+                at(&File::options().write(true).open(&path)?, offset as u64, bytes[offset])?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn backup_of(folder: &Path) -> PathBuf {
+    folder.with_extension("old")
+}

@@ -1,0 +1,105 @@
+//! A network namespace for each machine, all routed through the namespace of the check itself.
+//!
+//! Partitions are rules in that router's forwarding chain. The clients live in the router, so they
+//! reach both sides of any cut. Nothing outside the check's own namespaces is touched.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+
+use super::process::{output_of, spawn};
+
+/// Set once the check runs in a namespace of its own.
+const INSIDE: &str = "HENCE_CHECK_HAS_NAMESPACE";
+
+pub enum Network {
+    /// Each namespace is kept alive by a process that sleeps in it.
+    Namespaces(Vec<Child>),
+    /// Where namespaces are not to be had: an address for each machine, and no partitions.
+    Loopback { subnet: u8 },
+}
+
+impl Network {
+    /// Starts this program afresh in a namespace of its own, if the system allows that.
+    pub fn enter_namespace() -> Result<()> {
+        let unshare = || {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--net"]).env(INSIDE, "1");
+            command
+        };
+        if std::env::var_os(INSIDE).is_some() {
+            return Ok(());
+        }
+        match output_of(unshare().args(["sh", "-c", "ip link add type veth && nft add table ip cuts"])) {
+            Ok(_) => bail!(unshare().arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec()),
+            Err(reason) => eprintln!("Partitions are left out; they need unshare, ip and nft. {reason:#}"),
+        }
+        Ok(())
+    }
+
+    pub fn new(machines: usize) -> Result<Network> {
+        if std::env::var_os(INSIDE).is_none() {
+            return Ok(Network::Loopback { subnet: fastrand::u8(10..) });
+        }
+        shell(
+            "ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward; nft add table ip cuts
+             nft add chain ip cuts forward '{ type filter hook forward priority 0; }'",
+        )?;
+        (0..machines).map(add_machine).collect::<Result<_>>().map(Network::Namespaces)
+    }
+
+    pub fn can_partition(&self) -> bool {
+        matches!(self, Network::Namespaces(_))
+    }
+
+    pub fn address(&self, machine: usize) -> String {
+        match self {
+            Network::Namespaces(_) => format!("10.0.{machine}.2"),
+            Network::Loopback { subnet } => format!("127.{subnet}.0.{}", machine + 1),
+        }
+    }
+
+    /// A command that runs the program on the machine.
+    pub fn command(&self, machine: usize, program: &std::path::Path) -> Command {
+        let Network::Namespaces(sleepers) = self else { return Command::new(program) };
+        let mut command = Command::new("nsenter");
+        command.args(["--net", "--target", &sleepers[machine].id().to_string()]).arg(program);
+        command
+    }
+
+    /// Drops this percentage of the packets that go from any of `from` to any of `to`.
+    pub fn cut(&self, from: &[usize], to: &[usize], percent: u8) -> Result<()> {
+        let set =
+            |side: &[usize]| side.iter().map(|&machine| self.address(machine)).collect::<Vec<_>>().join(",");
+        let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
+        let (from, to) = (set(from), set(to));
+        shell(&format!(
+            "nft 'add rule ip cuts forward ip saddr {{ {from} }} ip daddr {{ {to} }} {chance} drop'"
+        ))
+    }
+
+    pub fn heal(&self) -> Result<()> {
+        if self.can_partition() { shell("nft flush chain ip cuts forward") } else { Ok(()) }
+    }
+}
+
+fn add_machine(machine: usize) -> Result<Child> {
+    let sleeper = spawn(Command::new("unshare").args(["--net", "sleep", "infinity"]))?;
+    let pid = sleeper.id();
+    while std::fs::read_link(format!("/proc/{pid}/ns/net"))? == std::fs::read_link("/proc/self/ns/net")? {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    shell(&format!(
+        "ip link add to{machine} type veth peer name eth0 netns {pid}
+         ip address add 10.0.{machine}.1/24 dev to{machine}; ip link set to{machine} up
+         nsenter --net --target {pid} sh -ec 'ip link set lo up; ip link set eth0 up
+             ip address add 10.0.{machine}.2/24 dev eth0; ip route add default via 10.0.{machine}.1'"
+    ))?;
+    Ok(sleeper)
+}
+
+fn shell(script: &str) -> Result<()> {
+    output_of(Command::new("sh").args(["-ec", script])).map(drop)
+}

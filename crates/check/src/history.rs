@@ -1,0 +1,190 @@
+//! The record of a run: gzipped lines of JSON, one [`Event`] each. It holds no verdicts.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Plan;
+
+/// Since the history began, on the recorder's monotonic clock.
+pub type Micros = u64;
+pub const SECOND: Micros = 1_000_000;
+/// Names an operation or an attempt.
+pub type Id = u64;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Event {
+    Began {
+        unix_s: f64,
+    },
+    Operation(Operation),
+    Attempt(Attempt),
+    Fault(Fault),
+    Verification(Verification),
+    /// A process ended without being killed, or an operator's command failed.
+    Mishap(String),
+}
+
+/// Something that a client wants done. It sends attempts until one gets a final answer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Operation {
+    pub id: Id,
+    pub began: Micros,
+    pub purpose: Purpose,
+    pub function: String,
+    pub key: String,
+    pub plan: Plan,
+    /// The attempts whose answers' tokens it sends.
+    pub tokens_from: Vec<Id>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Purpose {
+    Read,
+    Write,
+    /// A read without a token, once everything has healed and settled.
+    Audit,
+    /// The key and arguments of this earlier write, again.
+    Replay(Id),
+    /// The key of this earlier write, with other arguments.
+    Reuse(Id),
+}
+
+impl Operation {
+    pub fn is_barrier(&self) -> bool {
+        self.plan.is_barrier(&self.function)
+    }
+}
+
+/// Written when it ends.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: Id,
+    pub operation: Id,
+    pub gateway: usize,
+    pub sent: Micros,
+    pub ended: Micros,
+    /// `None` without an answer; the body then says what went wrong.
+    pub status: Option<u16>,
+    pub token: String,
+    pub body: String,
+}
+
+impl Attempt {
+    /// Whether it tells what became of the request.
+    pub fn is_final(&self) -> bool {
+        matches!(self.status, Some(200 | 409 | 422))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fault {
+    pub name: String,
+    /// Whom it hit.
+    pub detail: String,
+    pub began: Micros,
+    pub healed: Micros,
+    /// Whether reads and writes are promised to go on while it lasts.
+    pub service_goes_on: bool,
+}
+
+/// `hence verify`, run again and again after a healing until it passed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Verification {
+    pub healed: Micros,
+    pub allowed: Micros,
+    /// When the last run that failed began, and what it printed.
+    pub last_failure: Option<(Micros, String)>,
+    /// When the run that passed began.
+    pub passed: Option<Micros>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub unix_s: f64,
+    pub operations: Vec<Operation>,
+    /// In the order in which they ended.
+    pub attempts: Vec<Attempt>,
+    pub faults: Vec<Fault>,
+    pub verifications: Vec<Verification>,
+    pub mishaps: Vec<String>,
+}
+
+impl History {
+    pub fn read(path: &Path) -> Result<History> {
+        let mut history = History::default();
+        let file = File::open(path).with_context(|| format!("reading {path:?}"))?;
+        for line in BufReader::new(GzDecoder::new(file)).lines() {
+            match serde_json::from_str(&line.with_context(|| format!("{path:?} is not a whole history"))?)? {
+                Event::Began { unix_s } => history.unix_s = unix_s,
+                Event::Operation(operation) => history.operations.push(operation),
+                Event::Attempt(attempt) => history.attempts.push(attempt),
+                Event::Fault(fault) => history.faults.push(fault),
+                Event::Verification(verification) => history.verifications.push(verification),
+                Event::Mishap(what) => history.mishaps.push(what),
+            }
+        }
+        Ok(history)
+    }
+
+    /// Adds faults that were injected from outside: lines of `BEGAN HEALED NAME`, in Unix seconds.
+    pub fn add_faults(&mut self, lines: &str) -> Result<()> {
+        for line in lines.lines().filter(|line| !line.trim().is_empty()) {
+            let mut words = line.split_whitespace();
+            let mut time = || Some(((words.next()?.parse::<f64>().ok()? - self.unix_s) * 1e6) as Micros);
+            let (began, healed) =
+                time().zip(time()).with_context(|| format!("not BEGAN HEALED NAME: {line}"))?;
+            let name = words.collect::<Vec<_>>().join(" ");
+            self.faults.push(Fault { name, detail: String::new(), began, healed, service_goes_on: false });
+        }
+        self.faults.sort_by_key(|fault| fault.began);
+        Ok(())
+    }
+}
+
+/// A history being written, by the clients and by whoever injects the faults.
+pub struct Recording {
+    began: Instant,
+    file: Mutex<BufWriter<GzEncoder<File>>>,
+}
+
+impl Recording {
+    pub fn create(path: &Path) -> Result<Recording> {
+        let file = File::create(path).with_context(|| format!("creating {path:?}"))?;
+        let file = Mutex::new(BufWriter::with_capacity(1 << 16, GzEncoder::new(file, Compression::fast())));
+        let recording = Recording { began: Instant::now(), file };
+        recording.add(&Event::Began { unix_s: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64() });
+        Ok(recording)
+    }
+
+    pub fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
+    }
+
+    pub fn since(&self, then: Micros) -> Duration {
+        Duration::from_micros(self.now().saturating_sub(then))
+    }
+
+    pub fn add(&self, event: &Event) {
+        let mut line = serde_json::to_vec(event).expect("events are plain data");
+        line.push(b'\n');
+        // A history with a gap would convict the innocent, so there is no carrying on.
+        self.file.lock().expect("no writer panics").write_all(&line).expect("the history cannot be written");
+    }
+
+    pub fn finish(&self) -> Result<()> {
+        let mut file = self.file.lock().expect("no writer panics");
+        file.flush()?;
+        Ok(file.get_mut().try_finish()?)
+    }
+}

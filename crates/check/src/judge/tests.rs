@@ -1,0 +1,351 @@
+//! Hand-made histories. Each starts from the same good one and goes wrong in one way.
+
+use serde_json::{Value, json};
+
+use super::{Graph, findings};
+use crate::history::{Attempt, Fault, History, Id, Operation, Purpose, SECOND, Verification};
+use crate::plan::{Cell, Change, Family, Look, Mark, Plan, REFUSAL, WRITERS, WritePlan};
+use crate::promises::PROMISES;
+
+const DRAW: i64 = 7;
+const ANN: usize = 0;
+const BOB: usize = 1;
+
+/// Two writers matter here, Ann and Bob. Operations run one after another, a second apart.
+#[derive(Default)]
+struct Story {
+    history: History,
+    written: [u32; WRITERS],
+}
+
+fn mark(writer: usize, number: u32) -> Mark {
+    Mark(writer, number, DRAW)
+}
+
+fn put(cell: Cell, amount: i64) -> Change {
+    Change { cell, amount, removes: false }
+}
+
+fn remove(cell: Cell) -> Change {
+    Change { cell, amount: 0, removes: true }
+}
+
+fn view(seen: [u32; 2], values: &[Value]) -> Value {
+    let clock =
+        |writer: usize| seen.get(writer).filter(|&&number| number > 0).map(|&number| mark(writer, number));
+    json!({"clocks": (0..WRITERS).map(clock).collect::<Vec<_>>(), "values": values})
+}
+
+impl Story {
+    fn add(&mut self, purpose: Purpose, function: &str, plan: Plan, body: Value) -> Id {
+        let id = self.history.operations.len() as Id;
+        let (began, function) = (id * SECOND, function.to_owned());
+        self.history.operations.push(Operation {
+            id,
+            began,
+            purpose,
+            function,
+            key: String::new(),
+            plan,
+            tokens_from: vec![],
+        });
+        let (status, token, body) = (Some(200), "token".to_owned(), body.to_string());
+        self.history.attempts.push(Attempt {
+            id,
+            operation: id,
+            gateway: 0,
+            sent: began,
+            ended: began + 1,
+            status,
+            token,
+            body,
+        });
+        id
+    }
+
+    fn call(&mut self, function: &str, writer: usize, seen: [u32; 2], changes: &[Change]) -> Id {
+        self.written[writer] += 1;
+        let write = WritePlan {
+            writer,
+            number: self.written[writer],
+            changes: changes.to_vec(),
+            ..Default::default()
+        };
+        let mut after = seen;
+        after[writer] = write.number;
+        let plan =
+            Plan { write: Some(write), guard: (function == "guarded").then(String::new), ..Plan::default() };
+        self.add(
+            Purpose::Write,
+            function,
+            plan,
+            json!({"draw": DRAW, "before": [view(seen, &[])], "after": [view(after, &[])]}),
+        )
+    }
+
+    fn write(&mut self, writer: usize, seen: [u32; 2], changes: &[Change]) -> Id {
+        self.call("write", writer, seen, changes)
+    }
+
+    fn read(&mut self, seen: [u32; 2]) -> Id {
+        self.add(Purpose::Read, "read", Plan::default(), json!({"before": [view(seen, &[])]}))
+    }
+
+    fn look(&mut self, seen: [u32; 2], look: Look, value: Value) {
+        let plan = Plan { looks: vec![look], ..Plan::default() };
+        self.add(Purpose::Read, "read", plan, json!({"before": [view(seen, &[value])]}));
+    }
+
+    fn last_attempt(&mut self) -> &mut Attempt {
+        self.history.attempts.last_mut().unwrap()
+    }
+
+    fn answer_instead(&mut self, status: u16, code: &str, detail: &str) {
+        self.last_attempt().status = Some(status);
+        self.last_attempt().body = json!({"code": code, "detail": detail, "retryable": false}).to_string();
+    }
+
+    fn send_tokens(&mut self, operation: Id, from: &[Id]) {
+        self.history.operations[operation as usize].tokens_from = from.to_vec();
+    }
+
+    fn broken(&self) -> Vec<&'static str> {
+        let all = findings(&Graph::of(&self.history));
+        PROMISES
+            .iter()
+            .zip(all)
+            .filter(|(_, found)| found.broken > 0)
+            .map(|(promise, _)| promise.name)
+            .collect()
+    }
+}
+
+/// Tells the story, then ends it as a good run ends, and lists the promises that it broke.
+fn broken_by(tell: impl FnOnce(&mut Story)) -> Vec<&'static str> {
+    let mut story = Story::default();
+    tell(&mut story);
+    let all = |story: &Story| [story.written[ANN], story.written[BOB]];
+    for function in ["write", "barrier", "guarded"] {
+        story.call(function, ANN, all(&story), &[]);
+    }
+    story.add(Purpose::Audit, "read", Plan::default(), json!({"before": [view(all(&story), &[])]}));
+    story.broken()
+}
+
+/// Ann and Bob make these changes concurrently, and readers who see both get these values.
+fn merged(ann: Change, bob: Change, look: Look, values: &[Value]) -> Vec<&'static str> {
+    broken_by(|story| {
+        story.write(ANN, [0, 0], &[ann]);
+        story.write(BOB, [0, 0], &[bob]);
+        values.iter().for_each(|value| story.look([1, 1], look, value.clone()));
+    })
+}
+
+/// The same, but Bob saw Ann's change.
+fn in_turn(ann: Change, bob: Change, look: Look, value: Value) -> Vec<&'static str> {
+    broken_by(|story| {
+        story.write(ANN, [0, 0], &[ann]);
+        story.write(BOB, [1, 0], &[bob]);
+        story.look([1, 1], look, value);
+    })
+}
+
+const NONE: [&str; 0] = [];
+
+#[test]
+fn a_good_history_passes_and_an_empty_one_does_not() {
+    assert_eq!(broken_by(|_| {}), NONE);
+    assert_eq!(Story::default().broken(), ["progress"]);
+}
+
+#[test]
+fn a_lost_write() {
+    let broken = broken_by(|story| {
+        story.write(BOB, [0, 0], &[]);
+        story.written[BOB] = 0;
+    });
+    assert_eq!(broken, ["durability"]);
+}
+
+#[test]
+fn an_effect_without_a_cause_that_it_read() {
+    let broken = broken_by(|story| {
+        story.write(ANN, [0, 0], &[]);
+        story.write(BOB, [1, 0], &[]);
+        story.read([0, 1]);
+    });
+    assert_eq!(broken, ["causality"]);
+}
+
+#[test]
+fn an_effect_without_a_cause_that_it_was_handed() {
+    let broken = broken_by(|story| {
+        let cause = story.write(ANN, [0, 0], &[]);
+        let effect = story.write(BOB, [0, 0], &[]);
+        story.history.operations[effect as usize].plan.write.as_mut().unwrap().blind = true;
+        story.last_attempt().body = json!({"draw": DRAW, "before": []}).to_string();
+        story.send_tokens(effect, &[cause]);
+        story.read([0, 1]);
+    });
+    assert_eq!(broken, ["causality"]);
+}
+
+#[test]
+fn half_a_write() {
+    for (seen, notes) in [([1, 0], json!([null, null])), ([0, 0], json!([null, mark(ANN, 1)]))] {
+        let broken = broken_by(|story| {
+            story.write(ANN, [0, 0], &[]);
+            story.look(seen, Look::Edge { writer: ANN }, notes);
+        });
+        assert_eq!(broken, ["atomicity"]);
+    }
+}
+
+#[test]
+fn a_callee_on_another_snapshot() {
+    let broken = broken_by(|story| {
+        story.write(ANN, [0, 0], &[]);
+        let plan = Plan { route: vec!["elsewhere".into()], ..Plan::default() };
+        story.add(Purpose::Read, "read", plan, json!({"before": [view([0, 0], &[]), view([1, 0], &[])]}));
+    });
+    assert_eq!(broken, ["one snapshot"]);
+}
+
+#[test]
+fn one_of_two_joined_tokens_ignored() {
+    let broken = broken_by(|story| {
+        let tokens = [story.write(ANN, [0, 0], &[]), story.write(BOB, [0, 0], &[])];
+        let read = story.read([1, 0]);
+        story.send_tokens(read, &tokens);
+    });
+    assert_eq!(broken, ["sessions"]);
+}
+
+#[test]
+fn a_second_outcome_for_a_key() {
+    for purpose in [Purpose::Replay, Purpose::Reuse] {
+        let broken = broken_by(|story| {
+            let first = story.write(ANN, [0, 0], &[]);
+            story.add(purpose(first), "write", Plan::default(), json!({"draw": DRAW + 1}));
+        });
+        assert_eq!(broken, ["exactly once"]);
+    }
+}
+
+#[test]
+fn a_refused_write_that_is_applied() {
+    let broken = broken_by(|story| {
+        story.write(BOB, [0, 0], &[]);
+        story.answer_instead(422, "function_error", REFUSAL);
+        story.written[BOB] = 0;
+        story.read([0, 1]);
+    });
+    assert_eq!(broken, ["exactly once"]);
+}
+
+#[test]
+fn two_holders_of_a_guard() {
+    let broken = broken_by(|story| {
+        story.call("guarded", ANN, [0, 0], &[]);
+        story.call("guarded", BOB, [0, 0], &[]);
+    });
+    assert_eq!(broken, ["guards"]);
+}
+
+#[test]
+fn a_stranger_may_miss_a_write_but_not_a_barrier() {
+    for (function, expected) in [("write", &NONE[..]), ("barrier", &["barriers"])] {
+        let broken = broken_by(|story| {
+            story.call(function, ANN, [0, 0], &[]);
+            story.read([0, 0]);
+        });
+        assert_eq!(broken, expected);
+    }
+}
+
+#[test]
+fn registers_and_maps() {
+    let (ann, bob) = (json!(mark(ANN, 1)), json!(mark(BOB, 1)));
+    let field = (Family::Map.key(0), Look::Field { id: 0, field: 0 }, "map");
+    for (cell, look, name) in [(Family::Register.key(0), Look::Register { id: 0 }, "register"), field] {
+        let change = put(cell, 0);
+        assert_eq!(merged(change, change, look, &[ann.clone(), ann.clone()]), NONE);
+        assert_eq!(merged(change, change, look, &[ann.clone(), bob.clone()]), [name]);
+        assert_eq!(in_turn(change, remove(cell), look, Value::Null), NONE);
+        assert_eq!(in_turn(change, remove(cell), look, ann.clone()), [name]);
+    }
+    let (first, second) = (put(Family::Map.element(0, 1), 0), put(Family::Map.element(0, 3), 0));
+    let page = |limit| Look::Entries { id: 0, after: None, limit };
+    assert_eq!(in_turn(first, second, page(1), json!([[1, ann]])), NONE);
+    assert_eq!(in_turn(first, second, page(2), json!([[1, ann]])), ["map"]);
+    assert_eq!(in_turn(first, second, page(2), json!([[3, bob], [1, ann]])), ["map"]);
+}
+
+#[test]
+fn versions() {
+    let (change, look) = (put(Family::Versions.key(0), 0), Look::Versions { id: 0 });
+    let both = json!([mark(BOB, 1), mark(ANN, 1)]);
+    assert_eq!(in_turn(change, change, look, both.clone()), ["versions"]);
+    assert_eq!(merged(change, change, look, &[both]), NONE);
+    assert_eq!(merged(change, change, look, &[json!([mark(BOB, 1)])]), ["versions"]);
+}
+
+#[test]
+fn counters_and_maxima() {
+    let both = |family: Family, look, value: i64| {
+        merged(put(family.key(0), 5), put(family.key(0), -2), look, &[value.into()])
+    };
+    assert_eq!(both(Family::Counter, Look::Counter { id: 0 }, 3), NONE);
+    assert_eq!(both(Family::Counter, Look::Counter { id: 0 }, 8), ["counter"]);
+    assert_eq!(both(Family::Max, Look::Max { id: 0 }, 5), NONE);
+    assert_eq!(both(Family::Max, Look::Max { id: 0 }, -2), ["max"]);
+}
+
+#[test]
+fn sets() {
+    let (cell, has) = (Family::Set.element(0, 2), Look::Has { id: 0, member: 2 });
+    assert_eq!(merged(put(cell, 0), remove(cell), has, &[true.into()]), NONE);
+    assert_eq!(merged(put(cell, 0), remove(cell), has, &[false.into()]), ["set"]);
+    assert_eq!(in_turn(put(cell, 0), remove(cell), has, true.into()), ["set"]);
+    assert_eq!(merged(put(cell, 0), put(cell, 0), Look::Size { id: 0 }, &[2.into()]), ["set"]);
+}
+
+#[test]
+fn feeds() {
+    let (change, look) = (put(Family::Feed.key(0), 0), Look::Newest { id: 0, limit: 2, short: false });
+    let (ann, bob) = (mark(ANN, 1), mark(BOB, 1));
+    assert_eq!(merged(change, change, look, &[json!([ann, bob])]), NONE);
+    assert_eq!(merged(change, change, look, &[json!([ann, bob]), json!([bob, ann])]), ["feed"]);
+    assert_eq!(merged(change, change, look, &[json!([ann, ann])]), ["feed"]);
+    assert_eq!(merged(change, change, look, &[json!([ann])]), ["feed"]);
+    assert_eq!(in_turn(change, change, look, json!([ann, bob])), ["feed"]);
+}
+
+#[test]
+fn replicas_that_agree_too_late() {
+    let late =
+        Verification { healed: 0, allowed: 10 * SECOND, last_failure: None, passed: Some(11 * SECOND) };
+    assert_eq!(broken_by(|story| story.history.verifications.push(late)), ["convergence"]);
+}
+
+#[test]
+fn a_fault_that_is_blamed_on_the_function() {
+    let broken = broken_by(|story| {
+        story.read([0, 0]);
+        story.answer_instead(422, "function_error", "the store timed out");
+    });
+    assert_eq!(broken, ["statuses"]);
+}
+
+#[test]
+fn a_stall_is_excused_only_by_a_fault_that_may_stop_service() {
+    for (service_goes_on, expected) in [(false, &NONE[..]), (true, &["progress"])] {
+        let broken = broken_by(|story| {
+            let (name, detail) = (String::new(), String::new());
+            story.history.faults.push(Fault { name, detail, began: 0, healed: 20 * SECOND, service_goes_on });
+            story.read([0, 0]);
+            story.last_attempt().ended = 21 * SECOND;
+        });
+        assert_eq!(broken, expected);
+    }
+}

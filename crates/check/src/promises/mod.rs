@@ -1,0 +1,50 @@
+//! Everything that the brief and the contract promise a client, with a checker for each.
+
+mod atomicity;
+mod barriers;
+mod causality;
+mod convergence;
+mod durability;
+mod exactly_once;
+mod guards;
+mod merge;
+mod one_snapshot;
+mod progress;
+mod sessions;
+mod statuses;
+
+pub use progress::LONGEST_STALL;
+
+use crate::judge::{Findings, Graph};
+
+pub struct Promise {
+    pub name: &'static str,
+    pub text: &'static str,
+    pub check: fn(&Graph, &mut Findings),
+}
+
+const fn promise(name: &'static str, check: fn(&Graph, &mut Findings), text: &'static str) -> Promise {
+    Promise { name, text, check }
+}
+
+#[rustfmt::skip]
+pub const PROMISES: &[Promise] = &[
+    promise("durability", durability::check, "A write that got a 200 is never lost."),
+    promise("causality", causality::check, "Whoever sees a write sees every write that it depended on."),
+    promise("atomicity", atomicity::check, "A request's writes become visible all together or not at all."),
+    promise("one snapshot", one_snapshot::check, "All functions of a request read one snapshot, plus its own writes."),
+    promise("sessions", sessions::check, "A request sees all that the holders of its tokens saw and wrote."),
+    promise("exactly once", exactly_once::check, "A key has one outcome, which every attempt gets, and only it is applied."),
+    promise("guards", guards::check, "Mutations with one guard run as if one at a time."),
+    promise("barriers", barriers::check, "No request that begins after a barrier's 200 misses it."),
+    promise("register", merge::last_wins::registers, "The last write wins, in one order that respects causes."),
+    promise("map", merge::last_wins::maps, "The last write wins, a field at a time."),
+    promise("versions", merge::versions::check, "All puts are kept until a put that saw them."),
+    promise("counter", merge::numbers::counters, "A counter is the sum of its adds."),
+    promise("max", merge::numbers::maxima, "A maximum is the highest value raised."),
+    promise("set", merge::set::check, "An add wins over any remove that did not see it."),
+    promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
+    promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
+    promise("statuses", statuses::check, "Every answer is one that the contract allows, and no fault is a 422."),
+    promise("progress", progress::check, "Service goes on where that is promised, and resumes after every fault."),
+];

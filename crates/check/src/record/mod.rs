@@ -1,0 +1,108 @@
+//! The clients. They only send and write down; nothing here judges an answer.
+
+mod caller;
+mod generate;
+mod room;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use bench::Target;
+use fastrand::Rng;
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, LocalSet};
+
+use crate::history::{Id, Micros, Recording};
+use caller::Caller;
+use room::Room;
+
+#[derive(clap::Args, Clone)]
+pub struct Load {
+    /// Picks the requests, and the faults and their victims [default: random]
+    #[arg(long, default_value_t = fastrand::u64(..1_000_000), hide_default_value = true)]
+    pub seed: u64,
+    /// Groups of six writers and three readers who share keys
+    #[arg(long, default_value_t = 4)]
+    pub rooms: usize,
+    /// A client's mean pause between requests
+    #[arg(long, default_value_t = 20)]
+    pub pause_ms: u64,
+}
+
+/// What the thread that runs the clients shares with the one that directs the run.
+struct Shared {
+    recording: Arc<Recording>,
+    stopping: AtomicBool,
+    /// When each operation began that has no final answer yet.
+    waiting: Mutex<BTreeMap<Id, Micros>>,
+}
+
+/// Running clients, as their director sees them.
+pub struct Clients {
+    shared: Arc<Shared>,
+    audits: mpsc::UnboundedSender<()>,
+    done: std::sync::mpsc::Receiver<()>,
+    thread: std::thread::JoinHandle<Result<()>>,
+}
+
+impl Clients {
+    pub fn start(target: Target, load: Load, recording: Arc<Recording>) -> Result<Clients> {
+        // Reports a bad target now, rather than when the thread is joined.
+        bench::http::Gateway::all(&target, 0)?;
+        let shared =
+            Arc::new(Shared { recording, stopping: AtomicBool::new(false), waiting: Mutex::default() });
+        let (audits, mut audits_wanted) = mpsc::unbounded_channel();
+        let (say_done, done) = std::sync::mpsc::channel();
+        let for_thread = shared.clone();
+        let thread = std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            LocalSet::new().block_on(&runtime, async {
+                let caller = Rc::new(Caller::new(&target, for_thread)?);
+                let (run, mut rng) = (fastrand::u32(..), Rng::with_seed(load.seed));
+                let room =
+                    |number| Rc::new(Room::new(format!("{run:x}-{number}"), caller.clone(), load.pause_ms));
+                let rooms: Vec<_> = (0..load.rooms).map(room).collect();
+                let mut tasks = JoinSet::new();
+                rooms.iter().for_each(|room| room.open(&mut tasks, &mut rng));
+                loop {
+                    std::mem::take(&mut tasks).join_all().await;
+                    while caller.is_waiting() {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                    }
+                    say_done.send(())?;
+                    let Some(()) = audits_wanted.recv().await else { return Ok(()) };
+                    rooms.iter().for_each(|room| room.audit(&mut tasks));
+                }
+            })
+        });
+        Ok(Clients { shared, audits, done, thread })
+    }
+
+    /// How long the oldest unanswered operation has waited.
+    pub fn longest_wait(&self) -> Duration {
+        let waiting = self.shared.waiting.lock().expect("no client panics");
+        waiting.values().next().map_or(Duration::ZERO, |&began| self.shared.recording.since(began))
+    }
+
+    /// Returns once every operation has its answer, or has given up.
+    pub fn stop(&self) -> Result<()> {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        Ok(self.done.recv()?)
+    }
+
+    /// Reads every key without a token. The clients must have stopped.
+    pub fn audit(&self) -> Result<()> {
+        self.audits.send(())?;
+        Ok(self.done.recv()?)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        drop(self.audits);
+        self.thread.join().expect("no client panics")?;
+        self.shared.recording.finish()
+    }
+}

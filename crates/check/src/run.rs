@@ -1,0 +1,101 @@
+//! The whole check on one machine.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+
+use crate::faults::catalogue::{HEALED, KINDS, Kind};
+use crate::faults::{Cluster, Nemesis, Network};
+use crate::history::{History, Recording};
+use crate::judge::judge;
+use crate::record::{Clients, Load};
+
+const HISTORY: &str = "history.gz";
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// The program to check [default: the `hence` beside this one]
+    #[arg(long)]
+    hence: Option<PathBuf>,
+    /// One fault of each main sort, in under two minutes
+    #[arg(long)]
+    short: bool,
+    /// Only the faults whose names contain one of these, separated by commas (see `list`)
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// How often to go through the faults, each time in a new order
+    #[arg(long, default_value_t = 1)]
+    rounds: usize,
+    /// Keep the history, logs and disks even if the check passes
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten)]
+    load: Load,
+    /// Settings for `hence init`, such as: -- --ledgers 2 --cache-mb 1
+    #[arg(last = true)]
+    settings: Vec<String>,
+}
+
+pub fn run(options: Run) -> Result<bool> {
+    Network::enter_namespace()?;
+    let mut folder = tempfile::Builder::new().prefix("hence-check-").disable_cleanup(true).tempdir()?;
+    eprintln!(
+        "Seed {}; the history and the nodes' logs go to {}",
+        options.load.seed,
+        folder.path().display()
+    );
+    record_under_faults(&options, folder.path())?;
+    let passed = judge(&History::read(&folder.path().join(HISTORY))?);
+    folder.disable_cleanup(options.keep || !passed);
+    Ok(passed)
+}
+
+fn record_under_faults(options: &Run, folder: &Path) -> Result<()> {
+    let beside = std::env::current_exe()?.with_file_name("hence");
+    let program = options.hence.as_ref().unwrap_or(&beside).canonicalize();
+    let program = program.context("there is no `hence` to check: build it, or pass --hence")?;
+    let cluster = Cluster::start(program, folder.to_owned(), &options.settings)?;
+
+    let mut rng = Rng::with_seed(options.load.seed);
+    let faults = choose_faults(options, cluster.network.can_partition(), &mut rng);
+    ensure!(!faults.is_empty(), "no fault has such a name; see `hence-check list`");
+    let recording = Arc::new(Recording::create(&folder.join(HISTORY))?);
+    let clients = Clients::start(cluster.target()?, options.load.clone(), recording.clone())?;
+    let mut nemesis = Nemesis::new(cluster, &clients, &recording, rng);
+    sleep(Duration::from_secs(3));
+    for fault in faults {
+        if !nemesis.inflict(fault)? {
+            break;
+        }
+    }
+
+    eprintln!("{:>6.1} s  restart everything, and audit", recording.since(0).as_secs_f64());
+    clients.stop()?;
+    nemesis.restart_everything()?;
+    // The audit has no token, so it is owed a write only once that write has had time to spread.
+    let restarted = recording.now();
+    nemesis.verify(HEALED);
+    sleep(Duration::from_micros(HEALED).saturating_sub(recording.since(restarted)));
+    clients.audit()?;
+    nemesis.verify(HEALED);
+    drop(nemesis);
+    clients.finish()
+}
+
+fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'static Kind> {
+    let is_wanted = |kind: &&Kind| {
+        (kind.in_short_form || !options.short)
+            && (can_partition || !kind.needs_partitions)
+            && (options.only.is_empty() || options.only.iter().any(|part| kind.name.contains(part)))
+    };
+    let round = |_| {
+        let mut kinds: Vec<_> = KINDS.iter().filter(is_wanted).collect();
+        rng.shuffle(&mut kinds);
+        kinds
+    };
+    (0..options.rounds).flat_map(round).collect()
+}
