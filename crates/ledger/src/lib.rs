@@ -1,9 +1,39 @@
 //! Replicated ledgers: they stamp records, save them on three disks, and publish them.
+//!
+//! A ledger lives through numbered **epochs**, each with three members of which the first leads.
+//! The leader sends one batch at a time to both backups, and answers when all three have synced
+//! it. So there are no quorums to intersect, and two things hold that make the rest simple:
+//!
+//! - Within an epoch, every log is a prefix of the leader's.
+//! - Any one member holds all that was saved, and by **sealing** itself it stops anything more
+//!   from being saved.
+//!
+//! A member that suspects another seals itself, copies the end of its log to three nodes that
+//! answer, and asks the registry to make them the next epoch. Several may try at once; the
+//! compare-and-swap picks one. The new epoch says where the old one ended, and everyone cuts their
+//! log there. Nothing is cut before that, so a recovery that loses has done no harm.
+//!
+//! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
+//! from joining late or from a damaged file, and fills them from whoever has the piece.
+//!
+//! Where to read: `seat` is one node's part in one ledger, and moves between `leader`, `backup`
+//! and `recovery`. `replica` is what it keeps on disk.
 
+mod audit;
+mod backup;
+mod clock;
+mod context;
 mod disk;
+mod leader;
 mod node;
+mod placement;
+mod recovery;
+mod refill;
+mod replica;
+mod seat;
 mod tuning;
 
+pub use audit::Auditor;
 pub use disk::{Chore, Disk, FolderDisk, Image, MemoryDisk};
 pub use node::LedgerNode;
 pub use tuning::Tuning;

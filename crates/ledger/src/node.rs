@@ -1,30 +1,219 @@
+//! The machine: it opens the disk, and hands each message to the seat of its ledger.
+
+use std::collections::VecDeque;
+use std::io;
+
+use causal::LedgerId;
 use follow::{Identity, Uplink};
-use wire::map::Role;
+use wire::map::{Member, Role};
+use wire::message::append::{Append, Verdict};
+use wire::message::control::{Detail, Report};
+use wire::message::oversee::Oversee;
+use wire::message::publish::Publish;
+use wire::message::replicate::Replicate;
 use wire::{Io, Machine, Message, Moment, Peer};
 
+use crate::audit::Digest;
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::leader::Asker;
+use crate::replica::{Files, Replica};
+use crate::seat::Seat;
 use crate::{Disk, Tuning};
+
+/// Further requests for a digest go unanswered.
+const MAX_DIGESTS: usize = 256;
 
 /// The ledger role of one node: its part in every ledger.
 pub struct LedgerNode {
     uplink: Uplink,
+    tuning: Tuning,
+    clock: Clock,
+    next_heartbeat: Moment,
+    digests: VecDeque<(Peer, LedgerId, Digest)>,
+    state: State,
+}
+
+enum State {
+    /// Only the map can say whether the disk is this cluster's.
+    AwaitingMap(Box<dyn Disk>),
+    Running { me: Member, files: Files, seats: Vec<Seat> },
+    Halted,
 }
 
 impl LedgerNode {
-    pub fn new(identity: Identity, _disk: impl Disk + 'static, _tuning: Tuning) -> LedgerNode {
-        LedgerNode { uplink: Uplink::new(identity, Role::Ledger) }
+    pub fn new(identity: Identity, disk: impl Disk + 'static, tuning: Tuning) -> LedgerNode {
+        LedgerNode {
+            uplink: Uplink::new(identity, Role::Ledger),
+            tuning,
+            clock: Clock::default(),
+            next_heartbeat: Moment(0),
+            digests: VecDeque::new(),
+            state: State::AwaitingMap(Box::new(disk)),
+        }
+    }
+
+    /// After a failed sync nothing is known of what the disk holds, so the node goes no further.
+    fn halt(&mut self, error: io::Error, io: &mut dyn Io) {
+        self.state = State::Halted;
+        io.halt(format!("the ledgers cannot use their disk: {error}"));
+    }
+
+    /// Does nothing, and returns `None`, unless the node is running and there is such a ledger.
+    fn with_seat<T>(
+        &mut self,
+        ledger: LedgerId,
+        io: &mut dyn Io,
+        act: impl FnOnce(&mut Seat, &mut Context) -> io::Result<T>,
+    ) -> Option<T> {
+        let LedgerNode { uplink, tuning, clock, state: State::Running { me, files, seats }, .. } = self else {
+            return None;
+        };
+        let seat = seats.get_mut(usize::from(ledger))?;
+        let result = act(seat, &mut Context { ledger, me: *me, io, files, clock, uplink, map: uplink.map()?, tuning });
+        result.map_err(|error| self.halt(error, io)).ok()
+    }
+
+    fn each_seat(&mut self, io: &mut dyn Io, mut act: impl FnMut(&mut Seat, &mut Context) -> io::Result<()>) {
+        for ledger in 0..self.uplink.map().map_or(0, |map| map.ledgers.len()) {
+            self.with_seat(ledger as LedgerId, io, &mut act);
+        }
+    }
+
+    fn open(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        let (Some(map), State::AwaitingMap(_)) = (self.uplink.map(), &self.state) else { return Ok(()) };
+        let State::AwaitingMap(disk) = std::mem::replace(&mut self.state, State::Halted) else { return Ok(()) };
+        let (mut files, names) = Files::open(disk, &map.secret, io)?;
+        let me = Member { node: self.uplink.node(), disk: files.disk_id(), run: io.random() };
+        let mut seats = Vec::new();
+        for ledger in 0..map.ledgers.len() as LedgerId {
+            let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
+            let LedgerNode { uplink, tuning, clock, .. } = self;
+            let mut cx = Context { ledger, me, io, files: &mut files, clock, uplink, map, tuning };
+            seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
+        }
+        self.state = State::Running { me, files, seats };
+        Ok(())
+    }
+
+    fn append(&mut self, from: Peer, message: Append, io: &mut dyn Io) {
+        match message {
+            Append::Submit { id, ledger, attempt } => {
+                let asker = Asker { peer: from, id };
+                let taken = self.with_seat(ledger, io, |seat, cx| Ok(seat.leader().map(|it| it.submit(asker, attempt, cx))));
+                if taken.flatten().is_none() {
+                    asker.tell(Verdict::NotNow, io);
+                }
+            }
+            Append::Fetch(stamp) => {
+                let record = self.with_seat(stamp.ledger(), io, |seat, cx| seat.replica.fetch(stamp, cx.files));
+                io.send(from, Append::Fetched(stamp, record.flatten()).into());
+            }
+            Append::Verdict { .. } | Append::Fetched(..) => {}
+        }
+    }
+
+    fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
+        match message {
+            Publish::Follow { ledger, stream, after, spans } => {
+                let taken = self.with_seat(ledger, io, |seat, _| {
+                    Ok(seat.leader().map(|it| it.publisher.follow(from, stream, after.unwrap_or(it.closed), spans)))
+                });
+                if taken.flatten().is_none() {
+                    io.send(from, Publish::NotLeader { ledger, stream }.into());
+                }
+            }
+            Publish::Taken { ledger, stream, through, clock } => {
+                self.clock.hear(io.now(), clock);
+                self.with_seat(ledger, io, |seat, _| Ok(seat.leader().map(|it| it.publisher.taken(from, stream, through))));
+            }
+            Publish::Records { .. } | Publish::NotLeader { .. } | Publish::Trimmed { .. } => {}
+        }
+    }
+
+    fn oversee(&mut self, from: Peer, message: Oversee, io: &mut dyn Io) {
+        match message {
+            Oversee::Recover { ledger, epoch } => {
+                self.with_seat(ledger, io, |seat, cx| {
+                    seat.force(epoch, cx);
+                    Ok(())
+                });
+            }
+            Oversee::Describe(ledger) => {
+                if let Some(description) = self.with_seat(ledger, io, |seat, cx| Ok(seat.describe(cx))) {
+                    io.send(from, Oversee::Described { ledger, description }.into());
+                }
+            }
+            Oversee::Digest { ledger, horizon, through } if self.digests.len() < MAX_DIGESTS => {
+                self.digests.push_back((from, ledger, Digest::new(horizon, through)));
+            }
+            Oversee::Digest { .. } | Oversee::Described { .. } | Oversee::Digested { .. } => {}
+        }
+    }
+
+    /// Reads one piece a turn, so that commits go on between them.
+    fn advance_digest(&mut self, io: &mut dyn Io) {
+        let Some((asker, ledger, mut digest)) = self.digests.pop_front() else { return };
+        match self.with_seat(ledger, io, |seat, cx| digest.advance(&mut seat.replica, cx)) {
+            Some(Some(answer)) => io.send(asker, answer.into()),
+            Some(None) => self.digests.push_front((asker, ledger, digest)),
+            None => {}
+        }
+    }
+
+    fn report(&mut self, io: &mut dyn Io) -> Report {
+        let (mut report, mut ledgers) = (Report::default(), Vec::new());
+        self.each_seat(io, |seat, cx| {
+            ledgers.extend(seat.report(&mut report, cx));
+            Ok(())
+        });
+        Report { detail: Detail::Ledger(ledgers), ..report }
     }
 }
 
 impl Machine for LedgerNode {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        if let Message::Control(control) = message {
-            self.uplink.receive(from, control, io);
+        match message {
+            Message::Control(control) => {
+                let new_map = self.uplink.receive(from, control, io);
+                self.clock.hear_wall(io.now(), self.uplink.pulse().wall);
+                if new_map {
+                    self.open(io).unwrap_or_else(|error| self.halt(error, io));
+                    self.each_seat(io, |seat, cx| seat.learn(&cx.map.ledgers[usize::from(cx.ledger)], cx));
+                }
+            }
+            Message::Replicate(Replicate { ledger, from: node, step }) => {
+                self.with_seat(ledger, io, |seat, cx| seat.receive(from, node, step, cx));
+            }
+            Message::Append(message) => self.append(from, message, io),
+            Message::Publish(message) => self.publish(from, message, io),
+            Message::Oversee(message) => self.oversee(from, message, io),
+            _ => {}
         }
     }
 
-    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.digests.retain(|(asker, ..)| *asker != peer);
+        self.each_seat(io, |seat, cx| {
+            seat.lost(peer, cx);
+            Ok(())
+        });
+    }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        self.uplink.poll(io, Default::default)
+        if let State::Running { files, .. } = &mut self.state {
+            files.poll().unwrap_or_else(|error| self.halt(error, io));
+        }
+        let mut next = Moment::NEVER;
+        self.each_seat(io, |seat, cx| seat.poll(cx).map(|due| next = next.min(due)));
+        self.advance_digest(io);
+        if !self.digests.is_empty() {
+            next = io.now();
+        }
+        if io.now() >= self.next_heartbeat {
+            let report = self.report(io);
+            self.next_heartbeat = self.uplink.poll(io, || report);
+        }
+        next.min(self.next_heartbeat)
     }
 }

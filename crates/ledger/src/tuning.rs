@@ -28,7 +28,7 @@ impl Default for Tuning {
         Tuning {
             pace: Duration::from_millis(3),
             reservation: Duration::from_millis(400),
-            batch_bytes: 2 << 20,
+            batch_bytes: 1 << 20,
             segment_bytes: 8 << 20,
             recent_bytes: 2 << 20,
             table_bytes: 1 << 20,

@@ -66,6 +66,16 @@ pub enum Outcome {
     Threw(String),
 }
 
+impl Outcome {
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        match self {
+            Outcome::Returned(json) => json.len(),
+            Outcome::Threw(message) => message.len(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     pub outcome: Outcome,

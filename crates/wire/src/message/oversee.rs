@@ -3,7 +3,8 @@
 use causal::{LedgerId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::replicate::{Horizon, Standing};
+use super::replicate::Horizon;
+use crate::map::Epoch;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Oversee {
@@ -15,12 +16,7 @@ pub enum Oversee {
     },
 
     Describe(LedgerId),
-    Described {
-        ledger: LedgerId,
-        standing: Standing,
-        saved: Time,
-        horizon: Horizon,
-    },
+    Described { ledger: LedgerId, description: Description },
 
     /// Asks a member to read back its records and receipts from `horizon` up to `through`.
     Digest {
@@ -34,4 +30,14 @@ pub enum Oversee {
         through: Time,
         digest: Option<u64>,
     },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// The newest that the node knows of.
+    pub epoch: Epoch,
+    /// It is at work in that epoch, and lacks nothing.
+    pub whole: bool,
+    pub saved: Time,
+    pub horizon: Horizon,
 }

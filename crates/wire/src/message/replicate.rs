@@ -69,7 +69,7 @@ impl Entry {
 
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
-        64 + self.record.weight() + outcome_weight(&self.outcome)
+        64 + self.record.weight() + self.outcome.weight()
     }
 
     pub fn receipt(&self) -> Receipt {
@@ -101,14 +101,7 @@ pub struct Receipt {
 impl Receipt {
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
-        64 + outcome_weight(&self.outcome)
-    }
-}
-
-fn outcome_weight(outcome: &Outcome) -> usize {
-    match outcome {
-        Outcome::Returned(json) => json.len(),
-        Outcome::Threw(message) => message.len(),
+        64 + self.outcome.weight()
     }
 }
 

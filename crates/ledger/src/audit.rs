@@ -1,0 +1,161 @@
+//! Comparing a ledger's members, for `hence verify`.
+//!
+//! Members cut their files in different places, so files cannot be compared. Instead each one reads
+//! back a stretch that all have saved, and adds up the hashes of what it finds there.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use causal::{LedgerId, Time};
+use serde::Serialize;
+use wire::map::{Epoch, Map, NodeId, Role};
+use wire::message::oversee::{Description, Oversee};
+use wire::message::replicate::{Horizon, Part, Piece, Stretch};
+use wire::{Io, Machine, Message, Moment, Peer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::context::Context;
+use crate::replica::Replica;
+
+const RETRY: Duration = Duration::from_millis(250);
+/// A ledger that is changing epoch, or trims what is being read, gets this many tries.
+const TRIES: u32 = 12;
+const DIGEST_PATIENCE: Duration = Duration::from_secs(120);
+
+/// A member's side: a sum that is worked out a piece at a time.
+pub struct Digest {
+    through: Time,
+    left: [(Part, Stretch); 2],
+    sum: u64,
+}
+
+impl Digest {
+    pub fn new(horizon: Horizon, through: Time) -> Digest {
+        let parts = [(Part::Records, horizon.trimmed), (Part::Receipts, horizon.forgotten)];
+        Digest { through, left: parts.map(|(part, after)| (part, Stretch { after, through })), sum: 0 }
+    }
+
+    /// Returns the answer once there is one.
+    pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<Option<Oversee>> {
+        let (ledger, through) = (cx.ledger, self.through);
+        let answer = |digest| Ok(Some(Oversee::Digested { ledger, through, digest }));
+        let Some((part, left)) = self.left.iter_mut().find(|(_, left)| !left.is_empty()) else {
+            return answer(Some(self.sum));
+        };
+        (left.through, self.sum) = match replica.piece(*part, *left, cx)? {
+            Some(Piece::Records(read, entries)) => (read.after, add_hashes(self.sum, &entries)),
+            Some(Piece::Receipts(read, receipts)) => (read.after, add_hashes(self.sum, &receipts)),
+            None => return answer(None),
+        };
+        Ok(None)
+    }
+}
+
+fn add_hashes(sum: u64, items: &[impl Serialize]) -> u64 {
+    let hashes = items.iter().map(|item| xxh3_64(&postcard::to_stdvec(item).expect("entries serialize")));
+    hashes.fold(sum, u64::wrapping_add)
+}
+
+/// Checks that every ledger has three whole members, and that they hold the same.
+pub struct Auditor {
+    map: Map,
+    audits: Vec<Audit>,
+}
+
+#[derive(Default)]
+struct Audit {
+    epoch: Epoch,
+    descriptions: BTreeMap<NodeId, Description>,
+    /// Set once digests have been asked for.
+    through: Option<Time>,
+    digests: BTreeMap<NodeId, u64>,
+    tries: u32,
+    due: Moment,
+    finding: Option<Result<(), String>>,
+}
+
+impl Auditor {
+    pub fn new(map: Map) -> Auditor {
+        let audits = map.ledgers.iter().map(|epoch| Audit { epoch: epoch.clone(), ..Audit::default() }).collect();
+        Auditor { map, audits }
+    }
+
+    /// What is wrong, once every ledger has been looked at.
+    pub fn outcome(&self) -> Option<Vec<String>> {
+        let findings: Option<Vec<_>> = self.audits.iter().map(|audit| audit.finding.clone()).collect();
+        Some(findings?.into_iter().filter_map(Result::err).collect())
+    }
+
+    fn node_at(&self, peer: Peer) -> Option<NodeId> {
+        self.map.with_role(Role::Ledger).find(|&(_, address)| Peer::At(address) == peer).map(|(node, _)| node)
+    }
+}
+
+impl Audit {
+    fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.epoch.members.iter().map(|member| member.node)
+    }
+
+    fn ask(&self, question: Oversee, map: &Map, io: &mut dyn Io) {
+        for address in self.members().filter_map(|node| map.address(node, Role::Ledger)) {
+            io.send(Peer::At(address), question.clone().into());
+        }
+    }
+
+    fn poll(&mut self, ledger: LedgerId, map: &Map, io: &mut dyn Io) {
+        let now = io.now();
+        if self.digests.len() == 3 {
+            let agree = self.digests.values().min() == self.digests.values().max();
+            self.finding = Some(if agree { Ok(()) } else { Err(format!("the members of ledger {ledger} differ")) });
+        } else if self.descriptions.len() == 3 && self.through.is_none() {
+            let mut horizon = Horizon::default();
+            self.descriptions.values().for_each(|description| horizon.join(description.horizon));
+            let through = self.descriptions.values().map(|description| description.saved).min().unwrap_or_default();
+            self.ask(Oversee::Digest { ledger, horizon, through }, map, io);
+            (self.through, self.due) = (Some(through), now + DIGEST_PATIENCE);
+        } else if now >= self.due && self.tries < TRIES {
+            *self = Audit { epoch: self.epoch.clone(), tries: self.tries + 1, due: now + RETRY, ..Audit::default() };
+            self.ask(Oversee::Describe(ledger), map, io);
+        } else if now >= self.due {
+            let whole = if self.through.is_some() { self.digests.len() } else { self.descriptions.len() };
+            self.finding = Some(Err(format!("ledger {ledger} has {whole} of its 3 copies")));
+        }
+    }
+}
+
+impl Machine for Auditor {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let (Some(node), Message::Oversee(message)) = (self.node_at(from), message) else { return };
+        let (Oversee::Described { ledger, .. } | Oversee::Digested { ledger, .. }) = message else { return };
+        let Some(audit) = self.audits.get_mut(usize::from(ledger)) else { return };
+        match message {
+            Oversee::Described { description, .. } if description.epoch.number > audit.epoch.number => {
+                *audit = Audit { epoch: description.epoch, tries: audit.tries, ..Audit::default() };
+            }
+            Oversee::Described { description, .. } if description.whole && description.epoch == audit.epoch => {
+                audit.descriptions.insert(node, description);
+            }
+            Oversee::Digested { through, digest, .. } if audit.through == Some(through) => match digest {
+                Some(digest) => drop(audit.digests.insert(node, digest)),
+                None => audit.due = io.now() + RETRY,
+            },
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        let node = self.node_at(peer);
+        for audit in self.audits.iter_mut().filter(|audit| audit.members().any(|member| Some(member) == node)) {
+            audit.due = audit.due.min(io.now() + RETRY);
+        }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        for (ledger, audit) in (0..).zip(&mut self.audits).filter(|(_, audit)| audit.finding.is_none()) {
+            audit.poll(ledger, &self.map, io);
+        }
+        let unfinished = self.audits.iter().filter(|audit| audit.finding.is_none());
+        unfinished.map(|audit| audit.due).min().unwrap_or(Moment::NEVER)
+    }
+}

@@ -1,0 +1,50 @@
+use causal::{LedgerId, Time};
+use follow::Uplink;
+use wire::map::{Map, Member, NodeId, Role};
+use wire::message::replicate::{Replicate, Step};
+use wire::{Io, Moment, Peer};
+
+use crate::Tuning;
+use crate::clock::Clock;
+use crate::replica::Files;
+
+/// What a node's ledgers share, lent to one of them for the length of an event.
+pub struct Context<'a> {
+    pub ledger: LedgerId,
+    pub me: Member,
+    pub io: &'a mut dyn Io,
+    pub files: &'a mut Files,
+    pub clock: &'a mut Clock,
+    pub uplink: &'a Uplink,
+    pub map: &'a Map,
+    pub tuning: &'a Tuning,
+}
+
+impl Context<'_> {
+    pub fn now(&self) -> Moment {
+        self.io.now()
+    }
+
+    pub fn time(&self) -> Time {
+        self.clock.read(self.now())
+    }
+
+    pub fn hear(&mut self, time: Time) {
+        self.clock.hear(self.io.now(), time);
+    }
+
+    /// This node's own connection to another.
+    pub fn peer(&self, node: NodeId) -> Option<Peer> {
+        self.map.address(node, Role::Ledger).map(Peer::At)
+    }
+
+    pub fn send(&mut self, to: NodeId, step: Step) {
+        if let Some(peer) = self.peer(to) {
+            self.reply(peer, step);
+        }
+    }
+
+    pub fn reply(&mut self, to: Peer, step: Step) {
+        self.io.send(to, Replicate { ledger: self.ledger, from: self.me.node, step }.into());
+    }
+}

@@ -1,0 +1,94 @@
+//! Which attempt counts.
+//!
+//! Attempts are judged as a batch is put together, when nothing is in flight. So every earlier
+//! attempt is either saved, with a receipt, or in this same batch.
+
+use std::io;
+use std::sync::Arc;
+
+use causal::{Stamp, View, rules};
+use lattice::{Origin, Record};
+use wire::Table;
+use wire::message::append::{Attempt, Claim, Verdict};
+use wire::message::replicate::{Entry, Receipt};
+
+use crate::context::Context;
+use crate::replica::Replica;
+
+pub enum Ruling {
+    Accept,
+    /// It rests on what is saved already.
+    Now(Verdict),
+    /// It rests on an entry of this batch, and means nothing unless that is saved (rule 3).
+    OnceSaved(Verdict),
+}
+
+/// A batch in the making.
+#[derive(Default)]
+pub struct Docket {
+    pub entries: Vec<Arc<Entry>>,
+    pub bytes: usize,
+    claims: Table<u128, usize>,
+    guards: Table<u128, usize>,
+}
+
+impl Docket {
+    pub fn judge(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
+        let ruling = self.weigh(attempt, replica, cx)?;
+        Ok(match ruling {
+            _ if rules::holds(4) && !replica.has_all_receipts() => Ruling::Now(Verdict::NotNow),
+            Ruling::OnceSaved(verdict) if !rules::holds(3) => Ruling::Now(verdict),
+            ruling => ruling,
+        })
+    }
+
+    fn weigh(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
+        let Attempt { claim, guard, view, .. } = attempt;
+        if let Some(&index) = self.claims.get(&claim.key) {
+            return Ok(Ruling::OnceSaved(repeat(claim, self.entries[index].receipt())));
+        }
+        if let Some(receipt) = replica.receipts.of_claim(claim, cx.files)? {
+            return Ok(Ruling::Now(repeat(claim, receipt)));
+        }
+        let horizon = replica.marks().horizon;
+        if let Some(issued) = claim.issued {
+            let life = cx.map.settings.receipt_life;
+            match cx.clock.calendar(cx.now()) {
+                None => return Ok(Ruling::Now(Verdict::NotNow)),
+                Some(today) if claim.issued <= horizon.issued || issued + life < today => {
+                    return Ok(Ruling::Now(Verdict::KeyExpired));
+                }
+                // Forgetting its receipt would make keys look expired that are not.
+                Some(_) if issued > cx.time() + life / 2 => return Ok(Ruling::Now(Verdict::KeyFromFuture)),
+                Some(_) => {}
+            }
+        }
+
+        let Some(guard) = *guard else { return Ok(Ruling::Accept) };
+        if let Some(&index) = self.guards.get(&guard) {
+            return Ok(Ruling::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
+        }
+        Ok(match replica.receipts.of_guard(guard, view.snapshot(), cx.files)? {
+            Some(last) if !view.contains(Stamp::new(last.time, cx.ledger)) => Ruling::Now(Verdict::Behind(last.token)),
+            None if view.snapshot() < horizon.forgotten => Ruling::Now(Verdict::Behind(View::at(horizon.forgotten))),
+            _ => Ruling::Accept,
+        })
+    }
+
+    pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) {
+        let Attempt { claim, guard, view, writes, outcome, barrier } = attempt;
+        self.claims.insert(claim.key, self.entries.len());
+        self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
+        let record = Arc::new(Record { origin: Origin { stamp, view }, writes });
+        let entry = Entry { record, claim, guard, outcome, barrier };
+        self.bytes += entry.weight();
+        self.entries.push(Arc::new(entry));
+    }
+}
+
+fn repeat(claim: &Claim, first: Receipt) -> Verdict {
+    if claim.fingerprint != first.claim.fingerprint {
+        return Verdict::KeyReused;
+    }
+    Verdict::Earlier { outcome: first.outcome, token: first.token, barrier: first.barrier.then_some(first.time) }
+}

@@ -1,0 +1,262 @@
+//! A ledger's leader: it judges and stamps attempts, saves them a batch at a time, and closes time.
+//!
+//! One batch is in flight at once, and whatever arrives meanwhile makes up the next. Every batch
+//! also carries a **reservation**, a time a little ahead of the clock. The leader stamps and closes
+//! only within a reservation that all three members have synced, and the next epoch starts above
+//! it. So a leader that has been replaced, and does not know, still says nothing false.
+
+mod balancer;
+mod judge;
+mod publisher;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use balancer::Balancer;
+use causal::{Stamp, Time, rules};
+use judge::{Docket, Ruling};
+use lattice::Write;
+use publisher::Publisher;
+use wire::map::{Epoch, NodeId};
+use wire::message::append::{Append, Attempt, Verdict};
+use wire::message::replicate::{Batch, Health, Horizon, Marks, Step};
+use wire::{Moment, Peer};
+
+use crate::backup;
+use crate::clock::{Timings, on_tick};
+use crate::context::Context;
+use crate::placement::Trio;
+use crate::replica::Replica;
+
+/// Beyond this much waiting to be stamped, attempts are turned away.
+const QUEUE_BYTES: usize = 64 << 20;
+/// This many attempts share a sync well enough, and need not wait for more.
+const ENOUGH: usize = 32;
+/// The slowest that a working network and disk are taken to be.
+const BYTES_PER_MILLISECOND: u64 = 10_000;
+
+pub struct Leader {
+    epoch: Epoch,
+    queue: VecDeque<Submission>,
+    queued_bytes: usize,
+    round: Option<Round>,
+    last_began: Moment,
+    /// Attempts have been overlapping, so waiting a little is likely to gather more.
+    crowded: bool,
+    rounds: Timings,
+    /// The reservation that is on three disks.
+    reserved: Time,
+    pub closed: Time,
+    health: BTreeMap<NodeId, Health>,
+    pub publisher: Publisher,
+    pub balancer: Balancer,
+}
+
+/// Who is owed a verdict.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub peer: Peer,
+    pub id: u64,
+}
+
+impl Asker {
+    pub fn tell(self, verdict: Verdict, io: &mut dyn wire::Io) {
+        io.send(self.peer, Append::Verdict { id: self.id, verdict }.into());
+    }
+}
+
+struct Submission {
+    asker: Asker,
+    attempt: Attempt,
+    bytes: usize,
+}
+
+/// The batch in flight.
+struct Round {
+    first: Option<Time>,
+    bytes: usize,
+    /// The backups that have not synced it yet.
+    awaited: Vec<NodeId>,
+    verdicts: Vec<(Asker, Verdict)>,
+}
+
+/// What a leader's turn comes to.
+pub enum Turn {
+    Until(Moment),
+    Suspect(Vec<NodeId>),
+    Move(Trio),
+}
+
+impl Leader {
+    pub fn new(epoch: &Epoch, cx: &mut Context) -> Leader {
+        cx.hear(epoch.start);
+        for backup in &epoch.members[1..] {
+            cx.send(backup.node, Step::Epoch(epoch.clone()));
+        }
+        for other in cx.map.ledgers.iter().filter_map(|epoch| epoch.members.first()) {
+            if other.node != cx.me.node {
+                cx.send(other.node, Step::Clock(cx.time()));
+            }
+        }
+        Leader {
+            epoch: epoch.clone(),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            round: None,
+            last_began: cx.now(),
+            crowded: false,
+            rounds: Timings::default(),
+            reserved: epoch.start,
+            closed: epoch.start,
+            health: epoch.members.iter().map(|member| (member.node, Health::default())).collect(),
+            publisher: Publisher::default(),
+            balancer: Balancer::new(cx),
+        }
+    }
+
+    pub fn all_whole(&self) -> bool {
+        self.health.values().all(|health| health.whole)
+    }
+
+    pub fn typical_round(&self) -> Duration {
+        self.rounds.quickest()
+    }
+
+    pub fn submit(&mut self, asker: Asker, attempt: Arc<Attempt>, cx: &mut Context) {
+        if self.queued_bytes > QUEUE_BYTES || cx.files.is_swamped() {
+            return asker.tell(Verdict::NotNow, cx.io);
+        }
+        cx.hear(attempt.view.ceiling());
+        let bytes = 256 + attempt.outcome.weight() + attempt.writes.iter().map(Write::weight).sum::<usize>();
+        self.crowded |= self.round.as_ref().is_some_and(|round| round.first.is_some());
+        self.queued_bytes += bytes;
+        self.queue.push_back(Submission { asker, attempt: Arc::unwrap_or_clone(attempt), bytes });
+    }
+
+    pub fn synced(&mut self, backup: NodeId, health: Health, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+        self.health.insert(backup, health);
+        self.round.iter_mut().for_each(|round| round.awaited.retain(|&node| node != backup));
+        let Some(round) = self.round.take_if(|round| round.awaited.is_empty()) else { return Ok(()) };
+        self.rounds.add(cx.now().since(self.last_began));
+        self.reserved = replica.marks().reserved;
+        round.verdicts.into_iter().for_each(|(asker, verdict)| asker.tell(verdict, cx.io));
+        replica.mark_saved(replica.log.last, cx)
+    }
+
+    /// `patience` is how long a backup may take over a small batch.
+    pub fn poll(&mut self, patience: Duration, replica: &mut Replica, cx: &mut Context) -> io::Result<Turn> {
+        let tick = cx.map.settings.tick;
+        let time = cx.time();
+        self.close(time, tick);
+        let next_publication = self.publisher.poll(self.closed, replica, cx)?;
+
+        if let Some(round) = &self.round {
+            if cx.now() >= self.deadline(round, patience) {
+                return Ok(Turn::Suspect(round.awaited.clone()));
+            }
+        } else if let Some(trio) = self.balancer.poll(&self.epoch, &self.health, self.rounds.quickest(), cx) {
+            return Ok(Turn::Move(trio));
+        } else if cx.now() >= self.next_commit(cx) {
+            self.commit(replica, cx)?;
+        }
+
+        let next = self.round.as_ref().map_or_else(|| self.next_commit(cx), |round| self.deadline(round, patience));
+        Ok(Turn::Until(next.min(next_publication).min(cx.clock.when(on_tick(time, tick) + tick))))
+    }
+
+    fn close(&mut self, mut time: Time, tick: Duration) {
+        if rules::holds(1)
+            && let Some(first) = self.round.as_ref().and_then(|round| round.first)
+        {
+            time = time.min(Time(first.0 - 1));
+        }
+        if rules::holds(2) {
+            time = time.min(self.reserved);
+        }
+        self.closed = self.closed.max(on_tick(time, tick));
+    }
+
+    fn deadline(&self, round: &Round, patience: Duration) -> Moment {
+        self.last_began + patience + Duration::from_millis(round.bytes as u64 / BYTES_PER_MILLISECOND)
+    }
+
+    fn next_commit(&self, cx: &Context) -> Moment {
+        match self.queue.len() {
+            0 => self.next_renewal(cx),
+            1..ENOUGH if self.crowded && self.queued_bytes < cx.tuning.batch_bytes => self.last_began + cx.tuning.pace,
+            _ => Moment(0),
+        }
+    }
+
+    /// When a batch is due even if it is empty: as a heartbeat, or to renew the reservation.
+    fn next_renewal(&self, cx: &Context) -> Moment {
+        (self.last_began + backup::heartbeat(cx)).min(cx.clock.when(self.reserved - cx.tuning.reservation / 3))
+    }
+
+    fn commit(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+        self.crowded = self.queue.len() > 1;
+        let (docket, verdicts) = self.gather(replica, cx)?;
+        if docket.entries.is_empty() && cx.now() < self.next_renewal(cx) {
+            return Ok(());
+        }
+        self.last_began = cx.now();
+        let first = docket.entries.first().map(|entry| entry.time());
+        let (after, marks) = (replica.log.last, self.marks(replica, cx));
+        let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };
+
+        let awaited: Vec<NodeId> = self.epoch.members[1..].iter().map(|backup| backup.node).collect();
+        awaited.iter().for_each(|&backup| cx.send(backup, Step::Batch(batch.clone())));
+        self.round = Some(Round { first, bytes: docket.bytes, awaited, verdicts });
+        replica.append(&batch, cx)?;
+        self.health.insert(cx.me.node, replica.health(cx.files));
+        Ok(())
+    }
+
+    /// Judges and stamps what is waiting. Returns it with the verdicts that are due once it is saved.
+    fn gather(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<(Docket, Vec<(Asker, Verdict)>)> {
+        let (mut docket, mut verdicts) = (Docket::default(), Vec::new());
+        // The clock has heard the ceiling of every view in the queue, so these are above them all.
+        let mut time = cx.time().max(self.closed).max(replica.log.last);
+        while docket.bytes < cx.tuning.batch_bytes
+            && (time < self.reserved || !rules::holds(2))
+            && let Some(Submission { asker, attempt, bytes }) = self.queue.pop_front()
+        {
+            self.queued_bytes -= bytes;
+            match docket.judge(&attempt, replica, cx)? {
+                Ruling::Now(verdict) => asker.tell(verdict, cx.io),
+                Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
+                Ruling::Accept => {
+                    time.0 += 1;
+                    let stamp = Stamp::new(time, cx.ledger);
+                    docket.accept(attempt, stamp);
+                    verdicts.push((asker, Verdict::Saved(stamp)));
+                }
+            }
+        }
+        cx.hear(time);
+        Ok((docket, verdicts))
+    }
+
+    fn marks(&self, replica: &mut Replica, cx: &Context) -> Marks {
+        let Marks { saved, reserved, mut horizon } = replica.marks();
+        let settings = &cx.map.settings;
+        // Where commits are slow, a reservation must still have some time left once it is saved.
+        let wanted = cx.time() + cx.tuning.reservation + 2 * self.rounds.slowest();
+        let stored = if rules::holds(9) { cx.uplink.pulse().trim - cx.tuning.trim_slack } else { saved };
+        horizon.join(Horizon { trimmed: stored.min(saved), ..horizon });
+        if replica.has_all_receipts() {
+            replica.receipts.outlive(&mut horizon, settings.receipt_life, cx.now());
+        }
+        Marks { saved, reserved: reserved.max(on_tick(wanted, settings.tick) + settings.tick), horizon }
+    }
+
+    /// Sends away everyone who is waiting. What was in flight may count or not: a retry finds out.
+    pub fn resign(self, cx: &mut Context) {
+        let in_flight = self.round.into_iter().flat_map(|round| round.verdicts).map(|(asker, _)| asker);
+        let waiting = self.queue.into_iter().map(|submission| submission.asker);
+        in_flight.chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));
+        self.publisher.resign(cx);
+    }
+}

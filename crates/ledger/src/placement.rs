@@ -1,0 +1,146 @@
+//! Which nodes a ledger should be on. Nothing here bears on safety, but for the two zones.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causal::LedgerId;
+use wire::map::{Map, NodeId, Role};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Three members, the leader first.
+pub type Trio = [NodeId; 3];
+
+/// A disk that syncs in less than this is never called slow.
+pub const SLOW_SYNC: Duration = Duration::from_millis(15);
+
+/// The nodes whose disks are slow, and far slower than another's.
+pub fn slow(syncs: impl Iterator<Item = (NodeId, Duration)> + Clone) -> Vec<NodeId> {
+    let quickest = syncs.clone().map(|(_, sync)| sync).min().unwrap_or_default();
+    syncs.filter(|&(_, sync)| sync > SLOW_SYNC.max(5 * quickest)).map(|(node, _)| node).collect()
+}
+
+/// The ledger nodes as one ledger sees them.
+struct Nodes<'a> {
+    map: &'a Map,
+    ledger: LedgerId,
+    /// How many other ledgers each is a member of.
+    loads: BTreeMap<NodeId, usize>,
+}
+
+impl<'a> Nodes<'a> {
+    fn new(map: &'a Map, ledger: LedgerId) -> Nodes<'a> {
+        let mut loads: BTreeMap<_, _> = map.with_role(Role::Ledger).map(|(node, _)| (node, 0)).collect();
+        for (_, epoch) in (0..).zip(&map.ledgers).filter(|&(other, _): &(LedgerId, _)| other != ledger) {
+            for member in &epoch.members {
+                loads.entry(member.node).and_modify(|load| *load += 1);
+            }
+        }
+        Nodes { map, ledger, loads }
+    }
+
+    fn all(&self) -> impl Iterator<Item = NodeId> {
+        self.loads.keys().copied()
+    }
+
+    fn load(&self, node: NodeId) -> usize {
+        self.loads.get(&node).copied().unwrap_or(0)
+    }
+
+    fn zone(&self, node: NodeId) -> &'a str {
+        self.map.nodes.get(&node).map_or("", |node| &node.zone)
+    }
+
+    fn zones(&self, nodes: &[NodeId]) -> usize {
+        let is_first = |index: usize| nodes[..index].iter().all(|&other| self.zone(other) != self.zone(nodes[index]));
+        (0..nodes.len()).filter(|&index| is_first(index)).count()
+    }
+
+    fn draining(&self, node: NodeId) -> bool {
+        self.map.nodes.get(&node).is_none_or(|node| node.draining)
+    }
+
+    /// Lower is better. Ties fall differently for each ledger, so that ledgers which fail together
+    /// go different ways.
+    fn rank(&self, node: NodeId) -> (usize, u64) {
+        (self.load(node), xxh3_64_with_seed(&node.to_le_bytes(), self.ledger.into()))
+    }
+
+    fn by_zone(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<Vec<NodeId>> {
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        nodes.for_each(|node| zones.entry(self.zone(node)).or_default().push(node));
+        zones.into_values().collect()
+    }
+}
+
+/// The first members that every node would choose: ledgers are dealt out over zones and nodes.
+pub fn founders(map: &Map, ledger: LedgerId) -> Option<Trio> {
+    let nodes = Nodes::new(map, ledger);
+    let zones = nodes.by_zone(nodes.all().filter(|&node| !nodes.draining(node)));
+    let ledger = usize::from(ledger);
+    (!zones.is_empty()).then(|| {
+        std::array::from_fn(|place| {
+            let card = 3 * ledger + (ledger + place) % 3;
+            let zone = &zones[card % zones.len()];
+            zone[card / zones.len() % zone.len()]
+        })
+    })
+}
+
+/// The best `per_zone` nodes of each zone to ask whether they could join.
+pub fn candidates(map: &Map, ledger: LedgerId, per_zone: usize, unlikely: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    let nodes = Nodes::new(map, ledger);
+    let mut ranked: Vec<NodeId> = nodes.all().collect();
+    ranked.sort_by_cached_key(|&node| (unlikely(node), nodes.draining(node), nodes.rank(node)));
+    nodes.by_zone(ranked.into_iter()).into_iter().flat_map(|zone| zone.into_iter().take(per_zone)).collect()
+}
+
+/// Three of `available` in at least two zones, by `preference` (lower is better) before all else.
+pub fn choose<K: Ord>(
+    map: &Map,
+    ledger: LedgerId,
+    available: &[NodeId],
+    preference: impl Fn(NodeId) -> K,
+) -> Option<Trio> {
+    let nodes = Nodes::new(map, ledger);
+    let mut chosen = Vec::new();
+    for _ in 0..3 {
+        let zones_with = |node| nodes.zones(&[&chosen[..], &[node]].concat());
+        let others = available.iter().copied().filter(|node| !chosen.contains(node));
+        let best = others
+            .filter(|&node| chosen.len() < 2 || zones_with(node) >= 2)
+            .min_by_key(|&node| (preference(node), nodes.draining(node), Reverse(zones_with(node)), nodes.rank(node)))?;
+        chosen.push(best);
+    }
+    chosen.try_into().ok()
+}
+
+/// A better trio that differs by one member, or else by which of them leads.
+pub fn improve(
+    map: &Map,
+    ledger: LedgerId,
+    members: Trio,
+    slow: &[NodeId],
+    usable: impl Fn(NodeId) -> bool,
+) -> Option<Trio> {
+    let nodes = Nodes::new(map, ledger);
+    let unfit = |node| nodes.draining(node) || slow.contains(&node);
+    let cost = |trio: &Trio| {
+        let load: usize = trio.iter().map(|&node| nodes.load(node)).sum();
+        (trio.iter().filter(|&&node| unfit(node)).count(), Reverse(nodes.zones(trio)), load)
+    };
+    let newcomers = nodes.all().filter(|&node| !members.contains(&node) && !unfit(node) && usable(node));
+    let [leader, second, third] = members;
+    let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
+    let best = swaps.filter(|trio| nodes.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
+    if let Some(trio) = best.filter(|trio| cost(trio) < cost(&members)) {
+        return Some(trio);
+    }
+
+    let leads = |node| {
+        let led = (0..).zip(&map.ledgers).filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
+        led.filter(|&(other, _): &(LedgerId, _)| other != ledger).count()
+    };
+    let turns = [members, [second, third, leader], [third, leader, second]];
+    turns.into_iter().min_by_key(|trio| (unfit(trio[0]), leads(trio[0]))).filter(|trio| *trio != members)
+}

@@ -1,0 +1,241 @@
+//! From a sealed epoch to the next.
+//!
+//! There are no phases to restart. A sealed member keeps asking nodes where they stand, and acts on
+//! the answers that it has:
+//!
+//! 1. It must be **sure** that its log holds all that was saved.
+//! 2. It picks the best three nodes that are answering, and sends its tail to any that is short.
+//! 3. When all three have that synced, it proposes them.
+//!
+//! Within an epoch logs only grow, so an answer stays true however many others are doing the same.
+//! Founding a ledger is the same again, from an epoch zero that saved nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causal::{Time, rules};
+use wire::map::{Epoch, NodeId, Role};
+use wire::message::control::Change;
+use wire::message::replicate::{Standing, Step};
+use wire::{Moment, Peer};
+
+use crate::context::Context;
+use crate::placement::{self, Trio};
+use crate::replica::Replica;
+
+const SURVEY: Duration = Duration::from_millis(100);
+/// How long to wait for better answers, once there are enough.
+const GRACE: Duration = Duration::from_millis(60);
+/// Nodes of a new cluster start at slightly different times.
+const FOUNDING_GRACE: Duration = Duration::from_millis(500);
+/// After an operator's command, how long every node has to say what it holds.
+const LAST_CALL: Duration = Duration::from_secs(2);
+/// A node that has missed more epochs than this keeps only what it knew to be saved.
+const ENDS_KEPT: usize = 8;
+
+pub struct Recovery {
+    epoch: Epoch,
+    /// Until then another member is left to get on with it.
+    begins: Moment,
+    /// The members that a planned move is to.
+    wish: Option<Trio>,
+    answers: BTreeMap<NodeId, Answer>,
+    /// Asked, and not yet heard from.
+    awaited: BTreeSet<NodeId>,
+    /// Not worth waiting for, though an answer would still count.
+    suspects: BTreeSet<NodeId>,
+    sure: bool,
+    /// The highest reservation that anyone has.
+    reserved: Time,
+    /// When an operator said to go on regardless.
+    forced: Option<Moment>,
+    next_survey: Moment,
+    /// How many nodes of each zone are being asked.
+    breadth: usize,
+    chosen: Option<Trio>,
+    proposed: bool,
+}
+
+struct Answer {
+    standing: Standing,
+    heard: Moment,
+    /// When to send it the tail, or send it again.
+    next_tail: Moment,
+}
+
+impl Recovery {
+    pub fn new(epoch: &Epoch, begins: Moment, suspects: Vec<NodeId>, wish: Option<Trio>) -> Recovery {
+        Recovery {
+            epoch: epoch.clone(),
+            begins,
+            wish,
+            answers: BTreeMap::new(),
+            awaited: BTreeSet::new(),
+            suspects: suspects.into_iter().collect(),
+            sure: false,
+            reserved: epoch.start,
+            forced: None,
+            next_survey: begins,
+            breadth: 2,
+            chosen: None,
+            proposed: false,
+        }
+    }
+
+    pub fn force(&mut self, now: Moment) {
+        self.forced.get_or_insert(now);
+        self.breadth = usize::MAX;
+    }
+
+    pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
+        if standing.sealed && standing.epoch == self.epoch.number {
+            let next_tail = self.answers.get(&node).map_or(now, |earlier| earlier.next_tail);
+            self.answers.insert(node, Answer { standing, heard: now, next_tail });
+            self.awaited.remove(&node);
+            self.reserved = self.reserved.max(standing.reserved);
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, cx: &Context) {
+        self.answers.retain(|&node, _| cx.peer(node) != Some(peer));
+        self.awaited.retain(|&node| cx.peer(node) != Some(peer));
+    }
+
+    pub fn poll(&mut self, mine: Standing, replica: &Replica, cx: &mut Context) -> Moment {
+        let now = cx.now();
+        if now < self.begins {
+            return self.begins;
+        }
+        // The longer this takes, the slower a node may be and still count as answering.
+        let lately = cx.map.settings.suspect_after + (now.since(self.begins) / 4).min(Duration::from_secs(3));
+        self.answers.retain(|_, answer| now.since(answer.heard) < lately);
+        self.answered(cx.me.node, mine, now);
+        self.sure = self.sure || self.holds_all_that_was_saved(mine.last, now);
+        if now >= self.next_survey {
+            (self.next_survey, self.proposed) = (now + SURVEY, false);
+            if self.epoch.number == 0 && !self.is_founder(cx) {
+                return self.next_survey;
+            }
+            self.survey(cx);
+        }
+
+        let grace = self.begins + if self.epoch.number == 0 { FOUNDING_GRACE } else { GRACE };
+        if now < grace && !self.awaited.is_empty() {
+            return grace.min(self.next_survey);
+        }
+        // A stray change of mind would only send tails to more nodes.
+        if self.chosen.is_none_or(|trio| trio.iter().any(|node| !self.answers.contains_key(node))) {
+            (self.chosen, self.proposed) = (self.choose(cx).filter(|_| self.sure), false);
+        }
+        if let Some(trio) = self.chosen
+            && (self.send_tails(trio, lately, replica, cx) || !rules::holds(6))
+            && !std::mem::replace(&mut self.proposed, true)
+        {
+            self.propose(trio, mine.last, cx);
+        }
+        self.next_survey
+    }
+
+    /// The planned leader founds a ledger. Others step in one by one if it does not.
+    fn is_founder(&mut self, cx: &Context) -> bool {
+        self.wish = placement::founders(cx.map, cx.ledger);
+        let place = self.wish.iter().flatten().position(|&node| node == cx.me.node);
+        let place = place.map_or(3 + cx.me.node % 16, |place| place as u32);
+        cx.now() >= self.begins + 2 * FOUNDING_GRACE * place
+    }
+
+    /// Rule 7. Nothing is saved without all three members, so any one of them has it all, unless it
+    /// has stopped since: then its disk may be an old one, and it cannot tell.
+    fn holds_all_that_was_saved(&self, last: Time, now: Moment) -> bool {
+        let heard = || self.epoch.members.iter().filter_map(|was| Some((was, self.answers.get(&was.node)?.standing)));
+        let never_stopped = heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
+        // Failing that, the longest of all three is wrong only if all three disks are.
+        let longest_of_all = heard().filter(|(_, is)| is.last <= last).count() == self.epoch.members.len()
+            && heard().any(|(was, is)| is.member.disk == was.disk);
+        let longest_left = self.forced.is_some_and(|forced| now.since(forced) >= LAST_CALL)
+            && self.answers.values().all(|answer| answer.standing.last <= last);
+        self.epoch.number == 0 || never_stopped || longest_of_all || longest_left
+    }
+
+    fn survey(&mut self, cx: &mut Context) {
+        let down = &cx.uplink.pulse().down;
+        let unlikely = |node| down.contains(&node) || self.suspects.contains(&node);
+        let mut asked: BTreeSet<NodeId> = self.epoch.members.iter().map(|member| member.node).collect();
+        asked.extend(self.wish.iter().flatten().chain(self.chosen.iter().flatten()));
+        if self.chosen.is_none() && (self.sure || self.forced.is_some()) {
+            asked.extend(placement::candidates(cx.map, cx.ledger, self.breadth, unlikely));
+            self.breadth = self.breadth.saturating_add(1);
+        }
+        for node in asked {
+            if node != cx.me.node {
+                cx.send(node, Step::Seal { epoch: self.epoch.clone(), sure: self.sure });
+                if !self.answers.contains_key(&node) && !unlikely(node) {
+                    self.awaited.insert(node);
+                }
+            }
+        }
+    }
+
+    fn choose(&self, cx: &Context) -> Option<Trio> {
+        let available: Vec<NodeId> = self.answers.keys().copied().collect();
+        let slow = placement::slow(self.answers.iter().map(|(&node, answer)| (node, answer.standing.health.sync)));
+        placement::choose(cx.map, cx.ledger, &available, |node| {
+            let wished = self.wish.is_some_and(|wish| wish.contains(&node));
+            (!wished, slow.contains(&node), self.epoch.members.iter().all(|member| member.node != node))
+        })
+    }
+
+    /// Rule 6. Returns whether all three have the whole tail on their disks.
+    fn send_tails(&mut self, trio: Trio, retry: Duration, replica: &Replica, cx: &mut Context) -> bool {
+        let mut all_have_it = true;
+        for (&node, answer) in self.answers.iter_mut().filter(|(node, _)| trio.contains(node)) {
+            if answer.standing.last < replica.log.last {
+                all_have_it = false;
+                if cx.now() >= answer.next_tail && rules::holds(6) {
+                    answer.next_tail = cx.now() + retry;
+                    cx.send(node, Step::Tail(replica.tail(answer.standing.last)));
+                }
+            }
+        }
+        all_have_it
+    }
+
+    fn propose(&self, trio: Trio, last: Time, cx: &mut Context) {
+        let mut standings = trio.map(|node| self.answers[&node].standing);
+        // Only a whole member can lead at once. This node has just shown that it reaches the others.
+        let favourite = self.wish.map_or(cx.me.node, |wish| wish[0]);
+        standings.sort_by_key(|it| (it.last < last, !it.health.whole, it.member.node != favourite));
+        let members = standings.iter().map(|standing| standing.member).collect();
+        // After an operator's command, the true reservation may have been lost with the disks.
+        let guess = self.forced.map_or(Time::ZERO, |_| cx.time() + LAST_CALL);
+        let ends = [last].into_iter().chain(self.epoch.ends.iter().copied()).take(ENDS_KEPT).collect();
+        let epoch = Epoch { number: self.epoch.number + 1, members, start: self.reserved.max(guess), ends };
+        cx.uplink.propose(Change::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
+    }
+
+    /// Why this is taking so long, if it is.
+    pub fn waiting_for(&self, cx: &Context) -> Option<String> {
+        let ledger = cx.ledger;
+        if cx.now().since(self.begins) < Duration::from_secs(1) {
+            return None;
+        }
+        if self.chosen.is_some() {
+            return Some(format!("ledger {ledger} needs the registry, to record its new members"));
+        }
+        if self.sure {
+            let known = cx.map.with_role(Role::Ledger).count();
+            return Some(format!(
+                "ledger {ledger} needs three ledger nodes in two zones, and reaches {} of {known}; \
+                 start or join more",
+                self.answers.len()
+            ));
+        }
+        let silent = self.epoch.members.iter().filter(|member| !self.answers.contains_key(&member.node));
+        let silent: Vec<&str> = silent.map(|it| cx.map.nodes.get(&it.node).map_or("a removed node", |node| &node.name)).collect();
+        let lacking = if silent.is_empty() { "one of its disks".into() } else { silent.join(" and ") };
+        Some(format!(
+            "ledger {ledger} cannot be sure of its newest writes without {lacking}; if that is gone for \
+             good, `hence ledger recover {ledger}` goes on with what is left"
+        ))
+    }
+}

@@ -1,0 +1,253 @@
+//! A ledger's entries on one disk.
+//!
+//! The log is a sequence of batches, each of which names the entry that it follows. One that
+//! follows an earlier entry than the last cuts the log back; one that follows a later entry leaves
+//! a gap. Loading replays the same batches through the same code.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use causal::Time;
+use wire::message::replicate::{Batch, Entry, Marks, Stretch};
+
+use super::files::{Files, Kind, Name};
+use super::segments::Segments;
+use super::{above, gaps};
+use crate::context::Context;
+
+/// Small batches share an extent until it is this long, which keeps the index small.
+const EXTENT_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub struct Log {
+    /// Gaps aside, this log is a prefix of that epoch's leader's.
+    pub epoch: u64,
+    pub marks: Marks,
+    pub last: Time,
+    /// By the end of their stretch. They never overlap.
+    extents: BTreeMap<Time, Extent>,
+    segments: Segments,
+    /// Every entry after `recent_after`. That is all the unsaved ones, and some more.
+    recent: VecDeque<Arc<Entry>>,
+    recent_after: Time,
+    recent_bytes: usize,
+    /// Known to have no gap above the horizon.
+    complete: bool,
+}
+
+/// Where the entries of a stretch are.
+#[derive(Clone)]
+struct Extent {
+    stretch: Stretch,
+    file: Name,
+    bytes: Range<u64>,
+}
+
+impl Log {
+    pub fn load(names: &[Name], cx: &mut Context) -> io::Result<Log> {
+        let mut log = Log::default();
+        for &name in names.iter().filter(|name| name.kind != Kind::Receipts) {
+            let bytes = cx.files.read_whole(name)?;
+            let mut used = false;
+            for (range, batch) in batches(name, &bytes) {
+                if name.kind == Kind::Log {
+                    log.apply(&batch, name, range, cx.tuning.recent_bytes);
+                } else if !log.apply_copy(&batch, name, range) {
+                    break;
+                }
+                log.segments.note(name, &batch);
+                used = true;
+            }
+            if !used {
+                cx.files.remove(name);
+            }
+        }
+        Ok(log)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    /// Returns once the batch is synced.
+    pub fn append(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<()> {
+        let (file, bytes) = self.segments.write(batch, cx)?;
+        self.apply(batch, file, bytes, cx.tuning.recent_bytes);
+        Ok(())
+    }
+
+    fn apply(&mut self, batch: &Batch, file: Name, bytes: Range<u64>, recent_limit: usize) {
+        if batch.after > self.last {
+            // The gap may be a lost segment, and that may have cut off what was not yet saved.
+            self.cut(self.marks.saved);
+            self.recent.clear();
+            (self.recent_after, self.recent_bytes, self.complete) = (batch.after, 0, false);
+        } else if batch.after < self.last {
+            self.cut(batch.after);
+        }
+        self.epoch = batch.epoch;
+        self.last = batch.entries.last().map_or(batch.after, |entry| entry.time());
+        self.marks.saved = self.marks.saved.max(batch.marks.saved);
+        self.marks.reserved = self.marks.reserved.max(batch.marks.reserved);
+        self.marks.horizon.join(batch.marks.horizon);
+
+        let mut extent = Extent { stretch: Stretch { after: batch.after, through: self.last }, file, bytes };
+        if !extent.stretch.is_empty() {
+            if let Some(previous) = self.extents.last_entry().filter(|last| last.get().leads_into(&extent)) {
+                let previous = previous.remove();
+                (extent.stretch.after, extent.bytes.start) = (previous.stretch.after, previous.bytes.start);
+            }
+            self.extents.insert(self.last, extent);
+        }
+
+        self.recent_bytes += batch.entries.iter().map(|entry| entry.weight()).sum::<usize>();
+        self.recent.extend(batch.entries.iter().cloned());
+        while self.recent_bytes > recent_limit
+            && let Some(oldest) = self.recent.pop_front_if(|entry| entry.time() <= self.marks.saved)
+        {
+            (self.recent_after, self.recent_bytes) = (oldest.time(), self.recent_bytes - oldest.weight());
+        }
+    }
+
+    fn cut(&mut self, last: Time) {
+        let beyond = self.extents.split_off(&Time(last.0 + 1));
+        if let Some(mut extent) = beyond.into_values().next().filter(|extent| extent.stretch.after < last) {
+            extent.stretch.through = last;
+            self.extents.insert(last, extent);
+        }
+        while let Some(void) = self.recent.pop_back_if(|entry| entry.time() > last) {
+            self.recent_bytes -= void.weight();
+        }
+        self.recent_after = self.recent_after.min(last);
+    }
+
+    /// Takes saved entries that another node has sent, if they fit a gap.
+    pub fn fill(&mut self, stretch: Stretch, entries: Vec<Arc<Entry>>, cx: &mut Context) {
+        let marks = Marks { saved: stretch.through, ..Marks::default() };
+        let batch = Batch { epoch: self.epoch, after: stretch.after, entries, marks };
+        let (name, mut bytes) = (cx.files.new_name(cx.ledger, Kind::Copy), Vec::new());
+        name.frame(&batch, &mut bytes);
+        if self.apply_copy(&batch, name, 0..bytes.len() as u64) {
+            self.segments.note(name, &batch);
+            cx.files.put(name, bytes);
+        }
+    }
+
+    fn apply_copy(&mut self, batch: &Batch, file: Name, bytes: Range<u64>) -> bool {
+        let stretch = Stretch { after: batch.after, through: batch.marks.saved };
+        let fits = stretch.through <= self.marks.saved && self.held(stretch).next().is_none();
+        if fits {
+            self.extents.insert(stretch.through, Extent { stretch, file, bytes });
+        }
+        fits
+    }
+
+    /// The parts of `stretch` that this log holds, oldest first.
+    pub fn held(&self, stretch: Stretch) -> impl Iterator<Item = Stretch> {
+        let parts = self.extents.range(above(stretch.after)).map(move |(_, at)| at.stretch.within(stretch));
+        parts.take_while(|part| !part.is_empty())
+    }
+
+    /// The newest stretch that it ought to hold and does not.
+    pub fn gap(&mut self) -> Option<Stretch> {
+        if self.complete {
+            return None;
+        }
+        let needed = Stretch { after: self.marks.horizon.trimmed, through: self.marks.saved };
+        let gap = gaps(needed, self.held(needed)).pop();
+        self.complete = gap.is_none();
+        gap
+    }
+
+    /// The entries that are not known to be saved.
+    pub fn unsaved(&self) -> impl Iterator<Item = &Arc<Entry>> {
+        self.recent_from(self.marks.saved)
+    }
+
+    fn recent_from(&self, after: Time) -> impl Iterator<Item = &Arc<Entry>> {
+        self.recent.range(self.recent.partition_point(|entry| entry.time() <= after)..)
+    }
+
+    /// Reads the start of `stretch`, as far as a gap or about `limit` bytes. Returns the entries
+    /// and the time that they are complete through.
+    pub fn read(&mut self, stretch: Stretch, limit: usize, files: &mut Files) -> io::Result<(Vec<Arc<Entry>>, Time)> {
+        let (mut entries, mut bytes, mut reached) = (Vec::new(), 0, stretch.after);
+        while reached < stretch.through.min(self.recent_after) {
+            let next = self.extents.range(above(reached)).next().map(|(_, extent)| extent.clone());
+            let Some(extent) = next.filter(|extent| extent.stretch.after <= reached && bytes < limit) else {
+                return Ok((entries, reached));
+            };
+            let Some(found) = extent.read(files)? else {
+                tracing::warn!("{} is damaged; its records will be copied from another node", extent.file);
+                self.extents.remove(&extent.stretch.through);
+                self.complete = false;
+                return Ok((entries, reached));
+            };
+            let wanted = extent.stretch.within(Stretch { after: reached, ..stretch });
+            entries.extend(found.into_iter().filter(|entry| wanted.contains(entry.time())));
+            (bytes, reached) = (bytes + extent.length(), wanted.through);
+        }
+        for entry in self.recent_from(reached).take_while(|entry| entry.time() <= stretch.through) {
+            if bytes >= limit {
+                return Ok((entries, reached));
+            }
+            (bytes, reached) = (bytes + entry.weight(), entry.time());
+            entries.push(entry.clone());
+        }
+        Ok((entries, stretch.through))
+    }
+
+    /// The end of `stretch`, back to a gap or about `limit` bytes.
+    pub fn newest_of(&self, stretch: Stretch, limit: usize) -> Stretch {
+        let (mut after, mut bytes) = (stretch.through, 0);
+        while after > stretch.after
+            && bytes < limit
+            && let Some((_, extent)) = self.extents.range(after..).next()
+            && extent.stretch.contains(after)
+        {
+            (after, bytes) = (extent.stretch.after, bytes + extent.length());
+        }
+        stretch.within(Stretch { after, ..stretch })
+    }
+
+    pub fn trim(&mut self, through: Time, files: &mut Files) {
+        let removed = self.segments.trim(through, files);
+        if !removed.is_empty() {
+            self.extents.retain(|_, extent| removed.binary_search(&extent.file).is_err());
+        }
+    }
+
+    pub fn discard(self, files: &mut Files) {
+        self.segments.discard(files);
+    }
+}
+
+impl Extent {
+    fn length(&self) -> usize {
+        (self.bytes.end - self.bytes.start) as usize
+    }
+
+    fn leads_into(&self, next: &Extent) -> bool {
+        // A cut is a batch of its own, so bytes that adjoin hold no void entries between them.
+        self.file == next.file
+            && self.bytes.end == next.bytes.start
+            && self.stretch.through == next.stretch.after
+            && next.bytes.end - self.bytes.start <= EXTENT_BYTES
+    }
+
+    /// `None` if the bytes are not as they were written.
+    fn read(&self, files: &mut Files) -> io::Result<Option<Vec<Arc<Entry>>>> {
+        let (mut entries, mut end) = (Vec::new(), 0);
+        for (range, batch) in batches(self.file, &files.read(self.file, self.bytes.clone())?) {
+            entries.extend(batch.entries);
+            end = range.end as usize;
+        }
+        Ok((end == self.length()).then_some(entries))
+    }
+}
+
+fn batches(name: Name, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Batch)> {
+    name.frames(bytes).map_while(|(range, body)| Some((range, postcard::from_bytes(body).ok()?)))
+}

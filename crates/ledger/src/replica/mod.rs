@@ -1,0 +1,191 @@
+//! What one node keeps of one ledger: a log of recent entries, and the receipts of older ones.
+//!
+//! Either may have gaps. A replica that has none above the horizon is **whole**.
+
+mod files;
+mod log;
+mod receipts;
+mod segments;
+mod table;
+
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, rules};
+pub use files::{Files, Name};
+use files::Ticket;
+use lattice::Record;
+use log::Log;
+use receipts::Receipts;
+use wire::Moment;
+use wire::map::Epoch;
+use wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
+
+use crate::context::Context;
+
+const TIDY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Replica {
+    pub log: Log,
+    pub receipts: Receipts,
+    /// The chore that writes the last piece that was copied here.
+    last_copy: Ticket,
+    next_tidy: Moment,
+}
+
+impl Replica {
+    pub fn load(names: &[Name], cx: &mut Context) -> io::Result<Replica> {
+        let log = Log::load(names, cx)?;
+        let Marks { saved, horizon, .. } = log.marks;
+        let mut replica = Replica { receipts: Receipts::load(names, saved, cx)?, log, ..Replica::default() };
+        let needed = Stretch { after: horizon.forgotten, through: saved };
+        for gap in gaps(needed, replica.receipts.held(needed)) {
+            replica.take_receipts(gap, cx)?;
+        }
+        replica.receipts.skip_to(saved, cx);
+        Ok(replica)
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.log.marks
+    }
+
+    /// Returns once the batch is synced.
+    pub fn append(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<()> {
+        self.log.append(batch, cx)?;
+        self.mark_saved(batch.marks.saved, cx)?;
+        // Files go only now, when the marks that excuse them are on disk.
+        if cx.now() >= self.next_tidy {
+            self.next_tidy = cx.now() + TIDY;
+            let Horizon { trimmed, forgotten, .. } = batch.marks.horizon;
+            let in_tables = if rules::holds(4) { self.receipts.open().after } else { Time::MAX };
+            self.log.trim(trimmed.min(in_tables), cx.files);
+            self.receipts.forget(forgotten, cx);
+        }
+        Ok(())
+    }
+
+    pub fn mark_saved(&mut self, saved: Time, cx: &mut Context) -> io::Result<()> {
+        let saved = self.log.marks.saved.max(saved);
+        self.log.marks.saved = saved;
+        self.take_receipts(Stretch { after: self.receipts.open().through, through: saved }, cx)?;
+        self.receipts.skip_to(saved, cx);
+        Ok(())
+    }
+
+    /// Makes receipts of whatever the log holds of a saved stretch.
+    fn take_receipts(&mut self, stretch: Stretch, cx: &mut Context) -> io::Result<()> {
+        for held in self.log.held(stretch).collect::<Vec<_>>() {
+            let (entries, through) = self.log.read(held, usize::MAX, cx.files)?;
+            self.receipts.add(Stretch { through, ..held }, &entries, cx);
+        }
+        Ok(())
+    }
+
+    /// Cuts the log where its own epoch ended. What remains was saved, and is a prefix of `epoch`'s.
+    pub fn enter(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
+        let ends = epoch.ends.get(..(epoch.number - self.log.epoch) as usize);
+        let end = ends.map_or(Some(self.marks().saved), |ends| ends.iter().copied().min());
+        let Some(end) = end else { return Ok(()) };
+        if end < self.marks().saved {
+            tracing::warn!("ledger {} was recovered without this node's copy, which must go", cx.ledger);
+            self.discard(cx.files);
+        }
+        if self.log.is_empty() {
+            self.log.epoch = epoch.number;
+            return Ok(());
+        }
+        let last = end.min(self.log.last);
+        let marks = Marks { saved: last, ..self.marks() };
+        self.append(&Batch { epoch: epoch.number, after: last, entries: Vec::new(), marks }, cx)
+    }
+
+    /// What a log that ends at `last` needs in order to end like this one. Saved entries are left
+    /// out: they can be copied later.
+    pub fn tail(&self, last: Time) -> Batch {
+        let entries = self.log.unsaved().filter(|entry| entry.time() > last).cloned().collect();
+        Batch { epoch: self.log.epoch, after: last.max(self.marks().saved), entries, marks: self.marks() }
+    }
+
+    /// Adds whatever is new in another member's tail. Both are prefixes of one log.
+    pub fn extend(&mut self, mut tail: Batch, cx: &mut Context) -> io::Result<()> {
+        let last = self.log.last;
+        tail.entries.retain(|entry| entry.time() > last);
+        tail.after = tail.after.max(last);
+        // A gap may only be among saved entries. This tail was meant for an earlier life of the log.
+        if tail.after > last.max(tail.marks.saved) {
+            return Ok(());
+        }
+        tail.marks.horizon.join(self.marks().horizon);
+        self.append(&tail, cx)
+    }
+
+    pub fn fetch(&mut self, stamp: Stamp, files: &mut Files) -> io::Result<Option<Arc<Record>>> {
+        let moment = Stretch { after: Time(stamp.time().0.saturating_sub(1)), through: stamp.time() };
+        Ok(self.log.read(moment, usize::MAX, files)?.0.pop().map(|entry| entry.record.clone()))
+    }
+
+    pub fn has_all_receipts(&mut self) -> bool {
+        self.receipts.gap(self.log.marks.horizon.forgotten).is_none()
+    }
+
+    /// What to copy next. Records come first: there are fewer, and followers may be waiting.
+    pub fn gap(&mut self) -> Option<(Part, Stretch)> {
+        let records = self.log.gap().map(|gap| (Part::Records, gap));
+        records.or_else(|| Some((Part::Receipts, self.receipts.gap(self.log.marks.horizon.forgotten)?)))
+    }
+
+    pub fn is_writing_a_copy(&self, files: &Files) -> bool {
+        !files.is_done(self.last_copy)
+    }
+
+    pub fn health(&mut self, files: &Files) -> Health {
+        Health { whole: self.gap().is_none() && !self.is_writing_a_copy(files), sync: files.syncs.quickest() }
+    }
+
+    /// The newest piece of a stretch, if this replica holds it and knows that it was saved.
+    pub fn piece(&mut self, part: Part, stretch: Stretch, cx: &mut Context) -> io::Result<Option<Piece>> {
+        if stretch.is_empty() || stretch.through > self.marks().saved {
+            return Ok(None);
+        }
+        if part == Part::Receipts {
+            let found = self.receipts.newest_of(stretch, cx.files)?;
+            return Ok(found.map(|(stretch, receipts)| Piece::Receipts(stretch, receipts)));
+        }
+        let newest = self.log.newest_of(stretch, cx.tuning.batch_bytes);
+        let (entries, reached) = self.log.read(newest, usize::MAX, cx.files)?;
+        Ok((!newest.is_empty() && reached == newest.through).then_some(Piece::Records(newest, entries)))
+    }
+
+    pub fn fill(&mut self, piece: Piece, cx: &mut Context) {
+        match piece {
+            Piece::Records(stretch, entries) => self.log.fill(stretch, entries, cx),
+            Piece::Receipts(stretch, receipts) => self.receipts.fill(stretch, &receipts, cx),
+        }
+        self.last_copy = cx.files.last_ticket();
+    }
+
+    pub fn discard(&mut self, files: &mut Files) {
+        let Replica { log, receipts, .. } = std::mem::take(self);
+        self.log.epoch = log.epoch;
+        log.discard(files);
+        receipts.discard(files);
+    }
+}
+
+fn above(time: Time) -> (Bound<Time>, Bound<Time>) {
+    (Bound::Excluded(time), Bound::Unbounded)
+}
+
+/// What is left of `needed` without `held`, which are in order and within it.
+fn gaps(needed: Stretch, held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
+    let mut after = needed.after;
+    let end = Stretch { after: needed.through, ..needed };
+    let between = held.chain([end]).map(|next| {
+        Stretch { after: std::mem::replace(&mut after, next.through), through: next.after }
+    });
+    between.filter(|gap| !gap.is_empty()).collect()
+}

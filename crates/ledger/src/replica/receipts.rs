@@ -1,0 +1,212 @@
+//! What a ledger remembers of each saved attempt, long after its record has been trimmed.
+//!
+//! New receipts gather in memory, and go to disk a [`Table`] at a time. Until then the log is their
+//! only copy, so it is not trimmed past them (rule 4). Tables are never merged: they are in time
+//! order, and the oldest is simply removed when its life is over.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use wire::Moment;
+use wire::message::append::Claim;
+use wire::message::replicate::{Entry, Horizon, Receipt, Stretch};
+
+use super::files::{Files, Kind, Name};
+use super::table::{Hashed, Summary, Table};
+use super::{above, gaps};
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct Receipts {
+    /// By the end of their stretch. They never overlap.
+    tables: BTreeMap<Time, Table>,
+    open: Open,
+    /// Known to have no gap above the horizon.
+    complete: bool,
+}
+
+/// The receipts that are not in a table yet.
+#[derive(Default)]
+struct Open {
+    stretch: Stretch,
+    receipts: Vec<Receipt>,
+    /// From a claim's key, and from a guard, to its newest receipt.
+    claims: wire::Table<u128, usize>,
+    guards: wire::Table<u128, usize>,
+    bytes: usize,
+    /// How much of the log they keep from being trimmed.
+    log_bytes: u64,
+    since: Option<Moment>,
+}
+
+impl Receipts {
+    pub fn load(names: &[Name], saved: Time, cx: &mut Context) -> io::Result<Receipts> {
+        let mut receipts = Receipts::default();
+        for &name in names.iter().filter(|name| name.kind == Kind::Receipts) {
+            match Table::load(name, cx)?.filter(|table| receipts.fits(table.summary.stretch, saved)) {
+                Some(table) => receipts.insert(table),
+                None => cx.files.remove(name),
+            }
+        }
+        Ok(receipts)
+    }
+
+    fn insert(&mut self, table: Table) {
+        self.tables.insert(table.summary.stretch.through, table);
+    }
+
+    fn fits(&self, stretch: Stretch, limit: Time) -> bool {
+        stretch.through <= limit && self.held(stretch).next().is_none()
+    }
+
+    /// The parts of `stretch` that it holds, oldest first.
+    pub fn held(&self, stretch: Stretch) -> impl Iterator<Item = Stretch> {
+        let tables = self.tables.range(above(stretch.after)).map(|(_, table)| table.summary.stretch);
+        tables.chain([self.open.stretch]).map(move |held| held.within(stretch)).filter(|part| !part.is_empty())
+    }
+
+    /// The stretch whose receipts are in memory alone.
+    pub fn open(&self) -> Stretch {
+        self.open.stretch
+    }
+
+    /// The newest stretch that it ought to hold and does not.
+    pub fn gap(&mut self, forgotten: Time) -> Option<Stretch> {
+        if self.complete {
+            return None;
+        }
+        let needed = Stretch { after: forgotten, through: self.open.stretch.through };
+        let gap = gaps(needed, self.held(needed)).pop();
+        self.complete = gap.is_none();
+        gap
+    }
+
+    /// Takes the receipts of all the entries that were saved in a stretch.
+    pub fn add(&mut self, stretch: Stretch, entries: &[Arc<Entry>], cx: &mut Context) {
+        self.skip_to(stretch.after, cx);
+        let open = &mut self.open;
+        open.stretch.through = stretch.through;
+        open.since.get_or_insert_with(|| cx.now());
+        for entry in entries {
+            let receipt = entry.receipt();
+            open.claims.insert(receipt.claim.key, open.receipts.len());
+            open.guards.extend(receipt.guard.map(|guard| (guard, open.receipts.len())));
+            open.bytes += receipt.weight();
+            open.log_bytes += entry.weight() as u64;
+            open.receipts.push(receipt);
+        }
+        if open.bytes >= cx.tuning.table_bytes || open.log_bytes >= 2 * cx.tuning.segment_bytes {
+            self.close(cx);
+        }
+    }
+
+    /// Goes on from `time`, leaving a gap if it has not got that far.
+    pub fn skip_to(&mut self, time: Time, cx: &mut Context) {
+        if time != self.open.stretch.through {
+            self.close(cx);
+            (self.open.stretch, self.complete) = (Stretch { after: time, through: time }, false);
+        }
+    }
+
+    fn close(&mut self, cx: &mut Context) {
+        let Open { stretch, receipts, .. } = std::mem::take(&mut self.open);
+        self.open.stretch = Stretch { after: stretch.through, ..stretch };
+        self.fill(stretch, &receipts, cx);
+    }
+
+    /// Makes a table of the receipts of a stretch, if that fits a gap.
+    pub fn fill(&mut self, stretch: Stretch, receipts: &[Receipt], cx: &mut Context) {
+        if !stretch.is_empty() && self.fits(stretch, self.open.stretch.after) {
+            self.insert(Table::write(stretch, receipts, cx));
+        }
+    }
+
+    /// A search may find a table damaged and drop it: ask for the `gap` before believing this.
+    pub fn of_claim(&mut self, claim: &Claim, files: &mut Files) -> io::Result<Option<Receipt>> {
+        if let Some(&index) = self.open.claims.get(&claim.key) {
+            return Ok(Some(self.open.receipts[index].clone()));
+        }
+        let could_hold = |table: &Summary| claim.issued <= table.issued;
+        self.search(claim.key, Time::ZERO, could_hold, |receipt| receipt.claim.key == claim.key, files)
+    }
+
+    /// The last write under a guard. It may be left out if it is not after `after`.
+    pub fn of_guard(&mut self, guard: u128, after: Time, files: &mut Files) -> io::Result<Option<Receipt>> {
+        if let Some(&index) = self.open.guards.get(&guard) {
+            return Ok(Some(self.open.receipts[index].clone()));
+        }
+        self.search(guard, after, |_| true, |receipt| receipt.guard == Some(guard), files)
+    }
+
+    fn search(
+        &mut self,
+        key: u128,
+        after: Time,
+        could_hold: impl Fn(&Summary) -> bool,
+        is_it: impl Fn(&Receipt) -> bool,
+        files: &mut Files,
+    ) -> io::Result<Option<Receipt>> {
+        let key = Hashed::new(key);
+        let newest_first = self.tables.range(above(after)).rev();
+        for (&end, table) in newest_first.filter(|(_, table)| could_hold(&table.summary) && table.may_hold(key)) {
+            let Some(block) = table.block(key, files)? else {
+                self.drop_damaged(end, files);
+                return Ok(None);
+            };
+            if let Some(receipt) = block.into_iter().rfind(&is_it) {
+                return Ok(Some(receipt));
+            }
+        }
+        Ok(None)
+    }
+
+    fn drop_damaged(&mut self, end: Time, files: &mut Files) {
+        if let Some(table) = self.tables.remove(&end) {
+            tracing::warn!("{} is damaged; its receipts will be copied from another node", table.name);
+            files.remove(table.name);
+            self.complete = false;
+        }
+    }
+
+    /// The end of `stretch`, as far back as one table goes.
+    pub fn newest_of(&mut self, stretch: Stretch, files: &mut Files) -> io::Result<Option<(Stretch, Vec<Receipt>)>> {
+        let (held, mut receipts) = match self.tables.range(stretch.through..).next() {
+            _ if self.open.stretch.contains(stretch.through) => (self.open.stretch, self.open.receipts.clone()),
+            Some((&end, table)) if table.summary.stretch.contains(stretch.through) => match table.all(files)? {
+                Some(receipts) => (table.summary.stretch, receipts),
+                None => {
+                    self.drop_damaged(end, files);
+                    return Ok(None);
+                }
+            },
+            _ => return Ok(None),
+        };
+        receipts.retain(|receipt| stretch.contains(receipt.time));
+        Ok(Some((held.within(stretch), receipts)))
+    }
+
+    /// Moves `horizon` past the oldest tables, if they have been held for `life`.
+    pub fn outlive(&self, horizon: &mut Horizon, life: Duration, now: Moment) {
+        let tables = self.tables.range(above(horizon.forgotten)).map(|(_, table)| table);
+        for Table { summary, .. } in tables.take_while(|table| now.since(table.held_since) >= life) {
+            horizon.join(Horizon { forgotten: summary.stretch.through, issued: summary.issued, ..*horizon });
+        }
+    }
+
+    pub fn forget(&mut self, through: Time, cx: &mut Context) {
+        while let Some(oldest) = self.tables.first_entry().filter(|oldest| *oldest.key() <= through) {
+            cx.files.remove(oldest.remove().name);
+        }
+        // On a quiet ledger too, receipts must reach a table if they are ever to expire.
+        if self.open.since.is_some_and(|since| cx.now().since(since) > cx.map.settings.receipt_life / 8) {
+            self.close(cx);
+        }
+    }
+
+    pub fn discard(self, files: &mut Files) {
+        self.tables.into_values().for_each(|table| files.remove(table.name));
+    }
+}

@@ -1,0 +1,87 @@
+//! The files of one log: which is being written, which comes next, and which can go.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use causal::Time;
+use wire::message::replicate::Batch;
+
+use super::files::{Files, Kind, Name, Ticket};
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct Segments {
+    /// Every file that holds batches, and the newest entry in it.
+    newest: BTreeMap<Name, Time>,
+    /// A process never adds to a segment that it found: that may end in a torn frame.
+    active: Option<Active>,
+    next: Option<(Name, Ticket)>,
+    /// A trimmed segment, kept to be made into a later one.
+    spare: Option<Name>,
+    buffer: Vec<u8>,
+}
+
+struct Active {
+    name: Name,
+    length: u64,
+    /// It grows past this if the next is not ready: a commit never waits for a chore.
+    capacity: u64,
+}
+
+impl Segments {
+    pub fn is_empty(&self) -> bool {
+        self.newest.is_empty()
+    }
+
+    pub fn note(&mut self, name: Name, batch: &Batch) {
+        let newest = self.newest.entry(name).or_default();
+        *newest = batch.entries.last().map_or(*newest, |entry| entry.time().max(*newest));
+    }
+
+    /// Writes and syncs a batch, and says where it went.
+    pub fn write(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<(Name, Range<u64>)> {
+        let capacity = cx.tuning.segment_bytes;
+        if self.active.as_ref().is_some_and(|active| active.length >= active.capacity)
+            && let Some((name, _)) = self.next.take_if(|(_, ticket)| cx.files.is_done(*ticket))
+        {
+            self.active = Some(Active { name, length: 0, capacity });
+        }
+        let active = self.active.get_or_insert_with(|| {
+            Active { name: cx.files.new_name(cx.ledger, Kind::Log), length: 0, capacity: 0 }
+        });
+
+        self.buffer.clear();
+        self.buffer.shrink_to(2 * cx.tuning.batch_bytes);
+        active.name.frame(batch, &mut self.buffer);
+        let (name, start) = (active.name, active.length);
+        cx.files.commit(name, start, &self.buffer, cx.io)?;
+        active.length += self.buffer.len() as u64;
+
+        if self.next.is_none() && active.length >= active.capacity / 2 {
+            let name = cx.files.new_name(cx.ledger, Kind::Log);
+            self.next = Some((name, cx.files.prepare(name, capacity, self.spare.take())));
+        }
+        let end = active.length;
+        self.note(name, batch);
+        Ok((name, start..end))
+    }
+
+    /// Gives up the files that hold nothing after `through`, and returns their names.
+    pub fn trim(&mut self, through: Time, files: &mut Files) -> Vec<Name> {
+        // Until something has been written, one of the old segments holds the only marks.
+        let Some(active) = &self.active else { return Vec::new() };
+        let done = self.newest.extract_if(.., |name, newest| *newest <= through && *name != active.name);
+        let done: Vec<Name> = done.map(|(name, _)| name).collect();
+        for &name in &done {
+            let unwanted = if name.kind == Kind::Log { self.spare.replace(name) } else { Some(name) };
+            unwanted.into_iter().for_each(|name| files.remove(name));
+        }
+        done
+    }
+
+    pub fn discard(self, files: &mut Files) {
+        let names = self.spare.into_iter().chain(self.newest.into_keys());
+        names.chain(self.next.map(|(name, _)| name)).for_each(|name| files.remove(name));
+    }
+}

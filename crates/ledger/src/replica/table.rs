@@ -1,0 +1,127 @@
+//! The receipts of one stretch, in a file that never changes.
+//!
+//! It is a hash table of small blocks, followed by a summary. Only the summary stays in memory:
+//! where the blocks start, and a Bloom filter of two bytes a key.
+
+use std::io;
+
+use causal::Time;
+use serde::{Deserialize, Serialize};
+use wire::Moment;
+use wire::message::replicate::{Receipt, Stretch};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::files::{Files, Kind, Name};
+use crate::context::Context;
+
+const BLOCK_BYTES: usize = 4096;
+/// Large writes leave many tables with few receipts each, and every one of them is probed.
+const LEAST_FILTER_WORDS: usize = 64;
+
+pub struct Table {
+    pub name: Name,
+    /// Ages go by the monotonic clock, which no one can set. A restart makes them start again.
+    pub held_since: Moment,
+    pub summary: Summary,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub stretch: Stretch,
+    /// The newest time in any UUIDv7 key here. Fresh keys are newer, and skip the table.
+    pub issued: Option<Time>,
+    /// Where each block starts, and the last one ends.
+    offsets: Vec<u64>,
+    filter: Vec<u64>,
+}
+
+/// A claim's key or a guard, mixed: a receipt is filed under both.
+#[derive(Clone, Copy)]
+pub struct Hashed(u128);
+
+impl Hashed {
+    pub fn new(key: u128) -> Hashed {
+        Hashed(xxh3_128(&key.to_le_bytes()))
+    }
+
+    fn block(self, blocks: usize) -> usize {
+        (self.0 % blocks as u128) as usize
+    }
+
+    /// Five bits in each of two words: one false hit in about a thousand, and mostly one cache miss.
+    fn filter_bits(self, words: usize) -> [(usize, u64); 2] {
+        [self.0 as u64, (self.0 >> 64) as u64].map(|half| {
+            let word = ((half >> 32) * words as u64) >> 32;
+            (word as usize, (0..5).fold(0, |bits, draw| bits | 1 << (half >> (6 * draw) & 63)))
+        })
+    }
+}
+
+impl Table {
+    /// `receipts` come oldest first.
+    pub fn write(stretch: Stretch, receipts: &[Receipt], cx: &mut Context) -> Table {
+        let weight: usize = receipts.iter().map(Receipt::weight).sum();
+        let mut blocks = vec![Vec::<&Receipt>::new(); (weight / BLOCK_BYTES).min(receipts.len()) + 1];
+        let keys = receipts.iter().map(|receipt| 1 + usize::from(receipt.guard.is_some())).sum::<usize>();
+        let mut filter = vec![0; (keys / 4).max(LEAST_FILTER_WORDS)];
+        for receipt in receipts {
+            for key in [receipt.claim.key].into_iter().chain(receipt.guard).map(Hashed::new) {
+                key.filter_bits(filter.len()).into_iter().for_each(|(word, bits)| filter[word] |= bits);
+                let place = key.block(blocks.len());
+                if blocks[place].last().is_none_or(|last| last.time != receipt.time) {
+                    blocks[place].push(receipt);
+                }
+            }
+        }
+
+        let name = cx.files.new_name(cx.ledger, Kind::Receipts);
+        let (mut bytes, mut offsets) = (Vec::with_capacity(weight), vec![0]);
+        for block in &blocks {
+            name.frame(block, &mut bytes);
+            offsets.push(bytes.len() as u64);
+        }
+        let issued = receipts.iter().filter_map(|receipt| receipt.claim.issued).max();
+        let summary = Summary { stretch, issued, offsets, filter };
+        name.frame(&summary, &mut bytes);
+        // A last, empty frame: a file that ends with it was written to the end.
+        name.frame(&(), &mut bytes);
+        cx.files.put(name, bytes);
+        Table { name, held_since: cx.now(), summary }
+    }
+
+    /// `None` if any of the file is torn or damaged.
+    pub fn load(name: Name, cx: &mut Context) -> io::Result<Option<Table>> {
+        let bytes = cx.files.read_whole(name)?;
+        let frames: Vec<&[u8]> = name.frames(&bytes).map(|(_, body)| body).collect();
+        let [.., summary, []] = frames[..] else { return Ok(None) };
+        Ok(postcard::from_bytes(summary).ok().map(|summary| Table { name, held_since: cx.now(), summary }))
+    }
+
+    pub fn may_hold(&self, key: Hashed) -> bool {
+        let filter = &self.summary.filter;
+        key.filter_bits(filter.len()).into_iter().all(|(word, bits)| filter[word] & bits == bits)
+    }
+
+    /// The receipts filed under `key` and some others, oldest first. `None` if they are damaged.
+    pub fn block(&self, key: Hashed, files: &mut Files) -> io::Result<Option<Vec<Receipt>>> {
+        let block = key.block(self.summary.offsets.len() - 1);
+        self.read(&self.summary.offsets[block..=block + 1], files)
+    }
+
+    /// Every receipt, oldest first. `None` if any is damaged.
+    pub fn all(&self, files: &mut Files) -> io::Result<Option<Vec<Receipt>>> {
+        Ok(self.read(&self.summary.offsets, files)?.map(|mut receipts| {
+            receipts.sort_unstable_by_key(|receipt| receipt.time);
+            receipts.dedup_by_key(|receipt| receipt.time);
+            receipts
+        }))
+    }
+
+    fn read(&self, offsets: &[u64], files: &mut Files) -> io::Result<Option<Vec<Receipt>>> {
+        let count = offsets.len() - 1;
+        let bytes = files.read(self.name, offsets[0]..offsets[count])?;
+        let blocks = self.name.frames(&bytes).map_while(|(_, body)| postcard::from_bytes(body).ok());
+        let blocks: Vec<Vec<Receipt>> = blocks.collect();
+        Ok((blocks.len() == count).then(|| blocks.into_iter().flatten().collect()))
+    }
+}

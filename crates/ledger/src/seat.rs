@@ -1,0 +1,324 @@
+//! One node's part in one ledger, and how that changes from epoch to epoch.
+//!
+//! A seat is only ever put to work by an epoch that names this very process. So nothing about
+//! sealing is written down: a restart seals every epoch that the node was in (rule 5).
+
+use std::io;
+use std::time::Duration;
+
+use causal::rules;
+use wire::map::{Epoch, NodeId};
+use wire::message::control::{LedgerReport, Report};
+use wire::message::oversee::Description;
+use wire::message::replicate::{Batch, Standing, Step};
+use wire::{Moment, Peer};
+
+use crate::backup::Backup;
+use crate::context::Context;
+use crate::leader::{Leader, Turn};
+use crate::placement::Trio;
+use crate::recovery::Recovery;
+use crate::refill::Refill;
+use crate::replica::Replica;
+
+/// How long a member that was sealed by another leaves the recovery to it.
+const DEFERENCE: Duration = Duration::from_millis(200);
+const ASK_TO_LEAVE: Duration = Duration::from_secs(1);
+
+pub struct Seat {
+    /// The newest that this node knows the registry to have held. `None` while the disk is of a
+    /// later one than any map so far.
+    epoch: Option<Epoch>,
+    since: Moment,
+    /// How many epochs in a row have ended young.
+    strikes: u32,
+    duty: Duty,
+    pub replica: Replica,
+    refill: Refill,
+}
+
+enum Duty {
+    Leading(Box<Leader>),
+    Backing(Backup),
+    Sealed(Box<Recovery>),
+    /// Not a member. It may still hold a copy, and will then ask whether that is needed.
+    Aside { next_ask: Moment },
+    /// Not a member, but it has told a recovery what it holds, and must keep that.
+    Courted,
+}
+
+impl Seat {
+    pub fn new(replica: Replica) -> Seat {
+        let duty = Duty::Aside { next_ask: Moment::NEVER };
+        Seat { epoch: None, since: Moment(0), strikes: 0, duty, replica, refill: Refill::default() }
+    }
+
+    pub fn leader(&mut self) -> Option<&mut Leader> {
+        if let Duty::Leading(leader) = &mut self.duty { Some(leader) } else { None }
+    }
+
+    fn is_at_work(&self) -> bool {
+        matches!(self.duty, Duty::Leading(_) | Duty::Backing(_))
+    }
+
+    fn is_in(&self, number: u64) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.number == number)
+    }
+
+    fn take_up(&mut self, duty: Duty, cx: &mut Context) {
+        if let Duty::Leading(leader) = std::mem::replace(&mut self.duty, duty) {
+            leader.resign(cx);
+        }
+    }
+
+    pub fn learn(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
+        if epoch.number < self.replica.log.epoch || self.is_in(epoch.number) {
+            return Ok(());
+        }
+        self.replica.enter(epoch, cx)?;
+        let now = cx.now();
+        let ended_young = self.epoch.is_some() && now.since(self.since) < cx.tuning.calm;
+        self.strikes = if ended_young { self.strikes + 1 } else { 0 };
+        (self.epoch, self.since, self.refill) = (Some(epoch.clone()), now, Refill::default());
+
+        let place = epoch.members.iter().position(|member| member.node == cx.me.node);
+        let inherited = epoch.ends.first() == Some(&self.replica.log.last);
+        let duty = match place.map(|place| (place, epoch.members[place] == cx.me)) {
+            Some((0, true)) if inherited => Duty::Leading(Box::new(Leader::new(epoch, cx))),
+            Some((1.., true)) => Duty::Backing(Backup::new(now)),
+            None if epoch.number > 0 => Duty::Aside { next_ask: now + cx.tuning.linger },
+            _ => Duty::Sealed(Box::new(Recovery::new(epoch, now, Vec::new(), None))),
+        };
+        if let Some(place) = place {
+            let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
+            tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, leads = place == 0, "new epoch");
+        }
+        self.take_up(duty, cx);
+        Ok(())
+    }
+
+    /// Stops acknowledging for good. After `delay`, if there is no next epoch, it will make one.
+    fn seal(&mut self, why: &str, delay: Duration, suspects: Vec<NodeId>, wish: Option<Trio>, cx: &mut Context) {
+        let Some(epoch) = &self.epoch else { return };
+        if self.is_at_work() {
+            tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?suspects, "sealed: {why}");
+            let recovery = Recovery::new(epoch, cx.now() + delay, suspects, wish);
+            self.take_up(Duty::Sealed(Box::new(recovery)), cx);
+        } else if let Duty::Aside { .. } = self.duty {
+            self.duty = Duty::Courted;
+        }
+    }
+
+    fn suspect(&mut self, why: &str, suspects: Vec<NodeId>, cx: &mut Context) {
+        self.seal(why, Duration::ZERO, suspects, None, cx);
+    }
+
+    fn leading_node(&self) -> Vec<NodeId> {
+        self.epoch.iter().flat_map(|epoch| epoch.members.first()).map(|leader| leader.node).collect()
+    }
+
+    fn standing(&mut self, cx: &Context) -> Standing {
+        Standing {
+            epoch: self.replica.log.epoch,
+            member: cx.me,
+            sealed: matches!(self.duty, Duty::Sealed(_) | Duty::Courted),
+            last: self.replica.log.last,
+            reserved: self.replica.marks().reserved,
+            health: self.replica.health(cx.files),
+            all_whole: self.leader().is_some_and(|leader| leader.all_whole()),
+        }
+    }
+
+    pub fn receive(&mut self, peer: Peer, node: NodeId, step: Step, cx: &mut Context) -> io::Result<()> {
+        if let Step::Epoch(epoch) | Step::Seal { epoch, .. } = &step {
+            self.learn(epoch, cx)?;
+        }
+        match step {
+            Step::Epoch(_) => {}
+            Step::Clock(time) => cx.hear(time),
+            Step::Batch(Batch { epoch, .. })
+            | Step::Tail(Batch { epoch, .. })
+            | Step::Seal { epoch: Epoch { number: epoch, .. }, .. }
+                if !self.is_in(epoch) =>
+            {
+                self.epoch.iter().for_each(|epoch| cx.reply(peer, Step::Epoch(epoch.clone())));
+            }
+            Step::Batch(batch) => self.back(peer, &batch, cx)?,
+            Step::Synced { epoch, health } => {
+                if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
+                    leader.synced(node, health, &mut self.replica, cx)?;
+                }
+            }
+            Step::Probe => {
+                if !self.is_at_work() {
+                    cx.files.write_label()?;
+                }
+                cx.reply(peer, Step::Standing(self.standing(cx)));
+            }
+            Step::Seal { sure, .. } => {
+                let delay = if sure { DEFERENCE } else { Duration::ZERO };
+                self.seal("another member asked", delay, Vec::new(), None, cx);
+                cx.reply(peer, Step::Standing(self.standing(cx)));
+            }
+            Step::Tail(tail) => {
+                self.seal("another member is recovering", DEFERENCE, Vec::new(), None, cx);
+                self.replica.extend(tail, cx)?;
+                cx.reply(peer, Step::Standing(self.standing(cx)));
+            }
+            Step::Standing(standing) => self.hear_standing(node, standing, cx),
+            Step::Ask(part, gap) => {
+                let piece = self.replica.piece(part, gap, cx)?;
+                cx.reply(peer, Step::Copy(piece, self.replica.marks().horizon));
+            }
+            Step::Copy(piece, horizon) if self.is_at_work() => {
+                self.refill.copied(node, piece, horizon, &mut self.replica, cx);
+            }
+            Step::Copy(..) => {}
+        }
+        Ok(())
+    }
+
+    fn back(&mut self, leader: Peer, batch: &Batch, cx: &mut Context) -> io::Result<()> {
+        let follows = batch.after == self.replica.log.last;
+        match &mut self.duty {
+            Duty::Backing(backup) if follows => return backup.sync(leader, batch, &mut self.replica, cx),
+            Duty::Backing(_) => self.suspect("a batch went missing", Vec::new(), cx),
+            Duty::Sealed(_) if follows && !rules::holds(5) => {
+                return Backup::new(cx.now()).sync(leader, batch, &mut self.replica, cx);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn hear_standing(&mut self, node: NodeId, standing: Standing, cx: &mut Context) {
+        let released = standing.all_whole && self.is_in(standing.epoch);
+        match &mut self.duty {
+            Duty::Sealed(recovery) => recovery.answered(node, standing, cx.now()),
+            Duty::Leading(leader) => leader.balancer.answered(node, cx.now()),
+            Duty::Aside { .. } if released && cx.now().since(self.since) >= cx.tuning.linger => {
+                self.replica.discard(cx.files);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, cx: &mut Context) {
+        self.refill.lost(peer, cx);
+        match &mut self.duty {
+            Duty::Leading(leader) => {
+                leader.publisher.lost(peer);
+                let members = self.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| member.node);
+                let gone: Vec<NodeId> = members.filter(|&node| cx.peer(node) == Some(peer)).collect();
+                if !gone.is_empty() {
+                    self.suspect("lost a backup's connection", gone, cx);
+                }
+            }
+            Duty::Backing(backup) if backup.leader == Some(peer) => {
+                self.suspect("lost the leader's connection", self.leading_node(), cx);
+            }
+            Duty::Sealed(recovery) => recovery.lost(peer, cx),
+            _ => {}
+        }
+    }
+
+    /// How long another member may be silent. Where this node's own disk is slow, theirs may be;
+    /// and when epochs keep ending young, the trouble may be impatience.
+    fn patience(&self, cx: &Context) -> Duration {
+        let young = cx.now().since(self.since) < cx.tuning.calm;
+        let halves = 2 + if young { self.strikes.min(6) } else { 0 };
+        cx.map.settings.suspect_after * halves / 2 + 2 * cx.files.syncs.slowest()
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) -> io::Result<Moment> {
+        let mut next = Moment::NEVER;
+        if let Some(epoch) = self.epoch.as_ref().filter(|_| self.is_at_work()) {
+            next = self.refill.poll(epoch, &mut self.replica, cx);
+            next = next.min(self.work(cx)?);
+        }
+        if let Duty::Sealed(_) = self.duty {
+            let mine = self.standing(cx);
+            if let Duty::Sealed(recovery) = &mut self.duty {
+                next = recovery.poll(mine, &self.replica, cx);
+            }
+        } else if let Duty::Aside { mut next_ask } = self.duty
+            && !self.replica.log.is_empty()
+        {
+            if cx.now() >= next_ask {
+                self.leading_node().into_iter().for_each(|leader| cx.send(leader, Step::Probe));
+                next_ask = cx.now() + ASK_TO_LEAVE;
+            }
+            (self.duty, next) = (Duty::Aside { next_ask }, next_ask);
+        }
+        Ok(next)
+    }
+
+    fn work(&mut self, cx: &mut Context) -> io::Result<Moment> {
+        let patience = self.patience(cx);
+        match &mut self.duty {
+            Duty::Leading(leader) => match leader.poll(patience, &mut self.replica, cx)? {
+                Turn::Until(next) => return Ok(next),
+                Turn::Suspect(silent) => self.suspect("a backup is silent", silent, cx),
+                Turn::Move(trio) => self.seal("moving", Duration::ZERO, Vec::new(), Some(trio), cx),
+            },
+            Duty::Backing(backup) => match backup.deadline(patience, cx) {
+                deadline if cx.now() < deadline => return Ok(deadline),
+                _ => self.suspect("the leader is silent", self.leading_node(), cx),
+            },
+            _ => {}
+        }
+        Ok(Moment::NEVER)
+    }
+
+    /// An operator says that what this epoch is waiting for will never come.
+    pub fn force(&mut self, number: u64, cx: &mut Context) {
+        let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.number == number) else { return };
+        let all_gone = epoch.members.iter().all(|member| {
+            cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none()
+        });
+        if all_gone && matches!(self.duty, Duty::Aside { .. } | Duty::Courted) {
+            self.duty = Duty::Sealed(Box::new(Recovery::new(epoch, cx.now(), Vec::new(), None)));
+        }
+        match &mut self.duty {
+            Duty::Sealed(recovery) => recovery.force(cx.now()),
+            Duty::Leading(_) if self.refill.is_stuck(cx) => Refill::give_up(&mut self.replica, cx),
+            _ => {}
+        }
+    }
+
+    pub fn describe(&mut self, cx: &Context) -> Description {
+        let marks = self.replica.marks();
+        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
+        Description { epoch: self.epoch.clone().unwrap_or_default(), whole, saved: marks.saved, horizon: marks.horizon }
+    }
+
+    /// Adds to what the node tells the controllers, and returns its line for this ledger if any.
+    pub fn report(&mut self, report: &mut Report, cx: &Context) -> Option<LedgerReport> {
+        let ledger = cx.ledger;
+        let mut closed = causal::Time::ZERO;
+        match &self.duty {
+            Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
+                "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; was \
+                 the registry restored from an old copy?",
+                self.replica.log.epoch
+            )),
+            Duty::Aside { .. } | Duty::Courted => return None,
+            Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
+            Duty::Backing(_) => {}
+            Duty::Leading(leader) => {
+                closed = leader.closed;
+                let mut gauge = |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
+                gauge("commit_seconds", leader.typical_round().as_secs_f64());
+                gauge("followers", leader.publisher.followers() as f64);
+                report.waiting_for.extend(self.refill.is_stuck(cx).then(|| {
+                    format!(
+                        "ledger {ledger} needs records or receipts that no running node has; start its \
+                         former members, or give those up with `hence ledger recover {ledger}`"
+                    )
+                }));
+            }
+        }
+        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
+        Some(LedgerReport { ledger, epoch: self.replica.log.epoch, closed, whole })
+    }
+}
