@@ -59,6 +59,10 @@ impl Uplink {
         &self.pulse
     }
 
+    pub fn next_heartbeat(&self) -> Moment {
+        self.next_heartbeat
+    }
+
     /// Takes a map or a pulse. Returns whether the map changed.
     pub fn receive(&mut self, from: Peer, message: Control, io: &mut dyn Io) -> bool {
         match message {

@@ -77,7 +77,8 @@ struct Audit {
 
 impl Auditor {
     pub fn new(map: Map) -> Auditor {
-        let audits = map.ledgers.iter().map(|epoch| Audit { epoch: epoch.clone(), ..Audit::default() }).collect();
+        let audits =
+            map.ledgers.iter().map(|epoch| Audit { epoch: epoch.clone(), ..Audit::default() }).collect();
         Auditor { map, audits }
     }
 
@@ -107,15 +108,22 @@ impl Audit {
         let now = io.now();
         if self.digests.len() == 3 {
             let agree = self.digests.values().min() == self.digests.values().max();
-            self.finding = Some(if agree { Ok(()) } else { Err(format!("the members of ledger {ledger} differ")) });
+            self.finding =
+                Some(if agree { Ok(()) } else { Err(format!("the members of ledger {ledger} differ")) });
         } else if self.descriptions.len() == 3 && self.through.is_none() {
             let mut horizon = Horizon::default();
             self.descriptions.values().for_each(|description| horizon.join(description.horizon));
-            let through = self.descriptions.values().map(|description| description.saved).min().unwrap_or_default();
+            let through =
+                self.descriptions.values().map(|description| description.saved).min().unwrap_or_default();
             self.ask(Oversee::Digest { ledger, horizon, through }, map, io);
             (self.through, self.due) = (Some(through), now + DIGEST_PATIENCE);
         } else if now >= self.due && self.tries < TRIES {
-            *self = Audit { epoch: self.epoch.clone(), tries: self.tries + 1, due: now + RETRY, ..Audit::default() };
+            *self = Audit {
+                epoch: self.epoch.clone(),
+                tries: self.tries + 1,
+                due: now + RETRY,
+                ..Audit::default()
+            };
             self.ask(Oversee::Describe(ledger), map, io);
         } else if now >= self.due {
             let whole = if self.through.is_some() { self.digests.len() } else { self.descriptions.len() };
@@ -133,7 +141,9 @@ impl Machine for Auditor {
             Oversee::Described { description, .. } if description.epoch.number > audit.epoch.number => {
                 *audit = Audit { epoch: description.epoch, tries: audit.tries, ..Audit::default() };
             }
-            Oversee::Described { description, .. } if description.whole && description.epoch == audit.epoch => {
+            Oversee::Described { description, .. }
+                if description.whole && description.epoch == audit.epoch =>
+            {
                 audit.descriptions.insert(node, description);
             }
             Oversee::Digested { through, digest, .. } if audit.through == Some(through) => match digest {
@@ -146,7 +156,8 @@ impl Machine for Auditor {
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         let node = self.node_at(peer);
-        for audit in self.audits.iter_mut().filter(|audit| audit.members().any(|member| Some(member) == node)) {
+        for audit in self.audits.iter_mut().filter(|audit| audit.members().any(|member| Some(member) == node))
+        {
             audit.due = audit.due.min(io.now() + RETRY);
         }
     }

@@ -25,7 +25,13 @@ impl Backup {
         Backup { leader: None, heard: now }
     }
 
-    pub fn sync(&mut self, from: Peer, batch: &Batch, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+    pub fn sync(
+        &mut self,
+        from: Peer,
+        batch: &Batch,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<()> {
         replica.append(batch, cx)?;
         cx.reply(from, Step::Synced { epoch: batch.epoch, health: replica.health(cx.files) });
         (self.leader, self.heard) = (Some(from), cx.now());

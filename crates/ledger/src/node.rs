@@ -29,7 +29,6 @@ pub struct LedgerNode {
     uplink: Uplink,
     tuning: Tuning,
     clock: Clock,
-    next_heartbeat: Moment,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
     state: State,
 }
@@ -37,7 +36,11 @@ pub struct LedgerNode {
 enum State {
     /// Only the map can say whether the disk is this cluster's.
     AwaitingMap(Box<dyn Disk>),
-    Running { me: Member, files: Files, seats: Vec<Seat> },
+    Running {
+        me: Member,
+        files: Box<Files>,
+        seats: Vec<Seat>,
+    },
     Halted,
 }
 
@@ -47,7 +50,6 @@ impl LedgerNode {
             uplink: Uplink::new(identity, Role::Ledger),
             tuning,
             clock: Clock::default(),
-            next_heartbeat: Moment(0),
             digests: VecDeque::new(),
             state: State::AwaitingMap(Box::new(disk)),
         }
@@ -66,11 +68,13 @@ impl LedgerNode {
         io: &mut dyn Io,
         act: impl FnOnce(&mut Seat, &mut Context) -> io::Result<T>,
     ) -> Option<T> {
-        let LedgerNode { uplink, tuning, clock, state: State::Running { me, files, seats }, .. } = self else {
+        let LedgerNode { uplink, tuning, clock, state: State::Running { me, files, seats }, .. } = self
+        else {
             return None;
         };
         let seat = seats.get_mut(usize::from(ledger))?;
-        let result = act(seat, &mut Context { ledger, me: *me, io, files, clock, uplink, map: uplink.map()?, tuning });
+        let result =
+            act(seat, &mut Context { ledger, me: *me, io, files, clock, uplink, map: uplink.map()?, tuning });
         result.map_err(|error| self.halt(error, io)).ok()
     }
 
@@ -82,17 +86,19 @@ impl LedgerNode {
 
     fn open(&mut self, io: &mut dyn Io) -> io::Result<()> {
         let (Some(map), State::AwaitingMap(_)) = (self.uplink.map(), &self.state) else { return Ok(()) };
-        let State::AwaitingMap(disk) = std::mem::replace(&mut self.state, State::Halted) else { return Ok(()) };
+        let State::AwaitingMap(disk) = std::mem::replace(&mut self.state, State::Halted) else {
+            return Ok(());
+        };
         let (mut files, names) = Files::open(disk, &map.secret, io)?;
         let me = Member { node: self.uplink.node(), disk: files.disk_id(), run: io.random() };
         let mut seats = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let LedgerNode { uplink, tuning, clock, .. } = self;
+            let (uplink, tuning, clock) = (&self.uplink, &self.tuning, &mut self.clock);
             let mut cx = Context { ledger, me, io, files: &mut files, clock, uplink, map, tuning };
             seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
         }
-        self.state = State::Running { me, files, seats };
+        self.state = State::Running { me, files: Box::new(files), seats };
         Ok(())
     }
 
@@ -100,13 +106,16 @@ impl LedgerNode {
         match message {
             Append::Submit { id, ledger, attempt } => {
                 let asker = Asker { peer: from, id };
-                let taken = self.with_seat(ledger, io, |seat, cx| Ok(seat.leader().map(|it| it.submit(asker, attempt, cx))));
+                let taken = self.with_seat(ledger, io, |seat, cx| {
+                    Ok(seat.leader().map(|it| it.submit(asker, attempt, cx)))
+                });
                 if taken.flatten().is_none() {
                     asker.tell(Verdict::NotNow, io);
                 }
             }
             Append::Fetch(stamp) => {
-                let record = self.with_seat(stamp.ledger(), io, |seat, cx| seat.replica.fetch(stamp, cx.files));
+                let record =
+                    self.with_seat(stamp.ledger(), io, |seat, cx| seat.replica.fetch(stamp, cx.files));
                 io.send(from, Append::Fetched(stamp, record.flatten()).into());
             }
             Append::Verdict { .. } | Append::Fetched(..) => {}
@@ -117,7 +126,9 @@ impl LedgerNode {
         match message {
             Publish::Follow { ledger, stream, after, spans } => {
                 let taken = self.with_seat(ledger, io, |seat, _| {
-                    Ok(seat.leader().map(|it| it.publisher.follow(from, stream, after.unwrap_or(it.closed), spans)))
+                    Ok(seat
+                        .leader()
+                        .map(|it| it.publisher.follow(from, stream, after.unwrap_or(it.closed), spans)))
                 });
                 if taken.flatten().is_none() {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
@@ -125,7 +136,9 @@ impl LedgerNode {
             }
             Publish::Taken { ledger, stream, through, clock } => {
                 self.clock.hear(io.now(), clock);
-                self.with_seat(ledger, io, |seat, _| Ok(seat.leader().map(|it| it.publisher.taken(from, stream, through))));
+                self.with_seat(ledger, io, |seat, _| {
+                    Ok(seat.leader().map(|it| it.publisher.taken(from, stream, through)))
+                });
             }
             Publish::Records { .. } | Publish::NotLeader { .. } | Publish::Trimmed { .. } => {}
         }
@@ -210,10 +223,10 @@ impl Machine for LedgerNode {
         if !self.digests.is_empty() {
             next = io.now();
         }
-        if io.now() >= self.next_heartbeat {
+        if io.now() >= self.uplink.next_heartbeat() {
             let report = self.report(io);
-            self.next_heartbeat = self.uplink.poll(io, || report);
+            self.uplink.poll(io, || report);
         }
-        next.min(self.next_heartbeat)
+        next.min(self.uplink.next_heartbeat())
     }
 }

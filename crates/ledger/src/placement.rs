@@ -52,7 +52,8 @@ impl<'a> Nodes<'a> {
     }
 
     fn zones(&self, nodes: &[NodeId]) -> usize {
-        let is_first = |index: usize| nodes[..index].iter().all(|&other| self.zone(other) != self.zone(nodes[index]));
+        let is_first =
+            |index: usize| nodes[..index].iter().all(|&other| self.zone(other) != self.zone(nodes[index]));
         (0..nodes.len()).filter(|&index| is_first(index)).count()
     }
 
@@ -88,7 +89,12 @@ pub fn founders(map: &Map, ledger: LedgerId) -> Option<Trio> {
 }
 
 /// The best `per_zone` nodes of each zone to ask whether they could join.
-pub fn candidates(map: &Map, ledger: LedgerId, per_zone: usize, unlikely: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+pub fn candidates(
+    map: &Map,
+    ledger: LedgerId,
+    per_zone: usize,
+    unlikely: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
     let nodes = Nodes::new(map, ledger);
     let mut ranked: Vec<NodeId> = nodes.all().collect();
     ranked.sort_by_cached_key(|&node| (unlikely(node), nodes.draining(node), nodes.rank(node)));
@@ -107,9 +113,9 @@ pub fn choose<K: Ord>(
     for _ in 0..3 {
         let zones_with = |node| nodes.zones(&[&chosen[..], &[node]].concat());
         let others = available.iter().copied().filter(|node| !chosen.contains(node));
-        let best = others
-            .filter(|&node| chosen.len() < 2 || zones_with(node) >= 2)
-            .min_by_key(|&node| (preference(node), nodes.draining(node), Reverse(zones_with(node)), nodes.rank(node)))?;
+        let best = others.filter(|&node| chosen.len() < 2 || zones_with(node) >= 2).min_by_key(|&node| {
+            (preference(node), nodes.draining(node), Reverse(zones_with(node)), nodes.rank(node))
+        })?;
         chosen.push(best);
     }
     chosen.try_into().ok()
@@ -132,13 +138,16 @@ pub fn improve(
     let newcomers = nodes.all().filter(|&node| !members.contains(&node) && !unfit(node) && usable(node));
     let [leader, second, third] = members;
     let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
-    let best = swaps.filter(|trio| nodes.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
+    let best =
+        swaps.filter(|trio| nodes.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
     if let Some(trio) = best.filter(|trio| cost(trio) < cost(&members)) {
         return Some(trio);
     }
 
     let leads = |node| {
-        let led = (0..).zip(&map.ledgers).filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
+        let led = (0..)
+            .zip(&map.ledgers)
+            .filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
         led.filter(|&(other, _): &(LedgerId, _)| other != ledger).count()
     };
     let turns = [members, [second, third, leader], [third, leader, second]];

@@ -23,7 +23,8 @@ use crate::context::Context;
 use crate::placement::{self, Trio};
 use crate::replica::Replica;
 
-const SURVEY: Duration = Duration::from_millis(100);
+/// Surveys come quickly at first, when a node may have been only just unready.
+const SURVEYS: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
 /// How long to wait for better answers, once there are enough.
 const GRACE: Duration = Duration::from_millis(60);
 /// Nodes of a new cluster start at slightly different times.
@@ -112,7 +113,8 @@ impl Recovery {
         self.answered(cx.me.node, mine, now);
         self.sure = self.sure || self.holds_all_that_was_saved(mine.last, now);
         if now >= self.next_survey {
-            (self.next_survey, self.proposed) = (now + SURVEY, false);
+            self.next_survey = now + now.since(self.begins).clamp(SURVEYS[0], SURVEYS[1]);
+            self.proposed = false;
             if self.epoch.number == 0 && !self.is_founder(cx) {
                 return self.next_survey;
             }
@@ -147,8 +149,10 @@ impl Recovery {
     /// Rule 7. Nothing is saved without all three members, so any one of them has it all, unless it
     /// has stopped since: then its disk may be an old one, and it cannot tell.
     fn holds_all_that_was_saved(&self, last: Time, now: Moment) -> bool {
-        let heard = || self.epoch.members.iter().filter_map(|was| Some((was, self.answers.get(&was.node)?.standing)));
-        let never_stopped = heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
+        let heard =
+            || self.epoch.members.iter().filter_map(|was| Some((was, self.answers.get(&was.node)?.standing)));
+        let never_stopped =
+            heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
         // Failing that, the longest of all three is wrong only if all three disks are.
         let longest_of_all = heard().filter(|(_, is)| is.last <= last).count() == self.epoch.members.len()
             && heard().any(|(was, is)| is.member.disk == was.disk);
@@ -178,7 +182,8 @@ impl Recovery {
 
     fn choose(&self, cx: &Context) -> Option<Trio> {
         let available: Vec<NodeId> = self.answers.keys().copied().collect();
-        let slow = placement::slow(self.answers.iter().map(|(&node, answer)| (node, answer.standing.health.sync)));
+        let slow =
+            placement::slow(self.answers.iter().map(|(&node, answer)| (node, answer.standing.health.sync)));
         placement::choose(cx.map, cx.ledger, &available, |node| {
             let wished = self.wish.is_some_and(|wish| wish.contains(&node));
             (!wished, slow.contains(&node), self.epoch.members.iter().all(|member| member.node != node))
@@ -231,7 +236,8 @@ impl Recovery {
             ));
         }
         let silent = self.epoch.members.iter().filter(|member| !self.answers.contains_key(&member.node));
-        let silent: Vec<&str> = silent.map(|it| cx.map.nodes.get(&it.node).map_or("a removed node", |node| &node.name)).collect();
+        let silent: Vec<&str> =
+            silent.map(|it| cx.map.nodes.get(&it.node).map_or("a removed node", |node| &node.name)).collect();
         let lacking = if silent.is_empty() { "one of its disks".into() } else { silent.join(" and ") };
         Some(format!(
             "ledger {ledger} cannot be sure of its newest writes without {lacking}; if that is gone for \

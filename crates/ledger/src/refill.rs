@@ -45,14 +45,22 @@ impl Refill {
         let members = epoch.members.iter().rev().map(|member| member.node);
         let others = cx.map.with_role(Role::Ledger).map(|(node, _)| node);
         let down = &cx.uplink.pulse().down;
-        let sources: Vec<NodeId> = members.chain(others).filter(|node| *node != cx.me.node && !down.contains(node)).collect();
+        let sources: Vec<NodeId> =
+            members.chain(others).filter(|node| *node != cx.me.node && !down.contains(node)).collect();
         self.due = now + PATIENCE;
         self.asked = sources.get(self.turn % sources.len().max(1)).copied();
         self.asked.into_iter().for_each(|source| cx.send(source, Step::Ask(part, gap)));
         self.due
     }
 
-    pub fn copied(&mut self, from: NodeId, piece: Option<Piece>, horizon: Horizon, replica: &mut Replica, cx: &mut Context) {
+    pub fn copied(
+        &mut self,
+        from: NodeId,
+        piece: Option<Piece>,
+        horizon: Horizon,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) {
         replica.log.marks.horizon.join(horizon);
         match piece {
             // A late piece is as good as any: on a slow network, all of them are late.
@@ -89,7 +97,9 @@ impl Refill {
             tracing::warn!("ledger {} gives up its {part:?} through {:?}", cx.ledger, gap.through);
             replica.log.marks.horizon.join(match part {
                 Part::Records => Horizon { trimmed: gap.through, ..Horizon::default() },
-                Part::Receipts => Horizon { forgotten: gap.through, issued: Some(gap.through), ..Horizon::default() },
+                Part::Receipts => {
+                    Horizon { forgotten: gap.through, issued: Some(gap.through), ..Horizon::default() }
+                }
             });
         }
     }

@@ -42,7 +42,9 @@ enum Duty {
     Backing(Backup),
     Sealed(Box<Recovery>),
     /// Not a member. It may still hold a copy, and will then ask whether that is needed.
-    Aside { next_ask: Moment },
+    Aside {
+        next_ask: Moment,
+    },
     /// Not a member, but it has told a recovery what it holds, and must keep that.
     Courted,
 }
@@ -91,14 +93,27 @@ impl Seat {
         };
         if let Some(place) = place {
             let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
-            tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, leads = place == 0, "new epoch");
+            tracing::info!(
+                ledger = cx.ledger,
+                epoch = epoch.number,
+                ?members,
+                leads = place == 0,
+                "new epoch"
+            );
         }
         self.take_up(duty, cx);
         Ok(())
     }
 
     /// Stops acknowledging for good. After `delay`, if there is no next epoch, it will make one.
-    fn seal(&mut self, why: &str, delay: Duration, suspects: Vec<NodeId>, wish: Option<Trio>, cx: &mut Context) {
+    fn seal(
+        &mut self,
+        why: &str,
+        delay: Duration,
+        suspects: Vec<NodeId>,
+        wish: Option<Trio>,
+        cx: &mut Context,
+    ) {
         let Some(epoch) = &self.epoch else { return };
         if self.is_at_work() {
             tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?suspects, "sealed: {why}");
@@ -273,9 +288,10 @@ impl Seat {
     /// An operator says that what this epoch is waiting for will never come.
     pub fn force(&mut self, number: u64, cx: &mut Context) {
         let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.number == number) else { return };
-        let all_gone = epoch.members.iter().all(|member| {
-            cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none()
-        });
+        let all_gone = epoch
+            .members
+            .iter()
+            .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
         if all_gone && matches!(self.duty, Duty::Aside { .. } | Duty::Courted) {
             self.duty = Duty::Sealed(Box::new(Recovery::new(epoch, cx.now(), Vec::new(), None)));
         }
@@ -289,7 +305,12 @@ impl Seat {
     pub fn describe(&mut self, cx: &Context) -> Description {
         let marks = self.replica.marks();
         let whole = self.is_at_work() && self.replica.health(cx.files).whole;
-        Description { epoch: self.epoch.clone().unwrap_or_default(), whole, saved: marks.saved, horizon: marks.horizon }
+        Description {
+            epoch: self.epoch.clone().unwrap_or_default(),
+            whole,
+            saved: marks.saved,
+            horizon: marks.horizon,
+        }
     }
 
     /// Adds to what the node tells the controllers, and returns its line for this ledger if any.
@@ -307,7 +328,8 @@ impl Seat {
             Duty::Backing(_) => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;
-                let mut gauge = |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
+                let mut gauge =
+                    |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
                 gauge("commit_seconds", leader.typical_round().as_secs_f64());
                 gauge("followers", leader.publisher.followers() as f64);
                 report.waiting_for.extend(self.refill.is_stuck(cx).then(|| {

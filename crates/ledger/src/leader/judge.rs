@@ -69,8 +69,12 @@ impl Docket {
             return Ok(Ruling::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
         }
         Ok(match replica.receipts.of_guard(guard, view.snapshot(), cx.files)? {
-            Some(last) if !view.contains(Stamp::new(last.time, cx.ledger)) => Ruling::Now(Verdict::Behind(last.token)),
-            None if view.snapshot() < horizon.forgotten => Ruling::Now(Verdict::Behind(View::at(horizon.forgotten))),
+            Some(last) if !view.contains(Stamp::new(last.time, cx.ledger)) => {
+                Ruling::Now(Verdict::Behind(last.token))
+            }
+            None if view.snapshot() < horizon.forgotten => {
+                Ruling::Now(Verdict::Behind(View::at(horizon.forgotten)))
+            }
             _ => Ruling::Accept,
         })
     }
@@ -90,5 +94,9 @@ fn repeat(claim: &Claim, first: Receipt) -> Verdict {
     if claim.fingerprint != first.claim.fingerprint {
         return Verdict::KeyReused;
     }
-    Verdict::Earlier { outcome: first.outcome, token: first.token, barrier: first.barrier.then_some(first.time) }
+    Verdict::Earlier {
+        outcome: first.outcome,
+        token: first.token,
+        barrier: first.barrier.then_some(first.time),
+    }
 }

@@ -135,7 +135,13 @@ impl Leader {
         self.queue.push_back(Submission { asker, attempt: Arc::unwrap_or_clone(attempt), bytes });
     }
 
-    pub fn synced(&mut self, backup: NodeId, health: Health, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+    pub fn synced(
+        &mut self,
+        backup: NodeId,
+        health: Health,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<()> {
         self.health.insert(backup, health);
         self.round.iter_mut().for_each(|round| round.awaited.retain(|&node| node != backup));
         let Some(round) = self.round.take_if(|round| round.awaited.is_empty()) else { return Ok(()) };
@@ -162,7 +168,8 @@ impl Leader {
             self.commit(replica, cx)?;
         }
 
-        let next = self.round.as_ref().map_or_else(|| self.next_commit(cx), |round| self.deadline(round, patience));
+        let next =
+            self.round.as_ref().map_or_else(|| self.next_commit(cx), |round| self.deadline(round, patience));
         Ok(Turn::Until(next.min(next_publication).min(cx.clock.when(on_tick(time, tick) + tick))))
     }
 
@@ -185,14 +192,17 @@ impl Leader {
     fn next_commit(&self, cx: &Context) -> Moment {
         match self.queue.len() {
             0 => self.next_renewal(cx),
-            1..ENOUGH if self.crowded && self.queued_bytes < cx.tuning.batch_bytes => self.last_began + cx.tuning.pace,
+            1..ENOUGH if self.crowded && self.queued_bytes < cx.tuning.batch_bytes => {
+                self.last_began + cx.tuning.pace
+            }
             _ => Moment(0),
         }
     }
 
     /// When a batch is due even if it is empty: as a heartbeat, or to renew the reservation.
     fn next_renewal(&self, cx: &Context) -> Moment {
-        (self.last_began + backup::heartbeat(cx)).min(cx.clock.when(self.reserved - cx.tuning.reservation / 3))
+        (self.last_began + backup::heartbeat(cx))
+            .min(cx.clock.when(self.reserved - cx.tuning.reservation / 3))
     }
 
     fn commit(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
@@ -215,7 +225,11 @@ impl Leader {
     }
 
     /// Judges and stamps what is waiting. Returns it with the verdicts that are due once it is saved.
-    fn gather(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<(Docket, Vec<(Asker, Verdict)>)> {
+    fn gather(
+        &mut self,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<(Docket, Vec<(Asker, Verdict)>)> {
         let (mut docket, mut verdicts) = (Docket::default(), Vec::new());
         // The clock has heard the ceiling of every view in the queue, so these are above them all.
         let mut time = cx.time().max(self.closed).max(replica.log.last);

@@ -3,7 +3,7 @@
 //! A stream is only a position in the log. A follower that is slow or far behind costs no memory
 //! here: it is served from disk, a message a turn, as it makes room in its window.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::io;
 use std::sync::Arc;
 
@@ -38,7 +38,8 @@ struct Stream {
 
 impl Publisher {
     pub fn follow(&mut self, peer: Peer, id: u64, after: Time, spans: Vec<Span>) {
-        self.streams.insert(peer, Stream { id, spans, sent: after, untaken: VecDeque::new(), untaken_bytes: 0 });
+        self.streams
+            .insert(peer, Stream { id, spans, sent: after, untaken: VecDeque::new(), untaken_bytes: 0 });
         self.catching_up = true;
     }
 
@@ -72,7 +73,13 @@ impl Publisher {
 
     /// Sends each stream what it has room for; on a tick, even if that is nothing. Returns whether
     /// any could be sent more at once.
-    fn publish(&mut self, closed: Time, tick: bool, replica: &mut Replica, cx: &mut Context) -> io::Result<bool> {
+    fn publish(
+        &mut self,
+        closed: Time,
+        tick: bool,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<bool> {
         let (ledger, mut more, mut trimmed) = (cx.ledger, false, Vec::new());
         // Most streams are at the same place, and share one read.
         let mut reads = BTreeMap::new();
@@ -84,11 +91,13 @@ impl Publisher {
             if stream.spans.is_empty() {
                 stream.sent = after.max(closed);
             } else if after < closed && stream.untaken_bytes < WINDOW_BYTES {
-                if !reads.contains_key(&after) {
-                    let stretch = Stretch { after, through: closed };
-                    reads.insert(after, replica.log.read(stretch, cx.tuning.batch_bytes, cx.files)?);
-                }
-                let (entries, through) = &reads[&after];
+                let (entries, through) = match reads.entry(after) {
+                    btree_map::Entry::Occupied(read) => read.into_mut(),
+                    btree_map::Entry::Vacant(read) => {
+                        let stretch = Stretch { after, through: closed };
+                        read.insert(replica.log.read(stretch, cx.tuning.batch_bytes, cx.files)?)
+                    }
+                };
                 // A gap above the horizon is still being copied, and is worth waiting for.
                 if *through == after && after < replica.marks().horizon.trimmed {
                     cx.io.send(peer, Publish::Trimmed { ledger, stream: stream.id }.into());
@@ -99,7 +108,8 @@ impl Publisher {
                 more |= after < *through && *through < closed;
             }
             if tick || stream.sent > after {
-                let message = Publish::Records { ledger, stream: stream.id, after, through: stream.sent, records };
+                let message =
+                    Publish::Records { ledger, stream: stream.id, after, through: stream.sent, records };
                 cx.io.send(peer, message.into());
             }
         }

@@ -133,7 +133,11 @@ pub struct Files {
 
 impl Files {
     /// Labels the disk if it is new, and lists what it holds, each kind oldest first.
-    pub fn open(mut disk: Box<dyn Disk>, secret: &[u8; 32], io: &mut dyn Io) -> io::Result<(Files, Vec<Name>)> {
+    pub fn open(
+        mut disk: Box<dyn Disk>,
+        secret: &[u8; 32],
+        io: &mut dyn Io,
+    ) -> io::Result<(Files, Vec<Name>)> {
         let listing = disk.list()?;
         let mut label = Label { format: FORMAT, cluster: xxh3_64(secret), disk: io.random() };
         if listing.iter().any(|name| name == LABEL)
@@ -143,7 +147,8 @@ impl Files {
             if body.first() != Some(&FORMAT) {
                 return Err(refusal("it was written by another version of Hence"));
             }
-            let found = postcard::from_bytes::<Label>(body).ok().filter(|found| found.cluster == label.cluster);
+            let found =
+                postcard::from_bytes::<Label>(body).ok().filter(|found| found.cluster == label.cluster);
             label = found.ok_or_else(|| refusal("it belongs to another cluster"))?;
         }
         let mut names: Vec<Name> = listing.iter().filter_map(|name| Name::parse(name)).collect();

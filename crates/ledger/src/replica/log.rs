@@ -172,7 +172,12 @@ impl Log {
 
     /// Reads the start of `stretch`, as far as a gap or about `limit` bytes. Returns the entries
     /// and the time that they are complete through.
-    pub fn read(&mut self, stretch: Stretch, limit: usize, files: &mut Files) -> io::Result<(Vec<Arc<Entry>>, Time)> {
+    pub fn read(
+        &mut self,
+        stretch: Stretch,
+        limit: usize,
+        files: &mut Files,
+    ) -> io::Result<(Vec<Arc<Entry>>, Time)> {
         let (mut entries, mut bytes, mut reached) = (Vec::new(), 0, stretch.after);
         while reached < stretch.through.min(self.recent_after) {
             let next = self.extents.range(above(reached)).next().map(|(_, extent)| extent.clone());

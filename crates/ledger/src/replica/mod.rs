@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, rules};
-pub use files::{Files, Name};
 use files::Ticket;
+pub use files::{Files, Name};
 use lattice::Record;
 use log::Log;
 use receipts::Receipts;
@@ -184,8 +184,8 @@ fn above(time: Time) -> (Bound<Time>, Bound<Time>) {
 fn gaps(needed: Stretch, held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
     let mut after = needed.after;
     let end = Stretch { after: needed.through, ..needed };
-    let between = held.chain([end]).map(|next| {
-        Stretch { after: std::mem::replace(&mut after, next.through), through: next.after }
-    });
+    let between = held
+        .chain([end])
+        .map(|next| Stretch { after: std::mem::replace(&mut after, next.through), through: next.after });
     between.filter(|gap| !gap.is_empty()).collect()
 }

@@ -65,7 +65,10 @@ impl Receipts {
     /// The parts of `stretch` that it holds, oldest first.
     pub fn held(&self, stretch: Stretch) -> impl Iterator<Item = Stretch> {
         let tables = self.tables.range(above(stretch.after)).map(|(_, table)| table.summary.stretch);
-        tables.chain([self.open.stretch]).map(move |held| held.within(stretch)).filter(|part| !part.is_empty())
+        tables
+            .chain([self.open.stretch])
+            .map(move |held| held.within(stretch))
+            .filter(|part| !part.is_empty())
     }
 
     /// The stretch whose receipts are in memory alone.
@@ -151,7 +154,9 @@ impl Receipts {
     ) -> io::Result<Option<Receipt>> {
         let key = Hashed::new(key);
         let newest_first = self.tables.range(above(after)).rev();
-        for (&end, table) in newest_first.filter(|(_, table)| could_hold(&table.summary) && table.may_hold(key)) {
+        for (&end, table) in
+            newest_first.filter(|(_, table)| could_hold(&table.summary) && table.may_hold(key))
+        {
             let Some(block) = table.block(key, files)? else {
                 self.drop_damaged(end, files);
                 return Ok(None);
@@ -172,16 +177,24 @@ impl Receipts {
     }
 
     /// The end of `stretch`, as far back as one table goes.
-    pub fn newest_of(&mut self, stretch: Stretch, files: &mut Files) -> io::Result<Option<(Stretch, Vec<Receipt>)>> {
+    pub fn newest_of(
+        &mut self,
+        stretch: Stretch,
+        files: &mut Files,
+    ) -> io::Result<Option<(Stretch, Vec<Receipt>)>> {
         let (held, mut receipts) = match self.tables.range(stretch.through..).next() {
-            _ if self.open.stretch.contains(stretch.through) => (self.open.stretch, self.open.receipts.clone()),
-            Some((&end, table)) if table.summary.stretch.contains(stretch.through) => match table.all(files)? {
-                Some(receipts) => (table.summary.stretch, receipts),
-                None => {
-                    self.drop_damaged(end, files);
-                    return Ok(None);
+            _ if self.open.stretch.contains(stretch.through) => {
+                (self.open.stretch, self.open.receipts.clone())
+            }
+            Some((&end, table)) if table.summary.stretch.contains(stretch.through) => {
+                match table.all(files)? {
+                    Some(receipts) => (table.summary.stretch, receipts),
+                    None => {
+                        self.drop_damaged(end, files);
+                        return Ok(None);
+                    }
                 }
-            },
+            }
             _ => return Ok(None),
         };
         receipts.retain(|receipt| stretch.contains(receipt.time));

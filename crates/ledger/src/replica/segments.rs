@@ -47,8 +47,10 @@ impl Segments {
         {
             self.active = Some(Active { name, length: 0, capacity });
         }
-        let active = self.active.get_or_insert_with(|| {
-            Active { name: cx.files.new_name(cx.ledger, Kind::Log), length: 0, capacity: 0 }
+        let active = self.active.get_or_insert_with(|| Active {
+            name: cx.files.new_name(cx.ledger, Kind::Log),
+            length: 0,
+            capacity: 0,
         });
 
         self.buffer.clear();

@@ -16,7 +16,10 @@ pub enum Oversee {
     },
 
     Describe(LedgerId),
-    Described { ledger: LedgerId, description: Description },
+    Described {
+        ledger: LedgerId,
+        description: Description,
+    },
 
     /// Asks a member to read back its records and receipts from `horizon` up to `through`.
     Digest {

@@ -1,0 +1,193 @@
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use follow::Identity;
+use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
+use wire::map::{Epoch, Map, Node, NodeId, Role};
+use wire::message::control::{Change, Control, Pulse, Report};
+use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use world::{Host, World};
+
+pub const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// What the controller knows. Tests change it as they like.
+pub struct Registry {
+    pub map: Map,
+    /// Nothing is trimmed unless a test says that the stores have it.
+    pub trim: Time,
+    pub reports: BTreeMap<NodeId, Report>,
+}
+
+struct Controller {
+    registry: Rc<RefCell<Registry>>,
+    listeners: BTreeSet<Peer>,
+    heard: BTreeMap<NodeId, Moment>,
+}
+
+impl Machine for Controller {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let Registry { map, trim, reports } = &mut *self.registry.borrow_mut();
+        match message {
+            Message::Control(Control::Heartbeat(heartbeat)) => {
+                self.listeners.insert(from);
+                self.heard.insert(heartbeat.node, io.now());
+                reports.insert(heartbeat.node, heartbeat.report);
+                let down = self.heard.iter().filter(|(_, heard)| io.now().since(**heard) > seconds(1));
+                let pulse =
+                    Pulse { down: down.map(|(&node, _)| node).collect(), wall: io.wall(), trim: *trim };
+                io.send(from, Control::Pulse(pulse).into());
+                if heartbeat.map_version < map.version {
+                    io.send(from, Control::Map(Arc::new(map.clone())).into());
+                }
+            }
+            Message::Control(Control::Propose(Change::NextEpoch { ledger, epoch }))
+                if epoch.number == map.ledgers[usize::from(ledger)].number + 1 =>
+            {
+                let zones: BTreeSet<_> = epoch.members.iter().map(|it| &map.nodes[&it.node].zone).collect();
+                assert!(epoch.members.len() == 3 && zones.len() >= 2, "{epoch:?}");
+                (map.ledgers[usize::from(ledger)], map.version) = (epoch, map.version + 1);
+                let map = Arc::new(map.clone());
+                self.listeners.iter().for_each(|&peer| io.send(peer, Control::Map(map.clone()).into()));
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, _: &mut dyn Io) {
+        self.listeners.remove(&peer);
+    }
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        Moment::NEVER
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub registry: Rc<RefCell<Registry>>,
+    pub controller: Host,
+    pub tuning: Tuning,
+    /// By node id.
+    pub hosts: Vec<Host>,
+    pub disks: Vec<MemoryDisk>,
+}
+
+impl Cluster {
+    /// Starts `nodes` nodes in three zones, and waits until they have founded every ledger.
+    pub fn new(seed: u64, nodes: u32, ledgers: usize, tuning: Tuning) -> Cluster {
+        let mut world = World::new(seed);
+        let controller = world.add_host("controller");
+        let map = Map {
+            version: 1,
+            secret: [7; 32],
+            settings: Settings::default(),
+            nodes: [(NodeId::MAX, node("controller", 0, Role::Controller, controller))].into(),
+            ledgers: vec![Epoch::default(); ledgers],
+            ranges: Vec::new(),
+            apps: BTreeMap::new(),
+        };
+        let registry = Rc::new(RefCell::new(Registry { map, trim: Time::ZERO, reports: BTreeMap::new() }));
+        let machine =
+            Controller { registry: registry.clone(), listeners: BTreeSet::new(), heard: BTreeMap::new() };
+        world.start(controller, controller.address(1), machine);
+
+        let mut cluster =
+            Cluster { world, registry, controller, tuning, hosts: Vec::new(), disks: Vec::new() };
+        (0..nodes).for_each(|_| cluster.add_node());
+        cluster.world.run_for(millis(100));
+        assert!(cluster.map().ledgers.iter().all(|epoch| epoch.number == 1));
+        cluster
+    }
+
+    pub fn add_node(&mut self) {
+        let id = self.hosts.len() as NodeId;
+        let name = format!("node{id}");
+        let host = self.world.add_host(&name);
+        self.edit(|map| drop(map.nodes.insert(id, node(&name, id % 3, Role::Ledger, host))));
+        self.hosts.push(host);
+        self.disks.push(MemoryDisk::default());
+        self.start(id);
+    }
+
+    pub fn map(&self) -> Map {
+        self.registry.borrow().map.clone()
+    }
+
+    pub fn edit(&mut self, change: impl FnOnce(&mut Map)) {
+        let map = &mut self.registry.borrow_mut().map;
+        change(map);
+        map.version += 1;
+    }
+
+    pub fn identity(&self, node: NodeId) -> Identity {
+        Identity { node, pid: 0, controllers: vec![self.controller.address(1)] }
+    }
+
+    pub fn host(&self, node: NodeId) -> Host {
+        self.hosts[node as usize]
+    }
+
+    pub fn address(&self, node: NodeId) -> Address {
+        self.host(node).address(1)
+    }
+
+    pub fn disk(&self, node: NodeId) -> &MemoryDisk {
+        &self.disks[node as usize]
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        self.world.kill(self.host(node));
+    }
+
+    /// Does nothing to a node that is up.
+    pub fn start(&mut self, node: NodeId) {
+        if !self.world.is_up(self.host(node)) {
+            let disk = self.disk(node).clone();
+            disk.crash(self.world.random().bits());
+            let machine = LedgerNode::new(self.identity(node), disk, self.tuning.clone());
+            self.world.start(self.host(node), self.address(node), machine);
+        }
+    }
+
+    /// What `hence verify` would say of the ledgers.
+    pub fn audit(&mut self) -> Vec<String> {
+        let host = self.world.add_host("auditor");
+        self.world.start(host, host.address(1), Auditor::new(self.map()));
+        let outcome = |world: &World| world.inspect::<Auditor>(host.address(1)).and_then(Auditor::outcome);
+        assert!(self.world.run_until(seconds(200), |world| outcome(world).is_some()));
+        let problems = outcome(&self.world).expect("it has finished");
+        self.world.kill(host);
+        problems
+    }
+
+    pub fn waiting_for(&self) -> Vec<String> {
+        let registry = self.registry.borrow();
+        let running = (0..).zip(&self.hosts).filter(|(_, host)| self.world.is_up(**host));
+        running
+            .filter_map(|(node, _)| registry.reports.get(&node))
+            .flat_map(|it| it.waiting_for.clone())
+            .collect()
+    }
+}
+
+fn node(name: &str, zone: u32, role: Role, host: Host) -> Node {
+    Node {
+        name: name.into(),
+        zone: format!("zone{zone}"),
+        dir: String::new(),
+        roles: [(role, host.address(1))].into(),
+        url: None,
+        draining: false,
+        spare: false,
+    }
+}

@@ -1,0 +1,5 @@
+//! Ledger nodes in a simulated world, with a controller that does no more than a registry would.
+
+mod client;
+mod cluster;
+mod seeded;

@@ -1,0 +1,159 @@
+//! One seed picks a cluster, its tuning and a run of faults. Then all is mended, and every request
+//! must have been applied exactly once, on three identical copies.
+//!
+//! `SEEDS=5000..6000` runs others than the usual ones.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use causal::Time;
+use hence_ledger::{Image, Tuning};
+use wire::map::NodeId;
+use world::{Host, Random};
+
+use crate::client::{Client, History};
+use crate::cluster::{Cluster, millis, seconds};
+
+/// How many disks may be wiped, rolled back or damaged before the ledgers have been whole again.
+const DISKS_AT_RISK: u32 = 2;
+
+struct Run {
+    cluster: Cluster,
+    history: Rc<RefCell<History>>,
+    random: Random,
+    everyone: Vec<Host>,
+    old_disks: Vec<(NodeId, Image)>,
+    disks_harmed: u32,
+}
+
+impl Run {
+    fn new(seed: u64) -> Run {
+        let mut random = Random::new(seed);
+        let (nodes, ledgers) = (random.within(3..8) as u32, 1 + random.below(3));
+        let mut cluster = Cluster::new(seed, nodes, ledgers, Tuning::drawn(random.bits()));
+        let history = Rc::default();
+        let mut everyone = [&cluster.hosts[..], &[cluster.controller]].concat();
+        everyone.extend([(); 2].map(|()| Client::start(&mut cluster, &history)));
+        Run { cluster, history, random, everyone, old_disks: Vec::new(), disks_harmed: 0 }
+    }
+
+    fn nodes(&self) -> std::ops::Range<NodeId> {
+        0..self.cluster.hosts.len() as NodeId
+    }
+
+    fn wait(&mut self, span: std::time::Duration) {
+        self.cluster.world.run_for(span);
+        self.cluster.registry.borrow_mut().trim = self.history.borrow().frontier();
+    }
+
+    fn fault(&mut self) {
+        let node = self.random.below(self.cluster.hosts.len()) as NodeId;
+        let (host, disk, draw) =
+            (self.cluster.host(node), self.cluster.disk(node).clone(), self.random.bits());
+        let (some, others): (Vec<Host>, Vec<Host>) =
+            self.everyone.iter().partition(|_| self.random.one_in(3));
+        let world = &mut self.cluster.world;
+        match self.random.below(22) {
+            0 => world.kill(host),
+            1 => world.cut_power(host),
+            2 => disk.fail(draw),
+            3 => world.pause(host),
+            4 => world.partition(&some, &others),
+            5 => world.cut_one_way(&some, &others),
+            6 => world.cut_one_way(&[host], &[self.random.pick(&self.everyone)]),
+            7 => world.break_connections(host, self.random.pick(&self.everyone)),
+            8 => world.set_delay(host, self.random.pick(&self.everyone), millis(20)..millis(400)),
+            9 => self.old_disks.push((node, disk.image())),
+            10 | 11 => self.harm_disk(node),
+            12 => {
+                self.cluster.kill(node);
+                self.cluster.start(node);
+            }
+            13 if self.random.one_in(3) => {
+                self.cluster.hosts.iter().for_each(|&host| world.cut_power(host));
+            }
+            14 => {
+                self.cluster.edit(|map| map.nodes.get_mut(&node).expect("it is in the map").draining ^= true)
+            }
+            15 | 16 => world.heal(),
+            17..20 => self.revive(node),
+            _ => self.nodes().for_each(|node| self.revive(node)),
+        }
+    }
+
+    fn harm_disk(&mut self, node: NodeId) {
+        if self.disks_harmed == DISKS_AT_RISK {
+            return;
+        }
+        self.disks_harmed += 1;
+        match (self.random.below(3), self.old_disks.pop()) {
+            (0, _) => self.cluster.disk(node).corrupt(self.random.bits()),
+            (_, Some((node, image))) => {
+                self.cluster.kill(node);
+                self.cluster.disk(node).restore(image);
+            }
+            (_, None) => {
+                self.cluster.kill(node);
+                self.cluster.disk(node).wipe();
+            }
+        }
+    }
+
+    fn revive(&mut self, node: NodeId) {
+        self.cluster.world.resume(self.cluster.host(node));
+        self.cluster.start(node);
+    }
+
+    /// Ends every fault. A restart of each node finds whatever damage has not been read yet.
+    fn mend(&mut self) {
+        self.cluster.world.heal();
+        for node in self.nodes() {
+            self.cluster.kill(node);
+            self.cluster.start(node);
+            let pause = self.random.millis(0..300);
+            self.wait(pause);
+        }
+        // Moves may follow one another for a while, and a ledger is not whole during one.
+        let mut audits = (0..5).map(|_| self.cluster.audit());
+        let problems = audits.find(|problems| problems.iter().all(|problem| problem.contains("differ")));
+        assert_eq!(problems, Some(Vec::new()), "{:?}", self.cluster.waiting_for());
+        self.disks_harmed = 0;
+    }
+
+    fn finish(mut self) {
+        self.history.borrow_mut().stopped = true;
+        let history = self.history.clone();
+        let world = &mut self.cluster.world;
+        assert!(world.run_until(seconds(10), |_| history.borrow().unanswered == 0), "requests are stuck");
+        let last = history.borrow().acknowledged.values().max().map_or(Time::ZERO, |stamp| stamp.time());
+        assert!(
+            world.run_until(seconds(10), |_| history.borrow().frontier() >= last),
+            "the frontier is stuck"
+        );
+        assert!(last > Time::ZERO, "nothing was written");
+        history.borrow().check();
+    }
+}
+
+fn run(seed: u64) {
+    let mut run = Run::new(seed);
+    let longest_pause = run.random.pick(&[30, 200, 800]);
+    for _ in 0..2 {
+        for _ in 0..25 {
+            let pause = run.random.millis(0..longest_pause);
+            run.wait(pause);
+            run.fault();
+        }
+        run.mend();
+    }
+    run.finish();
+}
+
+#[test]
+fn every_request_is_applied_once_through_any_faults() {
+    let range = std::env::var("SEEDS").unwrap_or("0..100".into());
+    let (first, end) = range.split_once("..").expect("SEEDS is FIRST..END");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
