@@ -297,7 +297,10 @@ impl Seat {
         }
         match &mut self.duty {
             Duty::Sealed(recovery) => recovery.force(cx.now()),
-            Duty::Leading(_) if self.refill.is_stuck(cx) => Refill::give_up(&mut self.replica, cx),
+            Duty::Leading(_) if self.refill.is_stuck(cx) => {
+                Refill::give_up(&mut self.replica, cx);
+                self.suspect("an operator gave up some history", Vec::new(), cx);
+            }
             _ => {}
         }
     }
