@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{LedgerId, Time};
@@ -59,7 +60,7 @@ fn add_hashes(sum: u64, items: &[impl Serialize]) -> u64 {
 
 /// Checks that every ledger has three whole members, and that they hold the same.
 pub struct Auditor {
-    map: Map,
+    map: Arc<Map>,
     audits: Vec<Audit>,
 }
 
@@ -76,7 +77,7 @@ struct Audit {
 }
 
 impl Auditor {
-    pub fn new(map: Map) -> Auditor {
+    pub fn new(map: Arc<Map>) -> Auditor {
         let audits =
             map.ledgers.iter().map(|epoch| Audit { epoch: epoch.clone(), ..Audit::default() }).collect();
         Auditor { map, audits }

@@ -12,7 +12,7 @@ pub fn run(cluster: &Cluster) -> Result<()> {
     let findings = cluster.run(store::Verify::new(cluster.status()?), |machine| machine.outcome())?;
     let (map, mut problems) = (cluster.status()?.map, findings.problems);
     spinner.set_message("Comparing the ledgers");
-    problems.extend(cluster.run(ledger::Auditor::new(map.clone()), |auditor| auditor.outcome())?);
+    problems.extend(cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome())?);
     drop(spinner);
     problems.iter().for_each(print);
     ensure!(

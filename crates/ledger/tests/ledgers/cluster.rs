@@ -162,7 +162,7 @@ impl Cluster {
     /// What `hence verify` would say of the ledgers.
     pub fn audit(&mut self) -> Vec<String> {
         let host = self.world.add_host("auditor");
-        self.world.start(host, host.address(1), Auditor::new(self.map()));
+        self.world.start(host, host.address(1), Auditor::new(self.map().into()));
         let outcome = |world: &World| world.inspect::<Auditor>(host.address(1)).and_then(Auditor::outcome);
         assert!(self.world.run_until(seconds(200), |world| outcome(world).is_some()));
         let problems = outcome(&self.world).expect("it has finished");
