@@ -1,11 +1,11 @@
 //! Executors as child processes, watched by one thread.
 //!
 //! A child's standard input and output are one socket, so it costs one descriptor. It prints
-//! `ready` once it listens, and log lines after that. The end of its input tells it to drain, so
-//! it never outlives its agent for long; the end of its output tells the agent at once that it died.
+//! `ready` once it listens, and log lines after that. A line of input tells it to drain. So does
+//! the end of its input, a little later, so that it outlives its agent just long enough for its slot
+//! to be filled elsewhere. The end of its output tells the agent at once that it has died.
 
-use std::io::{self, ErrorKind, Read};
-use std::net::Shutdown;
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -137,7 +137,7 @@ impl Watcher {
                     self.report(Launched::Exited { id });
                 }
             }
-            (Order::Drain, Some(watched)) => drop(watched.socket.shutdown(Shutdown::Write)),
+            (Order::Drain, Some(watched)) => drop(watched.socket.write(b"drain\n")),
             (Order::Kill, Some(watched)) => drop(watched.child.kill()),
             (_, None) => {}
         }

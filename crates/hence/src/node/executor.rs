@@ -17,9 +17,11 @@ use crate::local::{Presence, Slot};
 const LONGEST_DRAIN: Duration = Duration::from_secs(60);
 /// A function that computes for longer without waiting is moved to the slow lane.
 const SLICE: Duration = Duration::from_millis(20);
+/// How long it serves on after its agent has died, while controllers fill its slot elsewhere.
+const ORPHAN_LIFE: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 8 << 20;
 
-/// Runs one executor until its standard input closes. Agents do this; so could another scheduler.
+/// Runs one executor until its standard input gives a line or closes. Agents do this; so could another scheduler.
 #[derive(Clone, clap::Args)]
 pub struct Executor {
     #[arg(long)]
@@ -84,7 +86,7 @@ fn tell_agent(line: &str) {
     let _ = writeln!(std::io::stdout(), "{line}");
 }
 
-/// An executor that drains once standard input closes, and then stops its driver.
+/// An executor that drains once it is dismissed, and then stops its driver.
 struct UntilDismissed {
     executor: executor::Executor,
     dismissed: Arc<AtomicBool>,
@@ -96,7 +98,9 @@ impl UntilDismissed {
         let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone() };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
-            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            if std::io::stdin().read_line(&mut String::new()).unwrap_or(0) == 0 {
+                std::thread::sleep(ORPHAN_LIFE);
+            }
             dismissed.store(true, Ordering::Relaxed);
             waker.wake();
             std::thread::sleep(LONGEST_DRAIN);
