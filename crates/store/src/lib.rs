@@ -21,6 +21,8 @@ mod replica;
 mod serve;
 mod spans;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod workers;
 
 pub use client::{Findings, List, Lookup, Verify};

@@ -12,8 +12,6 @@
 
 mod generation;
 mod read;
-#[cfg(test)]
-mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

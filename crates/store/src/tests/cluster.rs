@@ -1,0 +1,234 @@
+//! Real stores and a real controller, around a ledger that makes up records and never fails.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use follow::{Identity, Uplink};
+use lattice::{Place, Record, Span};
+use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
+use wire::message::admin::{Admin, Command, Edit, Reply, Status};
+use wire::message::control::{Detail, LedgerReport, Report};
+use wire::message::publish::Publish;
+use wire::message::read::{Read, Want};
+use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use world::{Host, World};
+
+use super::model::Model;
+use crate::{MemoryDisk, Store, Verify};
+
+const TICK: Duration = Duration::from_millis(10);
+
+pub struct Ledger {
+    uplink: Uplink,
+    pub model: Model,
+    pub closed: Time,
+    pub trimmed: Time,
+    pub stalled: bool,
+    records: VecDeque<Arc<Record>>,
+    streams: BTreeMap<Peer, (u64, Time, Vec<Span>)>,
+    next_tick: Moment,
+}
+
+impl Machine for Ledger {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match message {
+            Message::Publish(Publish::Follow { stream, after, spans, .. }) => {
+                self.streams.insert(from, (stream, after.unwrap_or(self.closed), spans));
+            }
+            Message::Control(message) => _ = self.uplink.receive(from, message, io),
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
+        self.streams.remove(&peer);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        if io.now() >= self.next_tick {
+            self.next_tick = io.now() + TICK;
+            if !self.stalled {
+                self.records.push_back(self.model.record(Time(self.closed.0 + 1 + io.random() % 9999)));
+                self.closed = self.closed + TICK;
+            }
+            self.trimmed = self.trimmed.max(self.uplink.pulse().trim);
+            self.records.retain(|record| record.stamp().time() > self.trimmed);
+            for (&peer, (stream, after, spans)) in &mut self.streams {
+                let (ledger, stream, through) = (0, *stream, self.closed);
+                if *after < self.trimmed {
+                    io.send(peer, Publish::Trimmed { ledger, stream }.into());
+                    continue;
+                }
+                let new = self.records.iter().filter(|record| record.stamp().time() > *after);
+                let wanted = |_, id: &str| spans.iter().any(|span| span.contains(Place::of(id)));
+                let records = new.filter_map(|record| record.filtered(wanted)).map(Arc::new).collect();
+                let after = std::mem::replace(after, through);
+                io.send(peer, Publish::Records { ledger, stream, after, through, records }.into());
+            }
+        }
+        let detail =
+            Detail::Ledger(vec![LedgerReport { ledger: 0, epoch: 1, closed: self.closed, whole: true }]);
+        self.next_tick.min(self.uplink.poll(io, || Report { detail, ..Report::default() }))
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub stores: Vec<(Host, MemoryDisk)>,
+    registry: registry::Memory,
+    controller: Address,
+    ledger: Address,
+    probe: Address,
+    asked: Vec<(Time, Want, bool)>,
+}
+
+impl Cluster {
+    /// Store `n` is node `n + 1`. All but the first `serving` begin as drained.
+    pub fn new(seed: u64, serving: usize, stores: usize) -> Cluster {
+        let mut world = World::new(seed);
+        let hosts: Vec<Host> =
+            (0..stores + 2).map(|index| world.add_host(format!("node{}", index + 1))).collect();
+        let node = |(index, host): (usize, &Host)| {
+            let role = index
+                .checked_sub(stores)
+                .map_or(Role::Store, |other| [Role::Controller, Role::Ledger][other]);
+            Node {
+                name: format!("node{}", index + 1),
+                zone: (index % 3).to_string(),
+                dir: String::new(),
+                roles: [(role, host.address(1))].into(),
+                url: None,
+                draining: (serving..stores).contains(&index),
+                spare: false,
+            }
+        };
+        let settings = Settings {
+            request_limit: Duration::from_millis(700),
+            history: Duration::from_secs(1),
+            repair_after: Duration::from_secs(3),
+            store_memory_bytes: world.random().pick(&[200 << 10, 1 << 20, 1 << 30]),
+            ..Settings::default()
+        };
+        let mut map = control::found([7; 32], settings, 1, hosts.iter().enumerate().map(node).collect());
+        let (controller, ledger) = (hosts[stores].address(1), hosts[stores + 1].address(1));
+        let members = vec![Member { node: stores as NodeId + 2, disk: 1, run: 1 }];
+        map.ledgers[0] = Epoch { number: 1, members, ..Epoch::default() };
+
+        let mut cluster = Cluster {
+            stores: hosts[..stores].iter().map(|&host| (host, MemoryDisk::default())).collect(),
+            registry: registry::Memory::new(map),
+            controller,
+            ledger,
+            probe: world.add_probe("probe"),
+            asked: Vec::new(),
+            world,
+        };
+        let machine = control::Controller::new(cluster.identity(stores), cluster.registry.client());
+        cluster.world.start(hosts[stores], controller, machine);
+        let machine = Ledger {
+            uplink: Uplink::new(cluster.identity(stores + 1), Role::Ledger),
+            model: Model::new(cluster.world.random().fork(), 90),
+            closed: world::GENESIS,
+            trimmed: Time::ZERO,
+            stalled: false,
+            records: VecDeque::new(),
+            streams: BTreeMap::new(),
+            next_tick: Moment(0),
+        };
+        cluster.world.start(hosts[stores + 1], ledger, machine);
+        (0..stores).for_each(|store| cluster.start(store));
+        cluster.run(Duration::from_secs(2));
+        cluster
+    }
+
+    fn identity(&self, index: usize) -> Identity {
+        Identity { node: index as NodeId + 1, pid: 0, controllers: vec![self.controller] }
+    }
+
+    pub fn start(&mut self, store: usize) {
+        let (host, disk) = self.stores[store].clone();
+        let machine = Store::simulated(self.identity(store), disk);
+        self.world.start(host, host.address(1), machine);
+    }
+
+    pub fn map(&self) -> Map {
+        self.registry.map()
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        self.world.inspect(self.ledger).unwrap()
+    }
+
+    pub fn with_ledger<T>(&mut self, act: impl FnOnce(&mut Ledger) -> T) -> T {
+        self.world.drive(self.ledger, |ledger: &mut Ledger, _| act(ledger)).unwrap()
+    }
+
+    pub fn drain(&mut self, store: usize, draining: bool) {
+        let command = Box::new(Command::Edit(Edit::Drain { node: store as NodeId + 1, draining }));
+        self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: store as u64, command });
+    }
+
+    /// Reads from every store, whether it should answer or not, and checks every answer. Returns how
+    /// many reads no store that the map names could answer.
+    pub fn run(&mut self, span: Duration) -> usize {
+        let first = self.asked.len();
+        for _ in 0..span.as_millis() / 20 {
+            let want = self.with_ledger(|ledger| ledger.model.want());
+            let back = self.world.random().pick(&[0, 10, 20, 20, 20, 35]);
+            let snapshot = self.ledger().closed + TICK - Duration::from_millis(back);
+            for (host, _) in &self.stores {
+                let get = Read::Get { id: self.asked.len() as u64, snapshot, wants: vec![want.clone()] };
+                self.world.send(self.probe, Peer::At(host.address(1)), get);
+            }
+            self.asked.push((snapshot, want, false));
+            self.listen(Duration::from_millis(20));
+        }
+        self.listen(Duration::from_millis(200));
+        self.asked[first..].iter().filter(|(.., answered)| !answered).count()
+    }
+
+    fn listen(&mut self, span: Duration) -> Option<Status> {
+        self.world.run_for(span);
+        let mut status = None;
+        for (_, message) in self.world.received(self.probe) {
+            match message {
+                Message::Read(Read::Got { id, results }) => {
+                    let (snapshot, want, _) = &self.asked[id as usize];
+                    if let Ok(fill) = &results[0] {
+                        assert!(fill.through <= self.ledger().closed);
+                        self.ledger().model.check(want, *snapshot, fill);
+                        self.asked[id as usize].2 = true;
+                    }
+                }
+                Message::Admin(Admin::Answer { reply: Ok(Reply::Status(reply)), .. }) => status = Some(reply),
+                _ => {}
+            }
+        }
+        status
+    }
+
+    pub fn status(&mut self) -> Status {
+        let ask = Admin::Ask { id: u64::MAX, command: Box::new(Command::Status) };
+        self.world.send(self.probe, Peer::At(self.controller), ask);
+        let status = self.listen(Duration::from_millis(50)).expect("the controller answers");
+        Status { frontier: self.ledger().closed, ..status }
+    }
+
+    /// Runs an operator's machine to its outcome.
+    pub fn operate<M: Machine + 'static, T>(&mut self, machine: M, outcome: fn(&M) -> Option<T>) -> T {
+        let host = self.world.add_host("operator");
+        self.world.start(host, host.address(1), machine);
+        let seen = |world: &World| outcome(world.inspect(host.address(1)).unwrap());
+        assert!(self.world.run_until(Duration::from_secs(60), |world| seen(world).is_some()));
+        seen(&self.world).expect("it comes to an end")
+    }
+
+    /// What `hence verify` says of the ranges.
+    pub fn problems(&mut self) -> Vec<String> {
+        let verify = Verify::new(self.status());
+        let problems = self.operate(verify, Verify::outcome).problems;
+        problems.into_iter().filter(|problem| !problem.starts_with("ledger")).collect()
+    }
+}

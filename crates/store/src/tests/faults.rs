@@ -1,0 +1,146 @@
+//! Every read in these is checked against the model: see `Cluster::run`.
+
+use std::time::Duration;
+
+use lattice::{Key, Kind, Selector, Span};
+use wire::message::read::Want;
+
+use super::cluster::Cluster;
+use super::model::family;
+use crate::engine::Disk;
+use crate::{List, Lookup, layout};
+
+const NONE: [String; 0] = [];
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    0..std::env::var("HENCE_SEEDS").map_or(count, |count| count.parse().unwrap())
+}
+
+#[test]
+fn a_quiet_cluster_answers_trims_and_can_be_inspected() {
+    let mut cluster = Cluster::new(1, 6, 6);
+    assert_eq!(cluster.run(seconds(3)), 0);
+    assert!(cluster.ledger().closed.since(cluster.ledger().trimmed) < seconds(3));
+    assert_eq!(cluster.problems(), NONE);
+
+    let status = cluster.status();
+    let ids = cluster.operate(List::new(&status, family(Kind::Set), 1000), List::outcome).unwrap();
+    assert_eq!(ids, cluster.ledger().model.ids(Kind::Set, status.frontier));
+    let (status, key) = (cluster.status(), Key { family: family(Kind::Max), id: "".into() });
+    let lookup = Lookup::new(&status, Want { key: key.clone(), selector: Selector::Whole });
+    assert_eq!(
+        cluster.operate(lookup, Lookup::outcome),
+        Ok(cluster.ledger().model.value(&key, status.frontier))
+    );
+}
+
+#[test]
+fn verify_finds_a_replica_that_differs_or_is_down() {
+    let mut cluster = Cluster::new(2, 3, 3);
+    cluster.world.kill(cluster.stores[0].0);
+    assert!(cluster.problems()[0].contains("node1"));
+
+    let row = layout::successor(&layout::bounds(Span::ALL).0);
+    cluster.stores[0].1.open(0).unwrap().commit(vec![(row.clone(), Some(row))]).unwrap();
+    cluster.start(0);
+    cluster.run(seconds(1));
+    assert!(matches!(&cluster.problems()[..], [problem] if problem.contains("differ")));
+}
+
+#[test]
+fn a_failing_disk_stops_its_node_and_others_take_over() {
+    let mut cluster = Cluster::new(3, 6, 6);
+    cluster.stores[0].1.fail(true);
+    assert_eq!(cluster.run(seconds(8)), 0);
+    assert!(cluster.world.take_halts()[0].1.contains("cannot use its disk"));
+    assert!(cluster.map().ranges.iter().all(|range| !range.involves(1)));
+    assert_eq!(cluster.problems(), NONE);
+}
+
+#[test]
+fn snapshots_stay_readable_while_the_frontier_stands_and_a_wiped_store_is_filled() {
+    let mut cluster = Cluster::new(4, 3, 3);
+    cluster.with_ledger(|ledger| ledger.stalled = true);
+    cluster.run(seconds(5));
+    let (status, key) = (cluster.status(), Key { family: family(Kind::Counter), id: "".into() });
+    let earlier = wire::message::admin::Status { frontier: status.frontier - seconds(1) / 2, ..status };
+    assert!(
+        cluster
+            .operate(Lookup::new(&earlier, Want { key, selector: Selector::Whole }), Lookup::outcome)
+            .is_ok()
+    );
+
+    cluster.world.kill(cluster.stores[0].0);
+    cluster.stores[0].1.wipe();
+    cluster.start(0);
+    cluster.with_ledger(|ledger| ledger.stalled = false);
+    cluster.run(seconds(2));
+    assert_eq!(cluster.problems(), NONE);
+}
+
+#[test]
+fn six_stores_become_twenty_four_and_six_again_and_every_read_is_answered() {
+    let mut cluster = Cluster::new(5, 6, 24);
+    (6..24).for_each(|store| cluster.drain(store, false));
+    assert_eq!(cluster.run(seconds(10)), 0);
+    assert!((1..=24).all(|node| cluster.map().ranges.iter().any(|range| range.replicas.contains(&node))));
+    assert_eq!(cluster.problems(), NONE);
+
+    (6..24).for_each(|store| cluster.drain(store, true));
+    assert_eq!(cluster.run(seconds(10)), 0);
+    assert!((7..=24).all(|node| cluster.map().ranges.iter().all(|range| !range.involves(node))));
+    assert!(cluster.stores[6..].iter().all(|(_, disk)| disk.bytes() < 100), "only manifests are left");
+    assert_eq!(cluster.problems(), NONE);
+}
+
+/// In each round at most two disks are harmed, and any number of stores are disturbed.
+#[test]
+fn random_faults_lose_nothing() {
+    for seed in seeds(8) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3 + seed as usize % 4, 7);
+        let mut random = cluster.world.random().fork();
+        for _ in 0..3 {
+            let images: Vec<_> = cluster.stores.iter().map(|(_, disk)| disk.image()).collect();
+            let harmed = [random.below(7), random.below(7)];
+            for _ in 0..8 {
+                let store = if random.one_in(2) { random.pick(&harmed) } else { random.below(7) };
+                let (host, disk) = cluster.stores[store].clone();
+                match random.below(7) {
+                    _ if !cluster.world.is_up(host) => cluster.start(store),
+                    0 => cluster.drain(store, random.one_in(2)),
+                    1 => cluster.world.isolate(&[host]),
+                    2 => cluster.world.heal(),
+                    3 if harmed.contains(&store) => disk.corrupt(),
+                    _ => {
+                        cluster.world.kill(host);
+                        match random.below(3) {
+                            0 if harmed.contains(&store) => disk.wipe(),
+                            1 if harmed.contains(&store) => disk.restore(images[store].clone()),
+                            _ => {}
+                        }
+                        if random.one_in(2) {
+                            cluster.start(store);
+                        }
+                    }
+                }
+                let longest = random.pick(&[100, 100, 3000]);
+                cluster.run(random.millis(0..longest));
+            }
+            cluster.world.heal();
+            for store in 0..7 {
+                if !cluster.world.is_up(cluster.stores[store].0) {
+                    cluster.start(store);
+                }
+            }
+            cluster.run(seconds(6));
+            assert_eq!(cluster.problems(), NONE);
+            assert_eq!(cluster.run(seconds(1)), 0);
+            assert!(cluster.world.take_halts().is_empty());
+        }
+    }
+}

@@ -1,0 +1,147 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use causal::{Stamp, Time, View};
+use lattice::{Count, Elements, Family, Json, Key, Kind, Op, Origin, Record, Selector, Text, Value, Write};
+use wire::message::read::{Fill, Want};
+use world::Random;
+
+const NAMES: usize = 90;
+
+/// Makes random records, and knows what every read of them should find.
+pub struct Model {
+    random: Random,
+    ids: usize,
+    ops: BTreeMap<Key, Vec<(Op, Origin)>>,
+    stamps: Vec<Stamp>,
+}
+
+/// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
+fn name(index: usize) -> Text {
+    match index {
+        0 => "".into(),
+        1 => "\0".into(),
+        _ => format!("{}{}", index / 3, ["", "\0", &"n".repeat(250)][index % 3]).into(),
+    }
+}
+
+pub fn family(kind: Kind) -> Family {
+    Family::new("test", "family", kind)
+}
+
+impl Model {
+    pub fn new(random: Random, ids: usize) -> Model {
+        Model { random, ids, ops: BTreeMap::new(), stamps: Vec::new() }
+    }
+
+    fn id(&mut self) -> Text {
+        let among = if self.random.one_in(2) { 1 } else { self.ids };
+        name(self.random.below(among))
+    }
+
+    fn json(&mut self) -> Json {
+        let length = if self.random.one_in(40) { 3000 } else { self.random.below(120) };
+        format!("\"{}{}\"", self.stamps.len(), "é".repeat(length / 2)).as_str().into()
+    }
+
+    fn op(&mut self, kind: Kind) -> Op {
+        // Collections swell and dwindle in turn, so that they cross between their layouts.
+        let adding = self.random.one_in(8) != (self.stamps.len() / 700).is_multiple_of(2);
+        let element = name(self.random.below(NAMES));
+        match kind {
+            Kind::Register => Op::Assign(adding.then(|| self.json())),
+            Kind::Versions => Op::Revise(self.json()),
+            Kind::Counter => Op::Add(Count(self.random.below(5) as i128 - 2)),
+            Kind::Max => Op::Raise(self.random.below(self.stamps.len() + 1) as f64 - 20.0),
+            Kind::Set if adding => Op::Insert(element),
+            Kind::Set => Op::Remove(element),
+            Kind::Map => Op::AssignField(element, adding.then(|| self.json())),
+            Kind::Feed => {
+                let keep = if self.random.one_in(100) { self.random.pick(&[0, 1, 9]) } else { 70 };
+                Op::Append { entry: self.json(), keep: if adding { u64::MAX } else { keep } }
+            }
+        }
+    }
+
+    /// A record at `time`, which is above all earlier ones.
+    pub fn record(&mut self, time: Time) -> Arc<Record> {
+        let recent = &self.stamps[self.stamps.len().saturating_sub(12)..];
+        let mut view = View::default();
+        if !recent.is_empty() {
+            view.raise(self.random.pick(recent).time());
+            view.include(self.random.pick(recent));
+        }
+        let origin = Origin { stamp: Stamp::new(time, 0), view };
+        let mut writes = Vec::new();
+        for _ in 0..self.random.within(1..6) {
+            let kind = self.random.pick(&Kind::ALL);
+            let misfit = self.random.pick(&Kind::ALL);
+            let op = if self.random.one_in(50) { self.op(misfit) } else { self.op(kind) };
+            let ids = (0..self.random.within(1..4)).map(|_| self.id()).collect();
+            writes.push(Write { family: family(kind), op, ids });
+        }
+        for Write { family, op, ids } in &writes {
+            for id in ids {
+                let key = Key { family: *family, id: id.clone() };
+                self.ops.entry(key).or_default().push((op.clone(), origin.clone()));
+            }
+        }
+        self.stamps.push(origin.stamp);
+        Arc::new(Record { origin, writes })
+    }
+
+    pub fn want(&mut self) -> Want {
+        let kind = self.random.pick(&Kind::ALL);
+        let (limit, element) = (self.random.pick(&[0, 1, 5, 40, u32::MAX]), name(self.random.below(NAMES)));
+        let selector = match (kind, self.random.below(4)) {
+            (Kind::Set | Kind::Map | Kind::Feed, 0) => Selector::Size,
+            (Kind::Set | Kind::Map, 1) => Selector::Element(element),
+            (Kind::Set | Kind::Map, choice) => {
+                Selector::Page { after: (choice == 2).then_some(element), limit }
+            }
+            (Kind::Feed, _) => Selector::Newest(limit),
+            _ => Selector::Whole,
+        };
+        Want { key: Key { family: family(kind), id: self.id() }, selector }
+    }
+
+    pub fn value(&self, key: &Key, snapshot: Time) -> Value {
+        let mut value = Value::empty(key.family.kind());
+        if let Value::Feed(feed) = &mut value {
+            feed.widen(u32::MAX);
+        }
+        let ops = self.ops.get(key).into_iter().flatten();
+        ops.take_while(|(_, origin)| origin.stamp.time() <= snapshot)
+            .for_each(|(op, origin)| value.apply(op, origin));
+        value
+    }
+
+    /// The ids of a family that hold something.
+    pub fn ids(&self, kind: Kind, snapshot: Time) -> Vec<Text> {
+        let keys = self.ops.keys().filter(|key| key.family == family(kind));
+        keys.filter(|key| self.value(key, snapshot) != Value::empty(kind)).map(|key| key.id.clone()).collect()
+    }
+
+    /// All that the fill claims to know must be so, for all the time that it claims.
+    pub fn check(&self, want: &Want, snapshot: Time, fill: &Fill) {
+        assert!(fill.since <= snapshot && snapshot <= fill.through, "{want:?} at {snapshot:?}: {fill:?}");
+        assert!(fill.value.answers(&want.selector), "{want:?}: {fill:?}");
+        for time in [fill.since, snapshot, fill.through] {
+            let same = match (&fill.value, &self.value(&want.key, time)) {
+                (Value::Set(part), Value::Set(all)) => is_part_of(part, all),
+                (Value::Map(part), Value::Map(all)) => is_part_of(part, all),
+                (Value::Feed(part), Value::Feed(all)) => {
+                    let held = part.newest(u32::MAX);
+                    part.size() == all.size() && all.newest(held.len() as u32).eq(held)
+                }
+                (got, expected) => got == expected,
+            };
+            assert!(same, "{want:?} at {time:?} is {:?}, not {fill:?}", self.value(&want.key, time));
+        }
+    }
+}
+
+fn is_part_of<T: PartialEq>(part: &Elements<T>, all: &Elements<T>) -> bool {
+    part.size().is_none_or(|size| Some(size) == all.size())
+        && (0..NAMES).map(name).all(|name| !part.knows(&name) || part.get(&name) == all.get(&name))
+}
