@@ -3,6 +3,7 @@
 //! - [`cluster`] finds a cluster from its folder and talks to its controllers.
 //! - [`node`] turns the roles' machines into a process.
 //! - [`local`] starts and stops such processes on this machine.
+//! - [`watch`] shows a running cluster: metrics, health, traces and the console.
 //! - [`commands`] is what people type.
 
 #![allow(clippy::disallowed_methods)]
@@ -12,6 +13,7 @@ mod commands;
 mod local;
 mod node;
 mod terminal;
+mod watch;
 
 use std::process::ExitCode;
 

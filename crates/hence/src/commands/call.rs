@@ -13,7 +13,7 @@ use crate::terminal::{print, spinner};
 const GIVE_UP: Duration = Duration::from_secs(30);
 
 /// Calls a function and prints its result. Calls from one folder are one session
-#[derive(clap::Args)]
+#[derive(clap::Args, serde::Deserialize)]
 pub struct Call {
     app: String,
     function: String,
@@ -27,6 +27,11 @@ pub struct Call {
 
 impl Call {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
+        self.send(cluster).map(print)
+    }
+
+    /// Returns the result, as JSON.
+    pub fn send(self, cluster: &Cluster) -> Result<String> {
         let (Call { app, function, arguments, idempotency_key }, status) = (self, cluster.status()?);
         let functions = &app_named(&status.map, &app)?.manifest.functions;
         let names = functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
@@ -40,7 +45,9 @@ impl Call {
         let (http, gateways) = (http(cluster)?, gateways(&status)?);
 
         let (spinner, began) = (spinner(format!("Calling {function}")), Instant::now());
-        for gateway in gateways.iter().cycle() {
+        let mut gateways = gateways.iter().cycle();
+        loop {
+            let gateway = gateways.next().expect("there is at least one");
             let sent = (http.post(format!("{gateway}/v1/apps/{app}/call/{function}")))
                 .header("Authorization", format!("Bearer {key}"))
                 .header("Idempotency-Key", &idempotency_key)
@@ -54,9 +61,7 @@ impl Call {
                         let _ = write_file(&session, token.to_str()?);
                     }
                     if answer.status() == 200 {
-                        drop(spinner);
-                        print(body);
-                        break;
+                        return Ok(body);
                     }
                     let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
                     let detail = problem["detail"].as_str().unwrap_or(&body).to_owned();
@@ -73,7 +78,6 @@ impl Call {
             spinner.set_message(format!("Calling {function} again: {problem}"));
             std::thread::sleep(Duration::from_millis(200));
         }
-        Ok(())
     }
 }
 

@@ -118,7 +118,7 @@ pub struct Join {
     data: PathBuf,
     #[arg(long, value_delimiter = ',', required = true)]
     roles: Vec<Duty>,
-    /// For HTTP. Its roles take the next six ports, and its executors those from 100 further up
+    /// For HTTP. Its roles and metrics take the next seven ports, and its executors those from 100 further up
     #[arg(long, default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..=65_000))]
     port: u16,
     /// What `hence status` calls it. A node that joins under a name replaces the last [default: HOST:PORT]
@@ -208,7 +208,13 @@ impl Join {
             control::AgentConfig { host: ip, ports, cores: self.cores.unwrap_or_else(crate::node::cores) };
         crate::node::serve(
             cluster,
-            crate::node::Config { node, listen_everywhere: self.listen_everywhere, http, executors },
+            crate::node::Config {
+                node,
+                listen_everywhere: self.listen_everywhere,
+                watch: Address::new(ip, port + 7),
+                http,
+                executors,
+            },
         )
     }
 

@@ -17,6 +17,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+pub use call::Call;
+pub use state::State;
+pub use status::Report;
+
 use crate::cluster::Cluster;
 
 /// Short functions over shared state, where no user sees an effect before its cause.
@@ -47,6 +51,7 @@ enum Command {
     /// Stops every process of a local cluster, and keeps its data
     Down,
     Status(status::Status),
+    Console(crate::watch::console::Console),
     /// Compares the copies of every key and ledger; fails unless all are there and identical
     Verify,
     Settings(apps::Settings),
@@ -84,6 +89,7 @@ impl Hence {
             Command::Up(up) => up.run(&dir),
             Command::Down => up::down(&dir),
             Command::Status(status) => status.run(&cluster()?),
+            Command::Console(console) => console.run(&cluster()?),
             Command::Verify => verify::run(&cluster()?),
             Command::Settings(settings) => settings.run(&cluster()?),
             Command::Node(node) => node.run(&dir),

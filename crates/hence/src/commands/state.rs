@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, table};
 
 /// Lists an app's families, lists a family's ids, or prints one value as JSON
-#[derive(clap::Args)]
+#[derive(clap::Args, serde::Deserialize)]
 pub struct State {
     app: String,
     family: Option<String>,
@@ -21,14 +21,29 @@ pub struct State {
 
 impl State {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let listing = self.id.is_none();
+        let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_owned();
+        match self.read(cluster)? {
+            serde_json::Value::Object(families) if listing => {
+                table(
+                    &families.iter().map(|(name, kind)| vec![name.clone(), text(kind)]).collect::<Vec<_>>(),
+                );
+            }
+            serde_json::Value::Array(ids) if listing => ids.iter().map(text).for_each(print),
+            value => print(value),
+        }
+        Ok(())
+    }
+
+    /// The families with their kinds, a family's ids, or a value.
+    pub fn read(self, cluster: &Cluster) -> Result<serde_json::Value> {
         let (State { app, family, id, limit }, status) = (self, cluster.status()?);
         let families = &app_named(&status.map, &app)?.manifest.families;
         let Some(name) = family else {
-            let rows = families
+            return Ok(families
                 .iter()
-                .map(|(name, kind)| vec![name.to_string(), format!("{kind:?}").to_lowercase()]);
-            table(&rows.collect::<Vec<_>>());
-            return Ok(());
+                .map(|(name, kind)| (name.as_str(), format!("{kind:?}").to_lowercase()))
+                .collect());
         };
         let kind = families.get(name.as_str());
         let kind =
@@ -39,8 +54,7 @@ impl State {
         let Some(id) = id else {
             let ids = cluster
                 .run(store::List::new(&status, family, limit as usize), |machine| machine.outcome())?;
-            ids.map_err(failed)?.iter().for_each(print);
-            return Ok(());
+            return Ok(json!(ids.map_err(failed)?));
         };
         let selector = match kind {
             Kind::Set | Kind::Map => Selector::Page { after: None, limit },
@@ -50,8 +64,7 @@ impl State {
         let want = Want { key: Key { family, id: id.into() }, selector };
         let value =
             cluster.run(store::Lookup::new(&status, want), |machine| machine.outcome())?.map_err(failed)?;
-        print(to_json(&value, limit));
-        Ok(())
+        Ok(to_json(&value, limit))
     }
 }
 

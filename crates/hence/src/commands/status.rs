@@ -1,6 +1,7 @@
 //! Every process of a cluster, and what the cluster is waiting for.
 
 use anyhow::Result;
+use lattice::Text;
 use serde::Serialize;
 use wire::map::Role;
 use wire::message::admin;
@@ -19,11 +20,13 @@ pub struct Status {
 }
 
 #[derive(Default, Serialize)]
-struct Report {
+pub struct Report {
     /// Of every gateway, up or not.
     gateways: Vec<String>,
     nodes: Vec<Process>,
     apps: Vec<App>,
+    /// The node that leads each ledger.
+    leaders: Vec<Option<String>>,
     serving: bool,
     waiting_for: Vec<String>,
 }
@@ -53,14 +56,13 @@ struct App {
     executors: usize,
     min: u32,
     max: u32,
+    functions: Vec<Text>,
+    families: Vec<Text>,
 }
 
 impl Status {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let report = match Local::of(cluster) {
-            Ok(local) => Report::local(&local),
-            Err(_) => Report::from(&cluster.status()?),
-        };
+        let report = Report::of(cluster)?;
         if self.json {
             print(serde_json::to_string(&report)?);
         } else {
@@ -112,11 +114,18 @@ impl From<&admin::Status> for Report {
             executors: nodes.iter().filter(|node| node.up && node.app.as_deref() == Some(name)).count(),
             min: app.scale.min,
             max: app.scale.max,
+            functions: app.manifest.functions.keys().cloned().collect(),
+            families: app.manifest.families.keys().cloned().collect(),
         });
         let obstacle = obstacle_to_serving(status, causal::Time::ZERO);
         Report {
             gateways: map.nodes.values().filter_map(|node| node.url.clone()).collect(),
             apps: apps.collect(),
+            leaders: map
+                .ledgers
+                .iter()
+                .map(|epoch| Some(map.nodes.get(&epoch.members.first()?.node)?.name.clone()))
+                .collect(),
             nodes,
             serving: obstacle.is_none(),
             waiting_for: obstacle.into_iter().chain(complaints(status)).collect(),
@@ -139,6 +148,13 @@ impl From<&wire::map::Node> for Process {
 }
 
 impl Report {
+    pub fn of(cluster: &Cluster) -> Result<Report> {
+        Ok(match Local::of(cluster) {
+            Ok(local) => Report::local(&local),
+            Err(_) => Report::from(&cluster.status()?),
+        })
+    }
+
     /// On this machine the kernel knows who is alive sooner than controllers do, and without them.
     fn local(local: &Local) -> Report {
         let planned: Vec<_> = local.plan.nodes(&local.cluster.dir).collect();
@@ -192,7 +208,7 @@ impl Report {
         table(&nodes);
         if !self.apps.is_empty() {
             let mut apps = headings("APP CODE EXECUTORS BOUNDS");
-            apps.extend(self.apps.iter().map(|App { name, code, executors, min, max }| {
+            apps.extend(self.apps.iter().map(|App { name, code, executors, min, max, .. }| {
                 vec![name.clone(), code.clone(), executors.to_string(), format!("{min} to {max}")]
             }));
             print("");

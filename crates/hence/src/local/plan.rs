@@ -90,10 +90,14 @@ impl Plan {
         }
     }
 
-    /// All that a node listens on. A gateway's first is for HTTP.
+    /// All that a node listens on. A gateway's first is for HTTP, and every node's last is for operators.
     pub fn addresses(&self, planned: &Planned) -> impl Iterator<Item = Address> + use<> {
         let first = self.port + planned.offset;
         (first..first + planned.kind.ports()).map(|port| (Ipv4Addr::LOCALHOST, port).into())
+    }
+
+    pub fn watch_address(&self, planned: &Planned) -> Address {
+        self.addresses(planned).last().expect("every node has one")
     }
 
     pub fn config(&self, planned: &Planned, cluster: &Path) -> Config {
@@ -101,6 +105,7 @@ impl Plan {
         Config {
             node: self.node(planned, cluster),
             listen_everywhere: false,
+            watch: self.watch_address(planned),
             http: self
                 .addresses(planned)
                 .next()
@@ -140,6 +145,6 @@ impl Kind {
     }
 
     fn ports(self) -> u16 {
-        self.roles().len() as u16 + u16::from(self == Kind::Gateway)
+        self.roles().len() as u16 + u16::from(self == Kind::Gateway) + 1
     }
 }

@@ -8,6 +8,7 @@ mod executor;
 
 use std::fs::File;
 use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -22,11 +23,14 @@ use wire::map::{Node, Role};
 pub use executor::Executor;
 
 use crate::cluster::Cluster;
+use crate::watch;
 
 pub struct Config {
     pub node: Node,
     /// Listen on every address of the machine, not only the one that other nodes are told.
     pub listen_everywhere: bool,
+    /// For metrics, health checks and the console.
+    pub watch: Address,
     /// For a gateway.
     pub http: Option<(Address, Option<net::tls::Acceptor>)>,
     /// For an agent.
@@ -54,19 +58,26 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
     let _folder = lock_folder(Path::new(&config.node.dir))?;
-    let listen = |address: Address, how| {
+    let locally = |address: Address| {
         let everywhere = if address.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
-        let address =
-            if config.listen_everywhere { Address::new(everywhere, address.port()) } else { address };
-        bind(address, how).map_err(|error| anyhow!("{error:#}; free the port, or choose another --port"))
+        if config.listen_everywhere { Address::new(everywhere, address.port()) } else { address }
     };
+    let advise = |error| anyhow!("{error:#}; free the port, or choose another --port");
+    let listen = |address, how| bind(locally(address), how).map_err(advise);
     let mut http = match config.http.take() {
         Some((address, https)) => Some((listen(address, Listener::bind_public)?, https)),
         None => None,
     };
-    let listeners =
-        config.node.roles.iter().map(|(&role, &address)| Ok((role, listen(address, Listener::bind)?)));
-    let listeners: Vec<_> = listeners.collect::<Result<_>>()?;
+    let mut drivers = Vec::new();
+    for (&role, &address) in &config.node.roles {
+        drivers.push((role, Driver::new(Some(listen(address, Listener::bind)?), cluster.tls.clone())?));
+    }
+    let vitals = watch::Vitals(drivers.iter().map(|(role, driver)| (*role, driver.counters())).collect());
+    watch::serve(
+        bind(locally(config.watch), TcpListener::bind).map_err(advise)?,
+        vitals,
+        cluster.dir.clone(),
+    )?;
 
     let identity = enrol::enrol(cluster, &config.node)?;
     tracing::info!(
@@ -78,8 +89,8 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     );
 
     let (ended, first_to_end) = mpsc::channel();
-    for (role, listener) in listeners {
-        let (driver, identity) = (Driver::new(Some(listener), cluster.tls.clone())?, identity.clone());
+    for (role, driver) in drivers {
+        let identity = identity.clone();
         let dir = Path::new(&config.node.dir).join(role_name(role));
         let run: Run = match role {
             Role::Gateway => {
@@ -107,7 +118,11 @@ fn gateway(
     (http, https): (Listener, Option<net::tls::Acceptor>),
 ) -> Run {
     Box::new(move || {
-        let mut server = gateway::Server::new(gateway::Gateway::new(identity), http, https, driver.poller())?;
+        let mut gateway = gateway::Gateway::new(identity);
+        if let Some(export) = watch::traces::exporter() {
+            gateway.trace_to(export);
+        }
+        let mut server = gateway::Server::new(gateway, http, https, driver.poller())?;
         Ok(driver.run_host(&mut server)?)
     })
 }
@@ -145,7 +160,7 @@ fn agent(mut driver: Driver, identity: Identity, config: control::AgentConfig) -
 }
 
 /// A process that has just been killed can hold its ports for a moment longer.
-pub fn bind(address: Address, how: fn(Address) -> std::io::Result<Listener>) -> Result<Listener> {
+pub fn bind<L>(address: Address, how: fn(Address) -> std::io::Result<L>) -> Result<L> {
     for _ in 0..20 {
         match how(address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => {

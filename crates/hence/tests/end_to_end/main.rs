@@ -12,3 +12,4 @@ mod harness;
 mod machines;
 mod operating;
 mod sessions;
+mod watching;

@@ -1,0 +1,139 @@
+import { Plot } from "./plot.js";
+
+// The key comes in the fragment, which is never sent, and is then kept out of the history.
+if (location.hash) sessionStorage.key = location.hash.slice(1);
+history.replaceState(null, "", location.pathname);
+addEventListener("hashchange", () => location.reload());
+
+const $ = (selector) => document.querySelector(selector);
+const whole = (number) => Math.round(number).toLocaleString("en");
+const millis = (seconds) => `${(seconds * 1000).toFixed(seconds < 0.01 ? 1 : 0)} ms`;
+const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+async function ask(command, body) {
+  const headers = { Authorization: `Bearer ${sessionStorage.key}` };
+  const response = await fetch(`api/${command}`, { method: "POST", headers, body: JSON.stringify(body) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+const plots = {
+  rate: new Plot($("#plots"), "Requests a second", whole),
+  p99: new Plot($("#plots"), "p99, at the slowest gateway", millis),
+  executors: new Plot($("#plots"), "Executors", whole),
+  hits: new Plot($("#plots"), "Cache hits", (share) => `${(share * 100).toFixed(1)}%`),
+  lag: new Plot($("#plots"), "Frontier lag", millis),
+};
+let before = { nodes: [], apps: [] };
+
+function showPlots({ nodes, leaders }) {
+  const live = nodes.filter((node) => node.up);
+  const readings = (name) => live.map((node) => node.gauges[name]).filter(Number.isFinite);
+  // Counters start again with their gateway, so each is compared with its own last reading.
+  const growth = (name) => {
+    const last = (node) => before.nodes.find((old) => old.id === node.id && old.pid === node.pid)?.gauges[name];
+    return live.reduce((sum, node) => sum + (node.gauges[name] - last(node) || 0), 0);
+  };
+  const refused = growth("gateway.shed_total") + growth("gateway.failed_total");
+  const rate = readings("gateway.answered_per_second").reduce((sum, rate) => sum + rate, 0);
+  plots.rate.add(rate, refused > 0 && `and ${whole(refused)} refused`);
+  plots.p99.add(rate > 0 ? Math.max(...readings("gateway.latency_p99_seconds")) : NaN);
+  plots.executors.add(live.filter((node) => node.app).length);
+
+  const hits = growth("gateway.cache_hits_total");
+  plots.hits.add(hits / (hits + growth("gateway.cache_misses_total")));
+
+  const lag = (node) => node.gauges["controller.frontier_lag_seconds"];
+  const [worst] = live.filter((node) => Number.isFinite(lag(node))).sort((a, b) => lag(b) - lag(a));
+  const ledger = worst?.gauges["controller.slowest_ledger"];
+  plots.lag.add(worst && lag(worst), worst && `held by ledger ${ledger}, on ${leaders[ledger] ?? "no node"}`);
+}
+
+function showNodes({ nodes }) {
+  const row = (name, up, details) =>
+    element(
+      "div",
+      { className: up ? "node" : "node down" },
+      element("span", {}, name),
+      element("small", {}, details.filter(Boolean).join(" · ")),
+    );
+  const card = (zone) => {
+    const here = nodes.filter((node) => node.zone === zone);
+    const rows = here.filter((node) => !node.app).map(({ id, up, draining, roles, ledgers, ranges }) => {
+      const holds = [ledgers.length > 0 && `ledger ${ledgers.join(", ")}`, ranges > 0 && counted(ranges, "range")];
+      return row(id, up, [!up && "down", draining && "draining", roles.join(", "), ...holds]);
+    });
+    const executors = here.filter((node) => node.app && node.up);
+    const apps = [...new Set(executors.map((node) => node.app))];
+    if (apps.length > 0) rows.push(row(counted(executors.length, "executor"), true, apps));
+    return element("div", { className: "card" }, element("h3", {}, `Zone ${zone}`), ...rows);
+  };
+  $("#zones").replaceChildren(...[...new Set(nodes.map((node) => node.zone))].sort().map(card));
+}
+
+/** Leaves a list alone unless it has changed, so that it does not close under the pointer. */
+function offer(select, names) {
+  const chosen = select.value;
+  if (names.join("\n") === [...select.options].map((option) => option.value).join("\n")) return;
+  select.replaceChildren(...names.map((name) => new Option(name, name, false, name === chosen)));
+}
+
+function showApp({ apps }) {
+  offer($("#app"), apps.map((app) => app.name));
+  const app = apps.find((app) => app.name === $("#app").value);
+  offer($("#state").elements.family, app?.families ?? []);
+  offer($("#call").elements.function, app?.functions ?? []);
+  $("#about-app").textContent = app
+    ? `code ${app.code} · ${counted(app.executors, "executor")}, of ${app.min} to ${app.max}`
+    : "None yet: see `hence deploy`.";
+}
+
+/** `act` gives what to show beneath the form. */
+function onSubmit(form, act) {
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const { result } = form.elements;
+    try {
+      result.replaceChildren(...(await act(form.elements)));
+      result.className = "";
+    } catch (error) {
+      Object.assign(result, { className: "bad", textContent: error.message });
+    }
+  };
+}
+
+onSubmit($("#state"), async ({ family, id }) => {
+  const found = await ask("state", { app: $("#app").value, family: family.value, id: id.value || null, limit: 100 });
+  if (id.value) return [JSON.stringify(found, null, 2)];
+  const link = (name) => element("button", { onclick: () => void (id.value = name) }, name);
+  return found.length > 0 ? found.map(link) : ["This family is empty."];
+});
+$("#state").elements.family.onchange = () => void ($("#state").elements.id.value = "");
+
+onSubmit($("#call"), async (fields) => {
+  const call = { app: $("#app").value, function: fields.function.value, arguments: fields.arguments.value };
+  return [JSON.stringify(await ask("call", call), null, 2)];
+});
+$("#app").onchange = () => showApp(before);
+
+for (;;) {
+  const second = new Promise((wake) => setTimeout(wake, 1000));
+  try {
+    const status = await ask("status");
+    const textContent = status.serving ? `Serving at ${status.gateways.join(", ")}` : "Not serving";
+    Object.assign($("#verdict"), { className: status.serving ? "" : "bad", textContent });
+    $("#complaints").replaceChildren(...status.waiting_for.map((line) => element("li", {}, line)));
+    [showPlots, showNodes, showApp].forEach((show) => show(status));
+    $("main").hidden = false;
+    before = status;
+  } catch (error) {
+    Object.assign($("#verdict"), { className: "bad", textContent: error.message });
+  }
+  await second;
+}

@@ -1,0 +1,105 @@
+//! A node's metrics and health, read off the heartbeats that its roles send anyway.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use net::Counters;
+use wire::Moment;
+use wire::map::Role;
+use wire::message::control::Heartbeat;
+
+use crate::node::role_name;
+
+/// A role that has had no turn for this long is stuck, most likely on its disk.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Vitals(pub Vec<(Role, Arc<Counters>)>);
+
+impl Vitals {
+    fn heartbeats(&self) -> impl Iterator<Item = (Role, Option<(Moment, Heartbeat)>)> {
+        self.0
+            .iter()
+            .map(|(role, counters)| (*role, counters.heartbeat.lock().expect("a panic aborts").clone()))
+    }
+
+    /// Reasons to restart the node. One that is still starting has none: recovery takes what it takes.
+    pub fn stuck(&self) -> Vec<String> {
+        let stuck = self
+            .heartbeats()
+            .filter(|(_, last)| last.as_ref().is_some_and(|(sent, _)| net::now().since(*sent) > STUCK_AFTER));
+        stuck.map(|(role, _)| format!("{}: stuck", role_name(role))).collect()
+    }
+
+    /// Reasons not to count on the node yet.
+    pub fn unready(&self) -> Vec<String> {
+        let mut complaints = self.stuck();
+        for (role, last) in self.heartbeats() {
+            let waiting_for = match last {
+                None | Some((_, Heartbeat { map_version: 0, .. })) => vec!["starting".into()],
+                // A controller reports what the whole cluster lacks, which is no fault of its own.
+                Some(_) if role == Role::Controller => Vec::new(),
+                Some((_, heartbeat)) => heartbeat.report.waiting_for,
+            };
+            complaints.extend(waiting_for.iter().map(|what| format!("{}: {what}", role_name(role))));
+        }
+        complaints
+    }
+
+    /// In Prometheus's text format. A name that ends in `_total` is a counter's.
+    pub fn metrics(&self) -> String {
+        let mut families = BTreeMap::<String, Vec<(String, f64)>>::new();
+        let mut add = |name: String, labels: &str, value: f64| {
+            families.entry(name).or_default().push((labels.into(), value))
+        };
+        add("hence_ready".into(), "", self.unready().is_empty().into());
+        for (name, value) in process() {
+            add(name.into(), "", value);
+        }
+        for (role, last) in self.heartbeats() {
+            for (name, value) in last.into_iter().flat_map(|(_, heartbeat)| heartbeat.report.gauges) {
+                let name = name.replace(|character: char| !character.is_ascii_alphanumeric(), "_");
+                add(format!("hence_{}_{name}", role_name(role)), "", value);
+            }
+        }
+        for (role, counters) in &self.0 {
+            for (name, counter) in [
+                ("messages_sent_total", &counters.messages_sent),
+                ("messages_received_total", &counters.messages_received),
+                ("sent_bytes_total", &counters.bytes_sent),
+                ("received_bytes_total", &counters.bytes_received),
+                ("writes_total", &counters.writes),
+                ("turns_total", &counters.turns),
+                ("connections", &counters.connections),
+            ] {
+                add(
+                    format!("hence_net_{name}"),
+                    &format!("{{role=\"{}\"}}", role_name(*role)),
+                    counter.load(Relaxed) as f64,
+                );
+            }
+        }
+        let mut text = String::new();
+        for (name, samples) in families {
+            text +=
+                &format!("# TYPE {name} {}\n", if name.ends_with("_total") { "counter" } else { "gauge" });
+            text.extend(samples.iter().map(|(labels, value)| format!("{name}{labels} {value}\n")));
+        }
+        text
+    }
+}
+
+fn process() -> [(&'static str, f64); 2] {
+    let mut cpu = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `cpu` is a valid place to write to.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut cpu) };
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kilobytes = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next()?.parse::<f64>().ok());
+    [
+        ("process_cpu_seconds_total", cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9),
+        ("process_resident_memory_bytes", kilobytes.unwrap_or(0.0) * 1024.0),
+    ]
+}

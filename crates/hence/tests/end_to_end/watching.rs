@@ -1,0 +1,69 @@
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Client, Cluster, eventually, succeeds};
+
+fn fetch(url: &str, key: &str) -> (u16, String) {
+    let http: ureq::Agent = Client::http().build().into();
+    let mut answer = http.get(url).header("Authorization", format!("Bearer {key}")).call().unwrap();
+    (answer.status().as_u16(), answer.body_mut().read_to_string().unwrap())
+}
+
+#[test]
+fn a_node_has_metrics_and_health_for_all_and_a_console_for_its_operator() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --gateways 1");
+    client.call("nothing", json!({})).ok();
+    let address = cluster.run("console");
+    let (node, key) = address.split_once("/#").unwrap();
+
+    let get = |path: &str, key: &str| fetch(&format!("{node}{path}"), key);
+    eventually("the call is counted", || {
+        get("/metrics", "").1.contains("\nhence_gateway_answered_total 1\n").then_some(())
+    });
+    assert_eq!([get("/health/live", "").0, get("/health/ready", "").0], [200, 200]);
+    assert_eq!(["", &client.key, key].map(|key| get("/api/status", key).0), [401, 401, 200]);
+
+    cluster.nodes("controller").iter().for_each(|controller| controller.kill());
+    eventually("the gateway says that it has no lease", || (get("/health/ready", "").0 == 503).then_some(()));
+    assert_eq!(get("/health/live", "").0, 200);
+}
+
+#[test]
+fn a_request_is_traced_through_its_functions_misses_and_append() {
+    let (cluster, collector) = (Cluster::unstarted(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut up = cluster.command(&format!("up --detach --storage 3 --port {}", cluster.ports.first));
+    succeeds(up.env("OTEL_EXPORTER_OTLP_ENDPOINT", format!("http://{}", collector.local_addr().unwrap())));
+    let client = cluster.deploy_contract();
+
+    let (trace, parent) = ("4bf92f3577b34da6a3ce929d0e0e4736", "00f067aa0ba902b7");
+    let call =
+        |id: usize| json!(["call", "read", {"steps": [["counter.get", id.to_string()]]}, id.to_string()]);
+    let steps: Vec<_> = (0..20).map(call).chain([json!(["counter.add", "a", 1])]).collect();
+    let request = client.http.post(format!("{}/v1/apps/contract/call/write", client.gateways[0]));
+    let request = request.header("Authorization", format!("Bearer {}", client.key));
+    let answer = request
+        .header("traceparent", format!("00-{trace}-{parent}-01"))
+        .send(json!({"steps": steps}).to_string());
+    assert_eq!(answer.unwrap().status(), 200);
+
+    collector.set_nonblocking(true).unwrap();
+    let mut export = BufReader::new(eventually("an export", || collector.accept().ok()).0);
+    let head: Vec<_> =
+        export.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    assert_eq!(head[0], "POST /v1/traces HTTP/1.1");
+    let body: Value = serde_json::Deserializer::from_reader(&mut export).into_iter().next().unwrap().unwrap();
+    export.get_mut().write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n").unwrap();
+
+    let spans = body["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap();
+    let parent_of = |span: &Value| spans.iter().find(|other| other["spanId"] == span["parentSpanId"]);
+    let beneath = |name: &str, above: &str| {
+        spans.iter().filter(|span| span["name"] == name && parent_of(span).unwrap()["name"] == above).count()
+    };
+    assert!(spans.iter().all(|span| span["traceId"] == trace) && spans[0]["parentSpanId"] == parent);
+    let whole = "POST /v1/apps/contract/call/write";
+    assert_eq!([beneath("write", whole), beneath("append", whole)], [1, 1]);
+    assert_eq!([beneath("read", "write"), beneath("miss", "read")], [20, 20]);
+    assert!(beneath("read", "read") > 0, "some calls ran on other executors");
+}
