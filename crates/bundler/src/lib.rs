@@ -1,20 +1,96 @@
 //! Turns a folder of TypeScript into a bundle.
+//!
+//! Each file that the entry reaches becomes one ES module: its types are stripped, and its imports
+//! are rewritten to the names of other modules. Nothing is concatenated, because the engine links ES
+//! modules itself, with their cycles and live bindings. Types are not checked; that is `tsc`'s job.
 
+mod commonjs;
+mod compile;
+mod resolve;
+mod scan;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use runtime::{Limits, Runtime};
 use wire::map::Manifest;
 use wire::message::invoke::Bundle;
 
-/// The types of the `hence` module, for editors and `tsc`.
-pub const DECLARATIONS: &str = "";
+use compile::{Compiled, Format};
+use resolve::{HENCE, Resolver};
 
-/// Why an app cannot be deployed, as one line that begins with the file and line at fault.
+/// The types of the `hence` module, for editors and `tsc`.
+pub const DECLARATIONS: &str = include_str!("hence.d.ts");
+
+/// Every executor loads all of it.
+const MOST_BYTES: usize = 16 << 20;
+
+/// Why an app cannot be deployed, as one line that names the file and line at fault.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Error(String);
 
 /// Compiles `folder/index.ts` (or `index.js`) with all that it imports, and runs its top level to
 /// learn what it exports.
-pub fn bundle(_folder: &Path) -> Result<(Bundle, Manifest), Error> {
-    Err(Error("bundling is not written yet".into()))
+pub fn bundle(folder: &Path) -> Result<(Bundle, Manifest), Error> {
+    let resolver = Resolver::new(folder)?;
+    let entry = resolver.entry()?;
+    let files = compile_all(&resolver, &entry)?;
+    let bundle = link(&files, &entry);
+
+    let runtime = Runtime::load("", &bundle, Limits::default()).map_err(|error| locate(error, &files))?;
+    if runtime.manifest().functions.is_empty() {
+        return Err(Error(format!("{entry} exports nothing that query() or mutation() made")));
+    }
+    Ok((bundle, runtime.manifest().clone()))
+}
+
+fn compile_all(resolver: &Resolver, entry: &str) -> Result<BTreeMap<String, Compiled>, Error> {
+    let (mut files, mut wanted, mut bytes) = (BTreeMap::new(), vec![entry.to_owned()], 0);
+    while let Some(name) = wanted.pop() {
+        if name == HENCE || files.contains_key(&name) {
+            continue;
+        }
+        let file = compile::compile(resolver, &name)?;
+        bytes += file.module.code.len();
+        if bytes > MOST_BYTES {
+            return Err(Error(format!("{name} takes the app past {} MiB of code", MOST_BYTES >> 20)));
+        }
+        wanted.extend(file.links.imports.iter().chain(file.links.requires.values()).cloned());
+        files.insert(name, file);
+    }
+    Ok(files)
+}
+
+fn link(files: &BTreeMap<String, Compiled>, entry: &str) -> Bundle {
+    let imported: BTreeSet<_> = files.values().flat_map(|file| &file.links.imports).collect();
+    let required: BTreeSet<_> = files.values().flat_map(|file| file.links.requires.values()).collect();
+    let mut modules = Vec::new();
+    for (name, file) in files {
+        if file.format == Format::Module {
+            modules.push(file.module.clone());
+            continue;
+        }
+        modules.push(commonjs::wrap(file));
+        if name == entry || imported.contains(name) {
+            let uses = files.values().flat_map(|file| &file.links.uses).filter(|it| it.module == *name);
+            modules.push(commonjs::for_importers(name, uses.map(|it| &it.name).chain(&file.links.exports)));
+        }
+    }
+    let is_module = |name: &&String| files.get(*name).is_none_or(|file| file.format == Format::Module);
+    modules.extend(required.into_iter().filter(is_module).map(|name| commonjs::for_requirers(name)));
+    modules.sort_by_key(|module| module.name != entry);
+    Bundle { modules }
+}
+
+/// The engine says which import it could not link, but not where that is.
+fn locate(error: String, files: &BTreeMap<String, Compiled>) -> Error {
+    for (file, compiled) in files {
+        for scan::Use { module, name, line } in &compiled.links.uses {
+            if error.contains(&format!("find export '{name}' in module '{module}'")) {
+                return Error(format!("{file}:{line}: {module} does not export {name}"));
+            }
+        }
+    }
+    Error(error.replace('\n', " "))
 }

@@ -1,43 +1,103 @@
 //! Runs an app's functions in a sandbox.
+//!
+//! All of an app's calls share one QuickJS context, and take turns in it. A **step** runs one call
+//! until it has nothing left to do but wait, for a read that missed or for a callee. No promise job
+//! outlasts its step, so whatever runs in a step belongs to that call: that is how CPU time and
+//! memory are billed, and why one call's `ctx` is of no use in another.
+//!
+//! The runtime has no state of its own worth keeping. Values, writes and callees are the [`Host`]'s.
 
+mod api;
+mod engine;
 mod host;
+mod json;
+mod memo;
+mod quickjs;
+mod report;
 
-pub use host::{CallId, Host, Limits, Step};
+use std::rc::Rc;
+
+use wire::Table;
 use wire::map::Manifest;
 use wire::message::invoke::{Bundle, Outcome};
 
-#[derive(Clone, Debug, Default)]
-pub struct Memo(std::marker::PhantomData<*const ()>);
+use engine::{App, Call, Engine};
+pub use host::{CallId, Host, Limits, Step};
+pub use memo::Memo;
+use quickjs::{Attempt, Js};
 
-impl Memo {
-    pub fn weight(value: &lattice::Value) -> usize {
-        value.weight()
-    }
+/// One bundle, loaded. It needs a thread with 2 MiB of stack, and takes `SIGVTALRM` for its timer.
+pub struct Runtime {
+    /// Where new calls start. Waiting calls may be in an earlier one.
+    engine: Rc<Engine>,
+    manifest: Manifest,
+    waiting: Table<CallId, (Call, Rc<Engine>)>,
 }
 
-pub struct Runtime(Manifest, std::marker::PhantomData<*const ()>);
-
 impl Runtime {
-    pub fn load(_app: &str, _bundle: &Bundle, _limits: Limits) -> Result<Runtime, String> {
-        Err("functions cannot run yet".into())
+    /// Runs the bundle's top level. The error is for the app's developer.
+    pub fn load(app: &str, bundle: &Bundle, limits: Limits) -> Result<Runtime, String> {
+        let engine = Engine::load(Rc::new(App { name: app.into(), bundle: bundle.clone(), limits }))?;
+        Ok(Runtime { manifest: engine.manifest(), engine, waiting: Table::default() })
     }
+
     pub fn manifest(&self) -> &Manifest {
-        &self.0
+        &self.manifest
     }
-    pub fn start(&mut self, _call: CallId, _function: &str, _arguments: &str, _host: &mut dyn Host) -> Step {
-        Step::Waiting
+
+    pub fn start(&mut self, call: CallId, function: &str, arguments: &str, host: &mut dyn Host) -> Step {
+        let engine = self.engine.clone();
+        self.step(call, engine.new_call(), engine, host, |engine| engine.begin(function, arguments).map(Some))
     }
-    pub fn resume(&mut self, _call: CallId, _host: &mut dyn Host) -> Step {
-        Step::Waiting
+
+    /// Tries again the reads that the call is waiting for.
+    pub fn resume(&mut self, call: CallId, host: &mut dyn Host) -> Step {
+        self.carry_on(call, host, Engine::retry_reads)
     }
-    pub fn settle(
+
+    /// Hands the call the outcome of one of its callees.
+    pub fn settle(&mut self, call: CallId, callee: CallId, outcome: Outcome, host: &mut dyn Host) -> Step {
+        self.carry_on(call, host, |engine| engine.settle_callee(callee, &outcome))
+    }
+
+    /// Forgets a waiting call. None of its code runs again.
+    pub fn abandon(&mut self, call: CallId) {
+        self.waiting.remove(&call);
+    }
+
+    /// A call that is over or unknown has nothing more to report, so it counts as waiting.
+    fn carry_on(
         &mut self,
-        _call: CallId,
-        _callee: CallId,
-        _outcome: Outcome,
-        _host: &mut dyn Host,
+        id: CallId,
+        host: &mut dyn Host,
+        wake: impl FnOnce(&Engine) -> Attempt<()>,
     ) -> Step {
-        Step::Waiting
+        let Some((call, engine)) = self.waiting.remove(&id) else { return Step::Waiting };
+        self.step(id, call, engine, host, |engine| wake(engine).map(|()| None))
     }
-    pub fn abandon(&mut self, _call: CallId) {}
+
+    fn step(
+        &mut self,
+        id: CallId,
+        call: Call,
+        engine: Rc<Engine>,
+        host: &mut dyn Host,
+        work: impl FnOnce(&Engine) -> Attempt<Option<Js>>,
+    ) -> Step {
+        let (step, unfinished) = engine.step(id, call, host, work);
+        if let Some(call) = unfinished {
+            self.waiting.insert(id, (call, engine));
+        } else if self.is_engine_worn() {
+            // It loaded once. If it will not load again, the old engine is better than none.
+            self.engine = Engine::load(self.engine.app.clone()).unwrap_or_else(|_| self.engine.clone());
+        }
+        step
+    }
+
+    /// What calls leave in global variables is billed to nobody, and only a new engine is rid of it.
+    fn is_engine_worn(&self) -> bool {
+        let (used, allowed) = (self.engine.vm.memory(), 2 * self.engine.app.limits.memory_bytes);
+        let billed = || self.waiting.values().map(|(call, _)| call.used.memory).sum::<usize>();
+        self.engine.ran_out_of_memory.get() || (used > allowed && used > allowed + billed())
+    }
 }

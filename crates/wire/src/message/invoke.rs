@@ -157,7 +157,8 @@ pub struct Bundle {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Module {
-    /// Its source file's path from the app's folder.
+    /// Its source file's path from the app's folder. Where one file makes two modules, a `?` and a
+    /// word tell them apart.
     pub name: String,
     pub code: String,
     /// In order of their place in `code`. Empty if `code` is the source.

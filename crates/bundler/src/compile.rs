@@ -1,0 +1,128 @@
+//! One file: parsed, checked, stripped of its types, and printed with a map back to its lines.
+
+use std::path::Path;
+
+use oxc::allocator::Allocator;
+use oxc::codegen::{Codegen, CodegenOptions, CodegenReturn, CommentOptions};
+use oxc::diagnostics::{OxcDiagnostic, Severity};
+use oxc::parser::{ParseOptions, Parser};
+use oxc::semantic::SemanticBuilder;
+use oxc::span::SourceType;
+use oxc::transformer::{TransformOptions, Transformer};
+use wire::message::invoke::{Mapping, Module};
+
+use crate::Error;
+use crate::resolve::{NOTHING, Resolver};
+use crate::scan::{self, Links};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Format {
+    Module,
+    CommonJs,
+}
+
+pub struct Compiled {
+    pub module: Module,
+    pub format: Format,
+    pub links: Links,
+}
+
+/// A file's name and text.
+pub struct Source<'a> {
+    pub name: &'a str,
+    text: &'a str,
+    line_starts: Vec<usize>,
+}
+
+impl<'a> Source<'a> {
+    fn new(name: &'a str, text: &'a str) -> Source<'a> {
+        let line_starts = [0].into_iter().chain(text.match_indices('\n').map(|(at, _)| at + 1)).collect();
+        Source { name, text, line_starts }
+    }
+
+    pub fn line(&self, offset: u32) -> usize {
+        self.line_starts.partition_point(|start| *start <= offset as usize)
+    }
+
+    pub fn error(&self, offset: u32, message: &str) -> Error {
+        Error(format!("{}:{}: {}", self.name, self.line(offset), message.replace('\n', " ")))
+    }
+
+    fn check(&self, diagnostics: &[OxcDiagnostic]) -> Result<(), Error> {
+        let Some(error) = diagnostics.iter().find(|it| it.severity == Severity::Error) else { return Ok(()) };
+        let label = error.labels.iter().find(|label| label.primary()).or(error.labels.first());
+        Err(self.error(label.map_or(0, |label| label.offset()), &error.message))
+    }
+}
+
+pub fn compile(resolver: &Resolver, name: &str) -> Result<Compiled, Error> {
+    let text = match name {
+        NOTHING => "{}".into(),
+        _ => std::fs::read_to_string(resolver.path(name))
+            .map_err(|error| Error(format!("cannot read {name}: {error}")))?,
+    };
+    let source = Source::new(name, text.trim_start_matches('\u{feff}'));
+    let source_type = match name.rsplit('.').next() {
+        Some("json") => return json(&source),
+        Some("ts" | "mts") => SourceType::ts().with_module(true),
+        Some("mjs") => SourceType::mjs(),
+        Some("js" | "cjs") => SourceType::unambiguous(),
+        _ => return Err(Error(format!("{name} is not TypeScript, JavaScript or JSON"))),
+    };
+    script(resolver, &source, source_type)
+}
+
+fn json(source: &Source) -> Result<Compiled, Error> {
+    serde_json::from_str::<serde::de::IgnoredAny>(source.text)
+        .map_err(|error| Error(format!("{}:{}: {error}", source.name, error.line())))?;
+    let code = format!("module.exports = JSON.parse({});", crate::commonjs::quote(source.text));
+    let module = Module { name: source.name.into(), code, mappings: Vec::new() };
+    Ok(Compiled { module, format: Format::CommonJs, links: Links::default() })
+}
+
+fn script(resolver: &Resolver, source: &Source, source_type: SourceType) -> Result<Compiled, Error> {
+    let allocator = Allocator::default();
+    let options =
+        ParseOptions { allow_return_outside_function: !source_type.is_module(), ..Default::default() };
+    let parsed = Parser::new(&allocator, source.text, source_type).with_options(options).parse();
+    source.check(&parsed.diagnostics)?;
+    let mut program = parsed.program;
+    program.hashbang = None;
+    let format = if program.source_type.is_module() { Format::Module } else { Format::CommonJs };
+
+    let analysed = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
+    source.check(&analysed.diagnostics)?;
+    let scoping = analysed.semantic.into_scoping();
+    if source_type.is_typescript() {
+        let transformer = Transformer::new(&allocator, Path::new(source.name), &TransformOptions::default());
+        source.check(&transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    }
+    let links = scan::scan(&allocator, &mut program, format, resolver, source)?;
+
+    let options = CodegenOptions {
+        comments: CommentOptions::disabled(),
+        source_map_path: Some(source.name.into()),
+        ..CodegenOptions::default()
+    };
+    let printed = Codegen::new().with_options(options).build(&program);
+    let module = Module { name: source.name.into(), mappings: mappings(&printed), code: printed.code };
+    Ok(Compiled { module, format, links })
+}
+
+/// Only the places where the source line changes.
+fn mappings(printed: &CodegenReturn) -> Vec<Mapping> {
+    let tokens = printed.map.iter().flat_map(|map| map.get_tokens());
+    let mut mappings: Vec<_> = tokens
+        .map(|token| Mapping {
+            line: token.get_dst_line() + 1,
+            column: token.get_dst_col() + 1,
+            source_line: token.get_src_line() + 1,
+        })
+        .collect();
+    mappings.dedup_by_key(|mapping| (mapping.line, mapping.source_line));
+    // The engine may point at the indentation before a statement.
+    for line in mappings.chunk_by_mut(|a, b| a.line == b.line) {
+        line[0].column = 0;
+    }
+    mappings
+}

@@ -1,0 +1,132 @@
+/**
+ * Functions over shared state.
+ *
+ * A request reads one causally consistent snapshot, with its own writes on top. Its writes become
+ * visible to others all together, or not at all. Values are JSON, and those read are frozen. Ids,
+ * members and fields are strings of at most 1,024 bytes.
+ */
+declare module "hence" {
+  /** What a function runs in. It is good for that one call only. */
+  export interface QueryContext {
+    /** Runs another exported function in this request: same snapshot, same all-or-nothing writes. */
+    call<A, R>(fn: Query<A, R>, args: A, options?: CallOptions): Promise<R>;
+    /** A new unique id (a version 7 UUID). */
+    uuid(): string;
+    /** The request's time in Unix milliseconds, the same in all its calls. */
+    now(): number;
+  }
+
+  export interface MutationContext extends QueryContext {
+    /** The writes of a call that throws are dropped. */
+    call<A, R>(fn: Query<A, R> | Mutation<A, R>, args: A, options?: CallOptions): Promise<R>;
+    /** Only for the type checker, which then keeps queries from writing. */
+    readonly writes: never;
+  }
+
+  export interface CallOptions {
+    /** Runs the function on the executor that this string maps to, and not here. */
+    affinity?: string;
+  }
+
+  export interface Query<A, R> {
+    /** Only for the type checker. */
+    readonly types?: { kind: "query"; args: A; result: R };
+  }
+
+  export interface Mutation<A, R> {
+    /** Only for the type checker. */
+    readonly types?: { kind: "mutation"; args: A; result: R };
+  }
+
+  export interface MutationOptions<A> {
+    /** No request that begins after this one is answered misses its writes, in any session. */
+    barrier?: boolean;
+    /** Mutations that guard on an argument of this name, with the same value, run as if one at a time. */
+    guard?: keyof A & string;
+  }
+
+  /** A function that returns nothing answers `null`. */
+  type Answer<R> = R extends void ? null : R;
+
+  /** A function that only reads. Export it from `index.ts`. */
+  export function query<A, R>(body: (ctx: QueryContext, args: A) => R | Promise<R>): Query<A, Answer<R>>;
+
+  /** A function that may write. Its writes apply exactly once, however often it is retried. */
+  export function mutation<A, R>(body: (ctx: MutationContext, args: A) => R | Promise<R>): Mutation<A, Answer<R>>;
+  export function mutation<A, R>(
+    options: MutationOptions<A>,
+    body: (ctx: MutationContext, args: A) => R | Promise<R>,
+  ): Mutation<A, Answer<R>>;
+
+  /** A stretch of a set or a map, in the order of UTF-8 bytes. */
+  export interface Page {
+    /** Begins just after this member or field. Default: at the first. */
+    after?: string | null;
+    /** Default: all the rest. */
+    limit?: number;
+  }
+
+  /** One value for each id. Of concurrent writes, the last wins. */
+  export function register<T>(name: string): RegisterFamily<T>;
+  export interface RegisterFamily<T> {
+    get(ctx: QueryContext, id: string): Promise<T | undefined>;
+    getMany(ctx: QueryContext, ids: readonly string[]): Promise<(T | undefined)[]>;
+    put(ctx: MutationContext, id: string, value: T): void;
+    delete(ctx: MutationContext, id: string): void;
+  }
+
+  /** Concurrent puts are all kept, until a put that saw them. */
+  export function versions<T>(name: string): VersionsFamily<T>;
+  export interface VersionsFamily<T> {
+    get(ctx: QueryContext, id: string): Promise<T[]>;
+    put(ctx: MutationContext, id: string, value: T): void;
+  }
+
+  /** A sum, from 0, exact to nine decimal places. */
+  export function counter(name: string): CounterFamily;
+  export interface CounterFamily {
+    get(ctx: QueryContext, id: string): Promise<number>;
+    getMany(ctx: QueryContext, ids: readonly string[]): Promise<number[]>;
+    add(ctx: MutationContext, id: string, amount: number): void;
+  }
+
+  /** The highest number so far. */
+  export function max(name: string): MaxFamily;
+  export interface MaxFamily {
+    get(ctx: QueryContext, id: string): Promise<number | undefined>;
+    getMany(ctx: QueryContext, ids: readonly string[]): Promise<(number | undefined)[]>;
+    raise(ctx: MutationContext, id: string, to: number): void;
+  }
+
+  /** A set of strings. An add wins over a remove that had not seen it. */
+  export function set(name: string): SetFamily;
+  export interface SetFamily {
+    has(ctx: QueryContext, id: string, member: string): Promise<boolean>;
+    /** Whether each of these sets has the one member. */
+    hasMany(ctx: QueryContext, ids: readonly string[], member: string): Promise<boolean[]>;
+    size(ctx: QueryContext, id: string): Promise<number>;
+    members(ctx: QueryContext, id: string, page?: Page): Promise<string[]>;
+    add(ctx: MutationContext, id: string, member: string): void;
+    remove(ctx: MutationContext, id: string, member: string): void;
+  }
+
+  /** Fields with values. Of concurrent writes to one field, the last wins. */
+  export function map<T>(name: string): MapFamily<T>;
+  export interface MapFamily<T> {
+    get(ctx: QueryContext, id: string, field: string): Promise<T | undefined>;
+    entries(ctx: QueryContext, id: string, page?: Page): Promise<[field: string, value: T][]>;
+    put(ctx: MutationContext, id: string, field: string, value: T): void;
+    delete(ctx: MutationContext, id: string, field: string): void;
+  }
+
+  /** Entries in one order that respects causes. With `keep`, all but that many of the newest may be dropped. */
+  export function feed<T>(name: string, options?: { keep?: number }): FeedFamily<T>;
+  export interface FeedFamily<T> {
+    /** Newest first. Without `limit`, all of them. */
+    newest(ctx: QueryContext, id: string, limit?: number): Promise<T[]>;
+    size(ctx: QueryContext, id: string): Promise<number>;
+    append(ctx: MutationContext, id: string, entry: T): void;
+    /** Appends one entry to many feeds. It is sent and saved only once. */
+    appendMany(ctx: MutationContext, ids: readonly string[], entry: T): void;
+  }
+}

@@ -1,0 +1,98 @@
+//! Finds the file that an import means, as a bundler for browsers would, and names it.
+
+use std::path::{Path, PathBuf};
+
+use oxc_resolver::{ResolveError, ResolveOptions};
+
+use crate::Error;
+
+/// The one module that the runtime provides.
+pub const HENCE: &str = "hence";
+/// Stands for a file that a package's `browser` field leaves out.
+pub const NOTHING: &str = "(nothing).json";
+
+/// Those most often imported without `node:`.
+const NODE_MODULES: [&str; 9] =
+    ["child_process", "crypto", "fs", "http", "https", "net", "os", "path", "util"];
+
+pub struct Resolver {
+    folder: PathBuf,
+    for_import: oxc_resolver::Resolver,
+    for_require: oxc_resolver::Resolver,
+}
+
+impl Resolver {
+    pub fn new(folder: &Path) -> Result<Resolver, Error> {
+        let folder = folder
+            .canonicalize()
+            .map_err(|error| Error(format!("cannot open {}: {error}", folder.display())))?;
+        let for_import = oxc_resolver::Resolver::new(options("import", &["browser", "module", "main"]));
+        let for_require = for_import.clone_with_options(options("require", &["browser", "main"]));
+        Ok(Resolver { folder, for_import, for_require })
+    }
+
+    pub fn entry(&self) -> Result<String, Error> {
+        let entry = ["index.ts", "index.js"].into_iter().find(|name| self.path(name).is_file());
+        let entry = entry.ok_or_else(|| Error(format!("{} has no index.ts", self.folder.display())))?;
+        Ok(self.name(&self.path(entry).canonicalize().unwrap_or_else(|_| self.path(entry))))
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.join(name)
+    }
+
+    pub fn import(&self, importer: &str, specifier: &str) -> Result<String, String> {
+        self.resolve(&self.for_import, importer, specifier)
+    }
+
+    pub fn require(&self, importer: &str, specifier: &str) -> Result<String, String> {
+        self.resolve(&self.for_require, importer, specifier)
+    }
+
+    fn resolve(
+        &self,
+        by: &oxc_resolver::Resolver,
+        importer: &str,
+        specifier: &str,
+    ) -> Result<String, String> {
+        if specifier == HENCE {
+            return Ok(HENCE.into());
+        }
+        let importer = self.path(importer);
+        let importer = importer.canonicalize().unwrap_or(importer);
+        match by.resolve(importer.parent().unwrap_or(&self.folder), specifier) {
+            Ok(found) => Ok(self.name(found.path())),
+            Err(ResolveError::Ignored(_)) => Ok(NOTHING.into()),
+            Err(_) if specifier.starts_with("node:") || NODE_MODULES.contains(&specifier) => Err(format!(
+                "{specifier:?} is part of Node, and functions have no files, sockets or environment"
+            )),
+            Err(_) if specifier.starts_with(['.', '/']) => Err(format!("cannot find {specifier:?}")),
+            Err(ResolveError::NotFound(_)) => Err(format!("cannot find {specifier:?}: npm install it first")),
+            Err(error) => Err(format!("cannot import {specifier:?}: {error}")),
+        }
+    }
+
+    /// Relative, so that the same app makes the same bundle wherever it lies.
+    fn name(&self, file: &Path) -> String {
+        let shared = self.folder.components().zip(file.components()).take_while(|(a, b)| a == b).count();
+        let up = self.folder.components().skip(shared).map(|_| std::path::Component::ParentDir);
+        up.chain(file.components().skip(shared)).collect::<PathBuf>().to_string_lossy().into_owned()
+    }
+}
+
+/// A package's code for browsers is the likeliest to do without Node.
+fn options(condition: &str, main_fields: &[&str]) -> ResolveOptions {
+    let strings = |words: &[&str]| words.iter().map(|word| word.to_string()).collect::<Vec<_>>();
+    ResolveOptions {
+        condition_names: strings(&[HENCE, "browser", condition]),
+        main_fields: strings(main_fields),
+        alias_fields: vec![strings(&["browser"])],
+        extensions: strings(&[".ts", ".mts", ".js", ".mjs", ".cjs", ".json"]),
+        extension_alias: vec![
+            (".js".into(), strings(&[".ts", ".js"])),
+            (".mjs".into(), strings(&[".mts", ".mjs"])),
+        ],
+        node_path: false,
+        ..ResolveOptions::default()
+    }
+}

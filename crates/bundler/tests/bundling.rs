@@ -1,0 +1,127 @@
+//! Folders of source, bundled and run.
+
+#[path = "../../runtime/tests/support/mod.rs"]
+mod support;
+
+use runtime::Limits;
+use support::App;
+
+fn bundle(files: &[(&str, &str)]) -> Result<App, String> {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        let path = folder.path().join("app").join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, text).unwrap();
+    }
+    let (bundle, _) = hence_bundler::bundle(&folder.path().join("app")).map_err(|error| error.to_string())?;
+    Ok(App::load(&bundle, Limits::default()))
+}
+
+fn run(imports: &str, result: &str, files: &[(&str, &str)]) -> String {
+    let index = format!(
+        "import {{ query }} from 'hence'; {imports}; export const main = query(async () => {result});"
+    );
+    bundle(&[&[("index.ts", &*index)], files].concat()).unwrap().call("main", "{}")
+}
+
+#[test]
+fn typescript_with_relative_imports() {
+    let files = [
+        (
+            "kinds.ts",
+            "export enum Kind { A, B = 'b' } export const enum N { One = 1 } export interface Shape {}",
+        ),
+        (
+            "lib/index.ts",
+            "export * from './box.js'; export { default as data } from '../data.json' with { type: 'json' }",
+        ),
+        (
+            "lib/box.ts",
+            "export class Box<T> { constructor(public item: T) {} } export namespace Inner { export const x = 2 }",
+        ),
+        ("data.json", r#"{ "list": [1], "__proto__": 0 }"#),
+        ("late.ts", "export default await Promise.resolve('late')"),
+    ];
+    let imports = "import { Kind, N, Shape } from './kinds'; import type { Gone } from './gone';
+                   import { Box, Inner, data } from './lib'; import { list } from './data.json'";
+    let result =
+        "[Kind.B, N.One, new Box<Shape>(1).item, Inner.x, data, list, (await import('./late')).default]";
+    assert_eq!(run(imports, result, &files), r#"["b",1,1,2,{"list":[1],"__proto__":0},[1],"late"]"#);
+}
+
+#[test]
+fn packages_of_every_kind() {
+    let files = [
+        ("node_modules/modern/package.json", r#"{ "exports": { "node": "./no.js", "import": "./yes.mjs", "default": "./yes.mjs" } }"#),
+        ("node_modules/modern/yes.mjs", "export let count = 0; export const bump = () => ++count"),
+        ("node_modules/old/package.json", r#"{ "main": "lib/main", "browser": { "crypto": false } }"#),
+        (
+            "node_modules/old/lib/main.js",
+            "#!/usr/bin/env node
+             exports.early = 1; const other = require('./other'); require('crypto');
+             try { require('fs') } catch (error) { exports.code = error.code }
+             Object.assign(module.exports, { other, hidden: process.env.NODE_ENV, bump: require('modern').bump });
+             return;",
+        ),
+        ("node_modules/old/lib/other.js", "module.exports = require('./main').early + require('../package.json').main"),
+        ("../node_modules/@scope/compiled/index.js", "exports.__esModule = true; exports.default = 'default'; exports.named = 'named'"),
+        ("node_modules/callable/index.js", "module.exports = function () { return this === undefined }"),
+        ("all.ts", "export * from '@scope/compiled'"),
+    ];
+    let imports = "import { count } from 'modern'; import { other, code } from 'old'; import * as old from 'old';
+                   import compiled from '@scope/compiled'; import { named } from './all'; import callable from 'callable'";
+    assert_eq!(
+        run(
+            imports,
+            "[old.bump(), count, other, code, old.hidden, compiled, named, typeof callable]",
+            &files
+        ),
+        r#"[1,1,"1lib/main","MODULE_NOT_FOUND","production","default","named","function"]"#
+    );
+}
+
+#[test]
+fn the_entry_may_be_commonjs() {
+    let index = "const { query } = require('hence'); module.exports = { main: query(() => 1) }";
+    assert_eq!(bundle(&[("index.js", index)]).unwrap().call("main", "{}"), "1");
+}
+
+#[test]
+fn a_throw_names_its_line_in_the_source() {
+    let fail = "interface Padding {\n  a: 1;\n}\n\n// Comment.\nexport function fail(n: number): never {\n\n  throw new Error(`no ${n}`);\n}";
+    assert_eq!(
+        run("import { fail } from './lib/fail'", "fail(1)", &[("lib/fail.ts", fail)]),
+        "threw: no 1 (at lib/fail.ts:8)"
+    );
+
+    let spread = "type A = 1;\nexport const fail = (none: any) => Math.max(\n  1,\n  none.field,\n);";
+    assert!(
+        run("import { fail } from './fail'", "fail()", &[("fail.ts", spread)]).ends_with("(at fail.ts:4)")
+    );
+
+    let old = "\n\nmodule.exports = () => {\n  throw new Error('no');\n}";
+    assert_eq!(run("import fail from './old'", "fail()", &[("old.js", old)]), "threw: no (at old.js:4)");
+    assert_eq!(
+        run("import fail from 'old'\n", "fail()", &[("node_modules/old.js", old)]),
+        "threw: no (at index.ts:2)"
+    );
+}
+
+#[test]
+fn mistakes_are_one_line_that_says_where() {
+    for (index, expected) in [
+        ("\nconst a = ;", "index.ts:2: Unexpected token"),
+        ("let a;\nlet a;", "index.ts:1: Identifier `a` has already been declared"),
+        ("\nimport './gone'", "index.ts:2: cannot find \"./gone\""),
+        ("import 'left-pad'", "index.ts:1: cannot find \"left-pad\": npm install it first"),
+        ("import 'node:fs'", "index.ts:1: \"node:fs\" is part of Node"),
+        ("import './bad.json'", "bad.json:2: "),
+        ("import {\n  querry } from 'hence'; querry()", "index.ts:2: hence does not export querry"),
+        ("type A = 1;\n\nthrow new Error('no')", "no (at index.ts:3)"),
+        ("export const main = () => 1", "index.ts exports nothing that query() or mutation() made"),
+    ] {
+        let error = bundle(&[("index.ts", index), ("bad.json", "{\n,}")]).err().unwrap();
+        assert!(error.starts_with(expected) && !error.contains('\n'), "{index}: {error}");
+    }
+    assert!(bundle(&[("other.ts", "")]).err().unwrap().ends_with("has no index.ts"));
+}

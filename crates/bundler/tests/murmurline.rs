@@ -1,0 +1,133 @@
+//! The example app's own logic, on one host with no concurrency.
+
+#[path = "../../runtime/tests/support/mod.rs"]
+mod support;
+
+use runtime::Limits;
+use serde_json::{Value, json};
+use support::App;
+
+/// One more than the app lets subscribe to an account.
+const CROWD: usize = 10_001;
+
+struct Murmurline(App);
+
+impl Murmurline {
+    fn new() -> Murmurline {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/murmurline");
+        Murmurline(App::load(&hence_bundler::bundle(folder.as_ref()).unwrap().0, Limits::default()))
+    }
+
+    /// A throw comes back as a string.
+    fn call(&mut self, function: &str, arguments: Value) -> Value {
+        self.0.host.now += 1;
+        let answer = self.0.call(function, &arguments.to_string());
+        serde_json::from_str(&answer).unwrap_or(answer.into())
+    }
+
+    fn post(&mut self, user: &str, text: &str) -> Value {
+        self.call("post", json!({ "user": user, "text": text }))["id"].take()
+    }
+
+    fn follow(&mut self, user: &str, targets: &[&str]) {
+        assert_eq!(self.call("follow", json!({ "user": user, "targets": targets })), Value::Null);
+    }
+
+    fn timeline(&mut self, user: &str) -> Vec<String> {
+        let items = self.call("timeline", json!({ "user": user }))["items"].take();
+        assert_eq!(items, self.call("page", json!({ "user": user }))["items"]);
+        items.as_array().unwrap().iter().map(|item| item["text"].as_str().unwrap().into()).collect()
+    }
+}
+
+#[test]
+fn a_conversation() {
+    let mut app = Murmurline::new();
+    app.follow("cat", &["bob", "cat"]);
+    let post = app.post("ann", "first");
+    let reply = app.call("reply", json!({ "user": "bob", "parent": post, "text": "second" }))["id"].take();
+    app.call("react", json!({ "user": "cat", "post": post }));
+
+    let opening =
+        json!({ "id": post, "author": "ann", "text": "first", "reactions": 1, "replies": 1, "parent": null });
+    let item = |parent| json!({ "id": reply, "author": "bob", "text": "second", "reactions": 0, "replies": 0, "parent": parent });
+    let (cat, thread) = (json!({ "user": "cat" }), json!({ "user": "cat", "post": post }));
+    assert_eq!(
+        app.call("thread", thread.clone()),
+        json!({ "post": opening, "replies": [item(json!({ "id": post }))] })
+    );
+    let quoted = json!({ "id": post, "author": "ann", "text": "first" });
+    assert_eq!(app.call("timeline", cat.clone()), json!({ "items": [item(quoted)] }));
+
+    assert!(app.call("hide", json!({ "user": "bob", "post": post, "from": "cat" })).is_string());
+    app.call("hide", json!({ "user": "ann", "post": post, "from": "cat" }));
+    assert_eq!(app.call("timeline", cat), json!({ "items": [item(json!({ "id": post, "hidden": true }))] }));
+    assert_eq!(app.call("thread", thread.clone()), json!({ "post": null, "replies": [] }));
+    assert!(app.call("react", thread).is_string());
+    assert_eq!(app.call("thread", json!({ "user": "cat", "post": "none" }))["post"], Value::Null);
+}
+
+#[test]
+fn a_handle_has_one_owner() {
+    let mut app = Murmurline::new();
+    let answers = ["ann", "bob", "ann"]
+        .map(|user| app.call("signup", json!({ "user": user, "handle": "a" }))["ok"].take());
+    assert_eq!(answers, [true, false, true]);
+}
+
+#[test]
+fn a_timeline_looks_past_what_is_filtered_out() {
+    let mut app = Murmurline::new();
+    app.follow("reader", &["quiet", "loud", "rude"]);
+    let quiet: Vec<_> = (0..25).map(|n| n.to_string()).collect();
+    app.call("postMany", json!({ "user": "quiet", "texts": quiet }));
+    for author in ["loud", "rude"] {
+        app.call("postMany", json!({ "user": author, "texts": vec![author; 80] }));
+    }
+    app.call("block", json!({ "user": "rude", "target": "reader" }));
+    app.call("unfollow", json!({ "user": "reader", "target": "loud" }));
+    assert!(app.timeline("reader").iter().eq(quiet.iter().rev().take(20)));
+    app.follow("reader", &["loud"]);
+    assert_eq!(app.timeline("reader"), ["loud"; 20]);
+}
+
+#[test]
+fn subscribers_and_pullers_see_the_same() {
+    let mut app = Murmurline::new();
+    app.follow("early", &["star", "friend"]);
+    app.follow("twice", &["star", "friend"]);
+    (0..CROWD).for_each(|fan| app.follow(&fan.to_string(), &["star"]));
+    app.follow("late", &["star", "friend"]);
+    app.follow("twice", &["star"]);
+    for n in 0..80 {
+        app.post(if n % 3 == 0 || n > 50 { "star" } else { "friend" }, &n.to_string());
+        let expected: Vec<_> = (0..=n).rev().take(20).map(|n| n.to_string()).collect();
+        for reader in ["early", "late", "twice"] {
+            assert_eq!(app.timeline(reader), expected, "{reader}");
+        }
+    }
+    app.call("unfollow", json!({ "user": "late", "target": "star" }));
+    assert_eq!(app.timeline("late")[0], "50");
+}
+
+#[test]
+fn cold_pages_take_few_trips() {
+    let mut app = Murmurline::new();
+    let post = app.post("ann", "first");
+    app.call("reply", json!({ "user": "bob", "parent": post, "text": "second" }));
+    for (function, trips) in [("timeline", 3), ("thread", 2)] {
+        (app.0.host.cached, app.0.host.rounds) = (Some(Default::default()), 0);
+        app.call(function, json!({ "user": "bob", "post": post }));
+        assert_eq!(app.0.host.rounds, trips, "{function}");
+    }
+}
+
+#[test]
+fn spread_requests_make_ten_calls() {
+    let mut app = Murmurline::new();
+    for function in ["page", "chain"] {
+        let before = app.0.host.calls;
+        assert!(!app.call(function, json!({ "user": "ann" })).is_string());
+        assert_eq!(app.0.host.calls - before, 10, "{function}");
+    }
+}

@@ -1,0 +1,107 @@
+//! The methods of `ctx`, and the globals that need a host.
+
+use std::hash::{BuildHasher, RandomState};
+
+use wire::message::invoke::Outcome;
+
+use crate::CallId;
+use crate::engine::Engine;
+use crate::json::Unencodable;
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Resolvers};
+
+/// Roughly what the host spends on a callee, besides its arguments.
+const BYTES_A_CALLEE: usize = 512;
+
+pub struct Callee {
+    resolvers: Resolvers,
+    charged: usize,
+}
+
+impl Engine {
+    /// A method that was taken off its `ctx` acts for the running call.
+    fn receiver(&self, this: Ref) -> Attempt<CallId> {
+        match self.running_call() {
+            Some(call) if self.vm.token_number(this).is_none() => Ok(call),
+            _ => self.call_of(this),
+        }
+    }
+
+    pub(super) fn call(&self, this: Ref, function: Ref, arguments: Ref, options: Ref) -> Attempt<Js> {
+        let (caller, most_bytes) = (self.receiver(this)?, self.app.limits.result_bytes);
+        let name = self.vm.token_number(function).and_then(|it| self.declarations.borrow().exported_name(it));
+        let name = name.ok_or_else(|| {
+            self.must_be(ErrorKind::Type, "what ctx.call runs", "a query or mutation that the app exports")
+        })?;
+        let arguments = match self.codec.encode(&self.vm, arguments, most_bytes) {
+            Err(Unencodable::Nothing) => "{}".into(),
+            encoded => encoded.map_err(|why| self.unencodable("the argument of a call", why, most_bytes))?,
+        };
+        let affinity = self.option(options, "affinity")?;
+        let affinity =
+            (!affinity.get().is_nullish()).then(|| self.name("affinity", affinity.get())).transpose()?;
+
+        let charged = BYTES_A_CALLEE + arguments.len();
+        let (promise, resolvers) = self.vm.promise()?;
+        match self.with_host(|host| Ok(host.call(caller, &name, arguments, affinity.as_deref())))? {
+            Ok(callee) => {
+                self.vm.charge(charged)?;
+                self.waits.borrow_mut().callees.insert(callee, Callee { resolvers, charged });
+            }
+            Err(refusal) => {
+                self.vm.call(resolvers.reject.get(), Ref::UNDEFINED, &[self.vm.error(&refusal)?.get()])?;
+            }
+        }
+        Ok(promise)
+    }
+
+    pub fn settle_callee(&self, callee: CallId, outcome: &Outcome) -> Attempt<()> {
+        let callee = self.waits.borrow_mut().callees.remove(&callee);
+        let Some(Callee { resolvers, charged }) = callee else { return Ok(()) };
+        self.vm.refund(charged);
+        let (settle, value) = match outcome {
+            Outcome::Returned(json) => (resolvers.resolve, self.codec.decode(&self.vm, json)?),
+            Outcome::Threw(report) => (resolvers.reject, self.error_from(report)?),
+        };
+        self.vm.call(settle.get(), Ref::UNDEFINED, &[value.get()]).map(drop)
+    }
+
+    pub(super) fn now(&self, this: Ref) -> Attempt<u64> {
+        let call = self.receiver(this)?;
+        self.with_host(|host| Ok(host.now(call)))
+    }
+
+    /// Version 7: the request's time, and then 74 random bits.
+    pub(super) fn uuid(&self, this: Ref) -> Attempt<Js> {
+        let now = self.now(this)?;
+        let (high, low) = self.with_host(|host| Ok((host.random(), host.random())))?;
+        self.vm.string(&format!(
+            "{:08x}-{:04x}-7{:03x}-{:04x}-{:012x}",
+            now >> 16 & 0xffff_ffff,
+            now & 0xffff,
+            high & 0xfff,
+            0x8000 | low >> 50,
+            low & 0xffff_ffff_ffff
+        ))
+    }
+
+    pub(super) fn random(&self) -> Attempt<Js> {
+        let bits = match self.running_call() {
+            Some(_) => self.with_host(|host| Ok(host.random()))?,
+            // A module's top level has no host.
+            None => RandomState::new().hash_one(0),
+        };
+        Ok(Js::number((bits >> 11) as f64 / (1u64 << 53) as f64))
+    }
+
+    /// What a module's top level prints is dropped: every executor would repeat it.
+    pub(super) fn log(&self, level: &str, values: &[Ref]) -> Attempt<Js> {
+        if let Some(call) = self.running_call() {
+            let line = self.show(values);
+            self.with_host(|host| {
+                host.log(call, level, &line);
+                Ok(())
+            })?;
+        }
+        Ok(Js::UNDEFINED)
+    }
+}

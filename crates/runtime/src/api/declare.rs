@@ -1,0 +1,197 @@
+//! `query`, `mutation`, and the seven functions that name a family of keys.
+
+use lattice::{Family, Kind, Text};
+use wire::Table;
+use wire::map::{Function, Manifest};
+
+use super::{Native, read, write};
+use crate::engine::Engine;
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Type};
+
+/// Each takes a few of the 2^15 numbers that natives have.
+const MOST_FAMILIES: usize = 4096;
+
+/// What an app's modules have made of `hence`.
+#[derive(Default)]
+pub struct Declarations {
+    natives: Vec<Native>,
+    /// By the number in the token that `query` or `mutation` returned.
+    functions: Vec<Declared>,
+    exported: Table<Text, usize>,
+    /// False until the top level has run.
+    complete: bool,
+    kinds: Table<Text, Kind>,
+    /// By name and `keep`.
+    families: Table<(Text, u64), Js>,
+    pub(super) built_ins: Option<BuiltIns>,
+}
+
+struct Declared {
+    handler: Js,
+    traits: Function,
+    name: Option<Text>,
+}
+
+pub(super) struct BuiltIns {
+    pub promise: Js,
+    /// The original `Promise.all`.
+    pub all: Js,
+    /// The prototype of every `ctx`.
+    pub context: Js,
+}
+
+impl Declarations {
+    #[inline]
+    pub(super) fn native(&self, number: u16) -> Native {
+        self.natives[usize::from(number)]
+    }
+
+    pub(super) fn add_native(&mut self, native: Native) -> u16 {
+        self.natives.push(native);
+        self.natives.len() as u16 - 1
+    }
+
+    pub(super) fn built_ins(&self) -> &BuiltIns {
+        self.built_ins.as_ref().expect("globals are installed first")
+    }
+
+    /// An exported function's handler, and the prototype for its `ctx`.
+    pub fn entry(&self, name: &str) -> Option<(Js, Js)> {
+        Some((self.functions[*self.exported.get(name)?].handler.clone(), self.built_ins().context.clone()))
+    }
+
+    pub(super) fn exported_name(&self, token: usize) -> Option<Text> {
+        self.functions.get(token)?.name.clone()
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        let function = |(name, token): (&Text, &usize)| (name.clone(), self.functions[*token].traits.clone());
+        Manifest {
+            functions: self.exported.iter().map(function).collect(),
+            families: self.kinds.iter().map(|(name, kind)| (name.clone(), *kind)).collect(),
+        }
+    }
+}
+
+pub fn name_of(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Register => "register",
+        Kind::Versions => "versions",
+        Kind::Counter => "counter",
+        Kind::Max => "max",
+        Kind::Set => "set",
+        Kind::Map => "map",
+        Kind::Feed => "feed",
+    }
+}
+
+fn methods(family: Family, keep: u64) -> Vec<(&'static str, Native)> {
+    use {read::Method as Read, write::Method as Write};
+    let (read, write) = (|method| Native::Read(family, method), |method| Native::Write(family, method));
+    let (get, get_many) = (("get", read(Read::Get)), ("getMany", read(Read::GetMany)));
+    let size = ("size", read(Read::Size));
+    match family.kind() {
+        Kind::Register => vec![get, get_many, ("put", write(Write::Put)), ("delete", write(Write::Delete))],
+        Kind::Versions => vec![get, ("put", write(Write::Revise))],
+        Kind::Counter => vec![get, get_many, ("add", write(Write::Add))],
+        Kind::Max => vec![get, get_many, ("raise", write(Write::Raise))],
+        Kind::Set => vec![
+            ("has", read(Read::Element)),
+            ("hasMany", read(Read::ElementOfMany)),
+            size,
+            ("members", read(Read::Page)),
+            ("add", write(Write::Insert)),
+            ("remove", write(Write::Remove)),
+        ],
+        Kind::Map => vec![
+            ("get", read(Read::Element)),
+            ("entries", read(Read::Page)),
+            ("put", write(Write::PutField)),
+            ("delete", write(Write::DeleteField)),
+        ],
+        Kind::Feed => vec![
+            ("newest", read(Read::Newest)),
+            size,
+            ("append", write(Write::Append { keep })),
+            ("appendMany", write(Write::AppendMany { keep })),
+        ],
+    }
+}
+
+impl Engine {
+    pub(super) fn declare_function(&self, mutation: bool, options: Ref, handler: Ref) -> Attempt<Js> {
+        if self.declarations.borrow().complete {
+            return Err(self.throw("queries and mutations must be made at the top level of a module"));
+        }
+        if !self.vm.is_function(handler) {
+            return Err(self.must_be(ErrorKind::Type, "the body of a query or mutation", "a function"));
+        }
+        self.allow_only(options, &["barrier", "guard"])?;
+        let barrier = match self.option(options, "barrier")?.get().type_of() {
+            Type::Boolean(barrier) => barrier,
+            Type::Undefined => false,
+            _ => return Err(self.must_be(ErrorKind::Type, "barrier", "true or false")),
+        };
+        let guard = self.option(options, "guard")?;
+        let guard = (!guard.get().is_nullish()).then(|| self.name("guard", guard.get())).transpose()?;
+        let traits = Function { mutation, barrier, guard: guard.map(Text::from) };
+
+        let functions = &mut self.declarations.borrow_mut().functions;
+        functions.push(Declared { handler: self.vm.keep(handler), traits, name: None });
+        self.vm.token(self.vm.object()?.get(), functions.len() - 1)
+    }
+
+    /// Ends the top level. Exports that `query` or `mutation` did not make are not functions.
+    pub fn name_functions(&self, exports: Ref) -> Attempt<()> {
+        for name in self.vm.keys(exports)? {
+            if let Some(token) = self.vm.token_number(self.vm.property(exports, &name)?.get()) {
+                let mut declarations = self.declarations.borrow_mut();
+                declarations.functions[token].name = Some(name.as_str().into());
+                declarations.exported.insert(name.into(), token);
+            }
+        }
+        self.declarations.borrow_mut().complete = true;
+        Ok(())
+    }
+
+    pub(super) fn declare_family(&self, kind: Kind, name: Ref, options: Ref) -> Attempt<Js> {
+        let name = Text::from(self.name("a family's name", name)?);
+        self.allow_only(options, if kind == Kind::Feed { &["keep"] } else { &[] })?;
+        let keep = self.limit("keep", self.option(options, "keep")?.get())?;
+        if keep == 0 {
+            return Err(self.must_be(ErrorKind::Range, "keep", "at least 1"));
+        }
+
+        let mut declarations = self.declarations.borrow_mut();
+        if let Some(other) = declarations.kinds.get(&name).filter(|other| **other != kind) {
+            let (first, second) = (name_of(*other), name_of(kind));
+            return Err(self.throw(&format!("the family {name:?} cannot be both a {first} and a {second}")));
+        }
+        if let Some(object) = declarations.families.get(&(name.clone(), keep)) {
+            return Ok(object.clone());
+        }
+        if declarations.families.len() == MOST_FAMILIES {
+            return Err(self.throw(&format!("an app may have at most {MOST_FAMILIES} families")));
+        }
+        let object = self.vm.object()?;
+        declarations.kinds.insert(name.clone(), kind);
+        declarations.families.insert((name.clone(), keep), object.clone());
+        drop(declarations);
+
+        for (method, native) in methods(Family::new(&self.app.name, &name, kind), keep) {
+            self.install(object.get(), method, native)?;
+        }
+        Ok(object)
+    }
+
+    /// A misspelt `barrier` must not pass for no barrier.
+    fn allow_only(&self, options: Ref, known: &[&str]) -> Attempt<()> {
+        let given = if options.type_of() == Type::Object { self.vm.keys(options)? } else { Vec::new() };
+        match given.iter().find(|name| !known.contains(&name.as_str())) {
+            Some(name) => {
+                Err(self.vm.throw_new(ErrorKind::Type, format!("there is no option {name:?} here")))
+            }
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The `hence` module, `ctx`, and the globals, as functions see them. Each is a native function
+//! with no JavaScript around it.
+
+mod context;
+mod declare;
+mod read;
+mod write;
+
+use std::borrow::Cow;
+
+use lattice::{Family, Kind};
+use wire::Table;
+
+pub use declare::Declarations;
+
+use crate::CallId;
+use crate::engine::Engine;
+use crate::quickjs::{Attempt, ErrorKind, Js, Promise, Ref, Type};
+
+/// In bytes, of an id, a member or a field. Stores use them as keys.
+const LONGEST_NAME: usize = 1024;
+
+#[derive(Clone, Copy)]
+enum Native {
+    Query,
+    Mutation,
+    Declare(Kind),
+    Read(Family, read::Method),
+    Write(Family, write::Method),
+    Call,
+    Uuid,
+    Now,
+    Random,
+    Log(&'static str),
+    PromiseAll,
+}
+
+/// What a call is waiting for.
+#[derive(Default)]
+pub struct Waits {
+    reads: Vec<read::Waiting>,
+    callees: Table<CallId, context::Callee>,
+}
+
+impl Waits {
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty() && self.callees.is_empty()
+    }
+}
+
+impl Engine {
+    #[inline]
+    pub fn dispatch(&self, number: u16, this: Ref, arguments: &[Ref]) -> Attempt<Js> {
+        let argument = |index: usize| arguments.get(index).copied().unwrap_or(Ref::UNDEFINED);
+        let native = self.declarations.borrow().native(number);
+        match native {
+            Native::Read(family, method) => {
+                self.read(self.call_of(argument(0))?, family, method, argument(1), argument(2))
+            }
+            Native::Write(family, method) => self.write(
+                self.call_of(argument(0))?,
+                family,
+                method,
+                argument(1),
+                [argument(2), argument(3)],
+            ),
+            Native::PromiseAll => self.promise_all(this, argument(0)),
+            Native::Query => self.declare_function(false, Ref::UNDEFINED, argument(0)),
+            Native::Mutation if arguments.len() < 2 => {
+                self.declare_function(true, Ref::UNDEFINED, argument(0))
+            }
+            Native::Mutation => self.declare_function(true, argument(0), argument(1)),
+            Native::Declare(kind) => self.declare_family(kind, argument(0), argument(1)),
+            Native::Call => self.call(this, argument(0), argument(1), argument(2)),
+            Native::Uuid => self.uuid(this),
+            Native::Now => self.now(this).map(|now| Js::number(now as f64)),
+            Native::Random => self.random(),
+            Native::Log(level) => self.log(level, arguments),
+        }
+    }
+
+    pub fn install_globals(&self) -> Attempt<()> {
+        let (vm, global) = (&self.vm, self.vm.global());
+        let built_in = |name| vm.property(global.get(), name);
+
+        let console = vm.object()?;
+        for level in ["log", "info", "warn", "error", "debug", "trace"] {
+            self.install(console.get(), level, Native::Log(level))?;
+        }
+        vm.install(global.get(), "console", console)?;
+        self.install(built_in("Math")?.get(), "random", Native::Random)?;
+        // It would run the app's code whenever an error is made, in the middle of any native.
+        vm.delete(built_in("Error")?.get(), "prepareStackTrace")?;
+
+        let promise = built_in("Promise")?;
+        let all = vm.property(promise.get(), "all")?;
+        self.install(promise.get(), "all", Native::PromiseAll)?;
+
+        let context = vm.object()?;
+        for (name, native) in [("call", Native::Call), ("uuid", Native::Uuid), ("now", Native::Now)] {
+            self.install(context.get(), name, native)?;
+        }
+        self.declarations.borrow_mut().built_ins = Some(declare::BuiltIns { promise, all, context });
+        Ok(())
+    }
+
+    pub fn hence_module(&self) -> Attempt<Js> {
+        let families = Kind::ALL.map(|kind| (declare::name_of(kind), Native::Declare(kind)));
+        let exports = [&[("query", Native::Query), ("mutation", Native::Mutation)], &families[..]].concat();
+        let names: Vec<_> = exports.iter().map(|(name, _)| *name).collect();
+        let module =
+            self.vm.compile("hence", &format!("export const {{ {} }} = import.meta", names.join(",")))?;
+        let meta = self.vm.import_meta(&module)?;
+        exports.into_iter().try_for_each(|(name, native)| self.install(meta.get(), name, native))?;
+        Ok(module)
+    }
+
+    fn install(&self, object: Ref, name: &str, native: Native) -> Attempt<()> {
+        let number = self.declarations.borrow_mut().add_native(native);
+        self.vm.install(object, name, self.vm.native(name, number)?)
+    }
+
+    /// Reads that hit are fulfilled from the start, and waiting on each in turn would cost far more
+    /// than they did.
+    fn promise_all(&self, this: Ref, promises: Ref) -> Attempt<Js> {
+        let (vm, declarations) = (&self.vm, self.declarations.borrow());
+        let built_ins = declarations.built_ins();
+        'ready: {
+            let plain = vm.plain_elements(promises).filter(|_| vm.is_same(this, built_ins.promise.get()));
+            let Some(promises) = plain else { break 'ready };
+            let mut values = vm.array();
+            for promise in promises {
+                match vm.promise_state(*promise) {
+                    Some(Promise::Fulfilled(value)) => values.push(value),
+                    None if promise.type_of() != Type::Object => values.push(vm.keep(*promise)),
+                    _ => break 'ready,
+                }
+            }
+            return vm.fulfilled(values.finish()?);
+        }
+        let all = built_ins.all.clone();
+        drop(declarations);
+        vm.call(all.get(), this, &[promises])
+    }
+
+    /// An id, a member or a field.
+    #[inline]
+    fn name<'a>(&self, what: &str, value: Ref<'a>) -> Attempt<Cow<'a, str>> {
+        match self.vm.text(value)? {
+            Some(name) if name.len() <= LONGEST_NAME => Ok(name),
+            Some(_) => {
+                Err(self.must_be(ErrorKind::Range, what, &format!("at most {LONGEST_NAME} bytes long")))
+            }
+            None if value.type_of() == Type::String => {
+                Err(self.must_be(ErrorKind::Type, what, "valid Unicode"))
+            }
+            None => Err(self.must_be(ErrorKind::Type, what, "a string")),
+        }
+    }
+
+    /// Visits each id of an array.
+    #[inline]
+    fn for_each_id(&self, ids: Ref, mut visit: impl FnMut(&str) -> Attempt<()>) -> Attempt<()> {
+        let count = match ids.elements() {
+            Some(elements) => elements.len() as u32,
+            None if ids.is_array() => self.vm.length(ids)?,
+            None => return Err(self.must_be(ErrorKind::Type, "the ids", "an array")),
+        };
+        (0..count).try_for_each(|index| visit(&self.name("an id", self.vm.element(ids, index)?.get())?))
+    }
+
+    /// A count of elements. `undefined` and `Infinity` mean all of them.
+    fn limit(&self, what: &str, value: Ref) -> Attempt<u64> {
+        match value.as_number() {
+            Some(limit) if limit >= 0.0 => Ok(limit as u64),
+            None if value.is_nullish() => Ok(u64::MAX),
+            _ => Err(self.must_be(ErrorKind::Range, what, "a number, and not negative")),
+        }
+    }
+
+    /// One field of an object of options, which may itself be left out.
+    fn option(&self, options: Ref, name: &str) -> Attempt<Js> {
+        match options.type_of() {
+            Type::Undefined | Type::Null => Ok(Js::UNDEFINED),
+            Type::Object => self.vm.property(options, name),
+            _ => Err(self.must_be(ErrorKind::Type, "the options", "an object")),
+        }
+    }
+
+    #[cold]
+    fn must_be(&self, kind: ErrorKind, what: &str, wanted: &str) -> crate::quickjs::Thrown {
+        self.vm.throw_new(kind, format!("{what} must be {wanted}"))
+    }
+}

@@ -1,0 +1,87 @@
+//! Writes. Each is checked, encoded at once, and handed to the host.
+
+use lattice::{Count, Family, Op, Text, Write};
+use smallvec::SmallVec;
+
+use crate::CallId;
+use crate::engine::Engine;
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref};
+use crate::report::size;
+
+/// The host limits the sum of a request's writes. This keeps one from growing without bound first.
+const LARGEST_WRITE: usize = 8 << 20;
+
+#[derive(Clone, Copy)]
+pub enum Method {
+    Put,
+    Delete,
+    Revise,
+    Add,
+    Raise,
+    Insert,
+    Remove,
+    PutField,
+    DeleteField,
+    Append { keep: u64 },
+    AppendMany { keep: u64 },
+}
+
+impl Engine {
+    pub(super) fn write(
+        &self,
+        call: CallId,
+        family: Family,
+        method: Method,
+        target: Ref,
+        operands: [Ref; 2],
+    ) -> Attempt<Js> {
+        let mut ids = SmallVec::new();
+        if let Method::AppendMany { .. } = method {
+            let mut bytes = 0;
+            self.for_each_id(target, |id| {
+                ids.push(Text::from(id));
+                bytes += 1 + id.len();
+                let too_many = || format!("at most {} in all", size(LARGEST_WRITE));
+                if bytes > LARGEST_WRITE {
+                    Err(self.must_be(ErrorKind::Range, "the ids", &too_many()))
+                } else {
+                    Ok(())
+                }
+            })?;
+        } else {
+            ids.push(Text::from(self.name("an id", target)?));
+        }
+        let write = Write { family, op: self.op(method, operands)?, ids };
+        if !write.ids.is_empty() {
+            self.with_host(|host| host.write(call, write).map_err(|refusal| self.throw(&refusal)))?;
+        }
+        Ok(Js::UNDEFINED)
+    }
+
+    fn op(&self, method: Method, [first, second]: [Ref; 2]) -> Attempt<Op> {
+        let name = |what| self.name(what, first).map(Text::from);
+        let json = |value| {
+            let json = self.codec.encode(&self.vm, value, LARGEST_WRITE);
+            json.map_err(|why| self.unencodable("a value", why, LARGEST_WRITE))
+        };
+        let number = || {
+            let number = first.as_number().filter(|number| number.is_finite());
+            number.ok_or_else(|| self.must_be(ErrorKind::Type, "the amount", "a finite number"))
+        };
+        Ok(match method {
+            Method::Put => Op::Assign(Some(json(first)?)),
+            Method::Delete => Op::Assign(None),
+            Method::Revise => Op::Revise(json(first)?),
+            Method::Add => Op::Add(
+                Count::from_number(number()?)
+                    .ok_or_else(|| self.must_be(ErrorKind::Range, "the amount", "at most 2^63 in size"))?,
+            ),
+            Method::Raise => Op::Raise(number()?),
+            Method::Insert => Op::Insert(name("a member")?),
+            Method::Remove => Op::Remove(name("a member")?),
+            Method::PutField => Op::AssignField(name("a field")?, Some(json(second)?)),
+            Method::DeleteField => Op::AssignField(name("a field")?, None),
+            Method::Append { keep } | Method::AppendMany { keep } => Op::Append { entry: json(first)?, keep },
+        })
+    }
+}

@@ -1,0 +1,227 @@
+//! One instance of an app: its modules, run once, and the steps of the calls that it has in flight.
+
+use std::cell::{Cell, RefCell};
+use std::ptr::NonNull;
+use std::rc::{Rc, Weak};
+
+use wire::map::Manifest;
+use wire::message::invoke::{Bundle, Outcome};
+
+use crate::api::{Declarations, Waits};
+use crate::json::{Codec, Unencodable};
+use crate::quickjs::{Attempt, Breach, Embedder, ErrorKind, Js, Promise, Ref, Thrown, Usage, Vm};
+use crate::report::size;
+use crate::{CallId, Host, Limits, Step};
+
+pub struct App {
+    pub name: String,
+    pub bundle: Bundle,
+    pub limits: Limits,
+}
+
+pub struct Engine {
+    pub this: Weak<Engine>,
+    pub app: Rc<App>,
+    pub codec: Codec,
+    pub declarations: RefCell<Declarations>,
+    /// Of the call whose step this is.
+    pub waits: RefCell<Waits>,
+    pub ran_out_of_memory: Cell<bool>,
+    running: Cell<Option<Running>>,
+    /// Lent for the length of a step, and taken out while it is in use.
+    host: Cell<Option<NonNull<dyn Host>>>,
+    next_serial: Cell<usize>,
+    /// Last, so that it outlives the values above.
+    pub vm: Vm,
+}
+
+#[derive(Clone, Copy)]
+struct Running {
+    id: CallId,
+    serial: usize,
+}
+
+/// A call between its steps.
+pub struct Call {
+    /// What its `ctx` carries. Unlike a [`CallId`], it is never used again.
+    serial: usize,
+    promise: Js,
+    waits: Waits,
+    pub used: Usage,
+}
+
+/// Tokens below this number stand for functions, and the others for calls.
+pub const FIRST_SERIAL: usize = 1 << 32;
+
+impl Engine {
+    pub fn load(app: Rc<App>) -> Result<Rc<Engine>, String> {
+        let vm = Vm::new()?;
+        let engine = Rc::new_cyclic(|this| Engine {
+            this: this.clone(),
+            app,
+            codec: Codec::default(),
+            declarations: RefCell::default(),
+            waits: RefCell::default(),
+            ran_out_of_memory: Cell::new(false),
+            running: Cell::new(None),
+            host: Cell::new(None),
+            next_serial: Cell::new(FIRST_SERIAL),
+            vm,
+        });
+        let load = || engine.run_top_level().map_err(|thrown| engine.report(engine.vm.catch(thrown).get()));
+        match engine.vm.run(&*engine, &mut Usage::default(), engine.allowance(), None, load) {
+            (_, Some(breach)) => Err(format!("the app's top level {}", engine.complaint(breach))),
+            (Err(report), None) => Err(report.to_string()),
+            (Ok(()), None) => Ok(engine),
+        }
+    }
+
+    fn run_top_level(&self) -> Attempt<()> {
+        self.install_globals()?;
+        let entry = self.module(self.app.bundle.modules.first().map_or("index.js", |module| &module.name))?;
+        let evaluated = self.vm.evaluate(&entry)?;
+        let stray = self.vm.drain_jobs();
+        match (stray, self.vm.promise_state(evaluated.get())) {
+            (Some(error), _) | (_, Some(Promise::Rejected(error))) => Err(self.vm.throw(error)),
+            (_, Some(Promise::Pending)) => Err(self.throw("the app's top level waits for ever")),
+            _ => self.name_functions(self.vm.exports(&entry)?.get()),
+        }
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        self.declarations.borrow().manifest()
+    }
+
+    fn allowance(&self) -> Usage {
+        Usage { cpu: self.app.limits.cpu, memory: self.app.limits.memory_bytes }
+    }
+
+    fn complaint(&self, breach: Breach) -> String {
+        match breach {
+            Breach::Memory => format!("used more than {} of memory", size(self.app.limits.memory_bytes)),
+            Breach::Cpu | Breach::Slice => format!("used more than {:?} of CPU time", self.app.limits.cpu),
+        }
+    }
+
+    pub fn new_call(&self) -> Call {
+        let serial = self.next_serial.replace(self.next_serial.get() + 1);
+        Call { serial, promise: Js::UNDEFINED, waits: Waits::default(), used: Usage::default() }
+    }
+
+    /// Calls the function, and returns the promise of its result.
+    pub fn begin(&self, function: &str, arguments: &str) -> Attempt<Js> {
+        let Some((handler, prototype)) = self.declarations.borrow().entry(function) else {
+            return Err(self.throw(&format!("the app has no function named {function}")));
+        };
+        let serial = self.running.get().expect("a call begins in its first step").serial;
+        let context = self.vm.token(prototype.get(), serial)?;
+        let arguments = self.codec.decode(&self.vm, arguments)?;
+        self.vm.resolved(self.vm.call(handler.get(), Ref::UNDEFINED, &[context.get(), arguments.get()])?)
+    }
+
+    /// Does `work`, which may return the call's promise, and all that follows from it. Gives the
+    /// call back if it is waiting.
+    pub fn step(
+        &self,
+        id: CallId,
+        mut call: Call,
+        host: &mut dyn Host,
+        work: impl FnOnce(&Engine) -> Attempt<Option<Js>>,
+    ) -> (Step, Option<Call>) {
+        // SAFETY: this erases a lifetime. The pointer is used only under `run`, and cleared after it.
+        let host = unsafe { std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(host.into()) };
+        self.host.set(Some(host));
+        self.running.set(Some(Running { id, serial: call.serial }));
+        self.waits.replace(call.waits);
+
+        let (result, breach) =
+            self.vm.run(self, &mut call.used, self.allowance(), self.app.limits.slice, || {
+                let worked = work(self).map(|promise| promise.map(|promise| call.promise = promise));
+                let thrown = worked.err().map(|thrown| self.vm.catch(thrown));
+                let result = match thrown.or(self.vm.drain_jobs()) {
+                    Some(error) => Err(error),
+                    None => self.result(call.promise.get()).map_err(|thrown| self.vm.catch(thrown)),
+                };
+                let result = result.map_err(|error| self.report(error.get()));
+                // A `toJSON` or a getter may have queued more.
+                self.vm.drain_jobs();
+                result
+            });
+
+        self.host.set(None);
+        self.running.set(None);
+        call.waits = self.waits.take();
+        let outcome = match (result, breach) {
+            (_, Some(Breach::Slice)) => return (Step::OverSlice, None),
+            (result, Some(breach)) => {
+                self.ran_out_of_memory.update(|before| before || breach == Breach::Memory);
+                let report = result.err().unwrap_or_default();
+                Outcome::Threw(report.saying(format!("the function {}", self.complaint(breach))).to_string())
+            }
+            (Ok(None), None) => return (Step::Waiting, Some(call)),
+            (Ok(Some(json)), None) => Outcome::Returned(json),
+            (Err(report), None) => Outcome::Threw(report.to_string()),
+        };
+        (Step::Done(outcome), None)
+    }
+
+    /// `None` if there is none yet.
+    fn result(&self, promise: Ref) -> Attempt<Option<lattice::Json>> {
+        match self.vm.promise_state(promise) {
+            Some(Promise::Fulfilled(value)) => {
+                match self.codec.encode(&self.vm, value.get(), self.app.limits.result_bytes) {
+                    Ok(json) => Ok(Some(json)),
+                    Err(Unencodable::Nothing) => Ok(Some("null".into())),
+                    Err(why) => Err(self.unencodable("the result", why, self.app.limits.result_bytes)),
+                }
+            }
+            Some(Promise::Rejected(error)) => Err(self.vm.throw(error)),
+            _ if self.waits.borrow().is_empty() => Err(self.throw("the function waits on nothing, for ever")),
+            _ => Ok(None),
+        }
+    }
+
+    /// The call that `context` stands for, which must be the one that is running.
+    #[inline]
+    pub fn call_of(&self, context: Ref) -> Attempt<CallId> {
+        match (self.vm.token_number(context), self.running.get()) {
+            (Some(serial), Some(running)) if serial == running.serial => Ok(running.id),
+            (Some(FIRST_SERIAL..), _) => Err(self.throw("this ctx belongs to another call")),
+            _ => Err(self.vm.throw_new(ErrorKind::Type, "the first argument must be the function's ctx")),
+        }
+    }
+
+    pub fn running_call(&self) -> Option<CallId> {
+        self.running.get().map(|running| running.id)
+    }
+
+    #[inline]
+    pub fn with_host<T>(&self, ask: impl FnOnce(&mut dyn Host) -> Attempt<T>) -> Attempt<T> {
+        let Some(mut host) = self.host.take() else { return Err(self.throw("no function is running")) };
+        // SAFETY: `step` holds the only other reference, and does not use it. No one else can get at
+        // the pointer until it is put back.
+        let answer = ask(unsafe { host.as_mut() });
+        self.host.set(Some(host));
+        answer
+    }
+
+    #[cold]
+    pub fn throw(&self, message: &str) -> Thrown {
+        self.vm.error(message).map_or_else(|thrown| thrown, |error| self.vm.throw(error))
+    }
+}
+
+impl Embedder for Engine {
+    #[inline]
+    fn native(&self, number: u16, this: Ref, arguments: &[Ref]) -> Attempt<Js> {
+        self.dispatch(number, this, arguments)
+    }
+
+    fn module(&self, name: &str) -> Attempt<Js> {
+        match self.app.bundle.modules.iter().find(|module| module.name == name) {
+            Some(module) => self.vm.compile(name, &module.code),
+            None if name == "hence" => self.hence_module(),
+            None => Err(self.vm.throw_new(ErrorKind::Reference, format!("there is no module named {name}"))),
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Making JavaScript values.
+
+use std::ffi::{CString, c_void};
+use std::ptr::{self, NonNull};
+
+use rquickjs_sys as sys;
+use smallvec::SmallVec;
+
+use super::value::check;
+use super::{Attempt, Js, Ref, Thrown, Vm, layout};
+
+/// Parts of the engine that are needed all the time. They are never given back.
+pub(super) struct Known {
+    pub object_prototype: Ref<'static>,
+    pub array_prototype: Ref<'static>,
+    pub to_json: sys::JSAtom,
+    promise_prototype: Ref<'static>,
+    promise_class: sys::JSClassID,
+    token_class: sys::JSClassID,
+}
+
+impl Known {
+    /// # Safety
+    /// The context is new, and has all its built-ins.
+    pub unsafe fn new(runtime: *mut sys::JSRuntime, context: *mut sys::JSContext) -> Known {
+        unsafe {
+            let promise = sys::JS_NewSettledPromise(context, false, sys::JS_UNDEFINED);
+            let mut token_class = 0;
+            let class = sys::JSClassDef { class_name: c"Object".as_ptr(), ..std::mem::zeroed() };
+            sys::JS_NewClass(runtime, sys::JS_NewClassID(runtime, &raw mut token_class), &raw const class);
+            Known {
+                object_prototype: Ref::new(sys::JS_GetPrototype(context, sys::JS_NewObject(context))),
+                array_prototype: Ref::new(sys::JS_GetPrototype(context, sys::JS_NewArray(context))),
+                to_json: sys::JS_NewAtom(context, c"toJSON".as_ptr()),
+                promise_prototype: Ref::new(sys::JS_GetPrototype(context, promise)),
+                promise_class: sys::JS_GetClassID(promise),
+                token_class,
+            }
+        }
+    }
+}
+
+/// An interned property name.
+pub struct Atom<'a>(sys::JSAtom, &'a Vm);
+
+impl Atom<'_> {
+    pub(super) fn raw(&self) -> sys::JSAtom {
+        self.0
+    }
+}
+
+impl Drop for Atom<'_> {
+    fn drop(&mut self) {
+        // SAFETY: this is one of the atom's references.
+        unsafe { sys::JS_FreeAtom(self.1.context, self.0) };
+    }
+}
+
+/// The elements of an array that is yet to be made.
+pub struct ArrayBuilder<'a>(SmallVec<[sys::JSValue; 32]>, &'a Vm);
+
+impl ArrayBuilder<'_> {
+    #[inline]
+    pub fn push(&mut self, element: Js) {
+        self.0.push(element.into_raw());
+    }
+
+    #[inline]
+    pub fn finish(&mut self) -> Attempt<Js> {
+        // SAFETY: the call takes over the elements, even if it fails.
+        let array = unsafe { sys::JS_NewArrayFrom(self.1.context, self.0.len() as _, self.0.as_ptr()) };
+        self.0.clear();
+        self.1.own(array)
+    }
+}
+
+impl Drop for ArrayBuilder<'_> {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|element| drop(self.1.own(*element)));
+    }
+}
+
+/// The two functions that settle a promise.
+pub struct Resolvers {
+    pub resolve: Js,
+    pub reject: Js,
+}
+
+#[derive(Clone, Copy)]
+pub enum ErrorKind {
+    Type,
+    Range,
+    Syntax,
+    Reference,
+}
+
+/// A tree of frozen objects that belongs to no call, and that the collector does not walk.
+/// It is leaked, until its `Vm` goes, unless it is handed to [`Vm::release`].
+#[derive(Clone, Copy)]
+pub struct Frozen {
+    root: NonNull<c_void>,
+    bytes: usize,
+}
+
+// SAFETY, for each call below: the context is alive, and so is every `Ref`. A call that takes over a
+// reference is given one by `into_raw`.
+impl Vm {
+    #[inline]
+    pub fn string(&self, text: &str) -> Attempt<Js> {
+        self.own(unsafe { sys::JS_NewStringLen(self.context, text.as_ptr().cast(), text.len() as _) })
+    }
+
+    pub fn atom(&self, name: &str) -> Attempt<Atom<'_>> {
+        // `JS_NewAtomLen` can mistake UTF-8 for Latin-1.
+        if !name.is_ascii() {
+            return self.atom_of(self.string(name)?.get());
+        }
+        self.own_atom(unsafe { sys::JS_NewAtomLen(self.context, name.as_ptr().cast(), name.len() as _) })
+    }
+
+    pub fn atom_of(&self, name: Ref) -> Attempt<Atom<'_>> {
+        self.own_atom(unsafe { sys::JS_ValueToAtom(self.context, name.raw()) })
+    }
+
+    fn own_atom(&self, atom: sys::JSAtom) -> Attempt<Atom<'_>> {
+        if atom == 0 { Err(Thrown) } else { Ok(Atom(atom, self)) }
+    }
+
+    pub fn object(&self) -> Attempt<Js> {
+        self.own(unsafe { sys::JS_NewObject(self.context) })
+    }
+
+    /// Adds an enumerable property. Unless it is `writable` it can be neither changed nor deleted.
+    pub fn define(&self, object: Ref, name: &Atom, value: Js, writable: bool) -> Attempt<()> {
+        let flags = if writable { sys::JS_PROP_C_W_E } else { sys::JS_PROP_ENUMERABLE };
+        let (object, value) = (object.raw(), value.into_raw());
+        check(unsafe { sys::JS_DefinePropertyValue(self.context, object, name.0, value, flags as _) })
+            .map(drop)
+    }
+
+    /// Adds or replaces a property that is not enumerable, as a method is.
+    pub fn install(&self, object: Ref, name: &str, value: Js) -> Attempt<()> {
+        let (name, flags) = (self.atom(name)?, sys::JS_PROP_WRITABLE | sys::JS_PROP_CONFIGURABLE);
+        let (object, value) = (object.raw(), value.into_raw());
+        check(unsafe { sys::JS_DefinePropertyValue(self.context, object, name.0, value, flags as _) })
+            .map(drop)
+    }
+
+    /// Freezes an object whose properties are not writable. Unlike `freeze`, it keeps its shape shared.
+    pub fn prevent_extensions(&self, object: Ref) -> Attempt<()> {
+        check(unsafe { sys::JS_PreventExtensions(self.context, object.raw()) }).map(drop)
+    }
+
+    pub fn freeze(&self, object: Ref) -> Attempt<()> {
+        check(unsafe { sys::JS_FreezeObject(self.context, object.raw()) }).map(drop)
+    }
+
+    #[inline]
+    pub fn array(&self) -> ArrayBuilder<'_> {
+        ArrayBuilder(SmallVec::new(), self)
+    }
+
+    #[inline]
+    pub fn array_of(&self, elements: impl IntoIterator<Item = Attempt<Js>>) -> Attempt<Js> {
+        let mut array = self.array();
+        for element in elements {
+            array.push(element?);
+        }
+        array.finish()
+    }
+
+    pub fn set_element(&self, array: Ref, index: u32, value: Js) -> Attempt<()> {
+        check(unsafe { sys::JS_SetPropertyUint32(self.context, array.raw(), index, value.into_raw()) })
+            .map(drop)
+    }
+
+    /// An object that carries a number which JavaScript can neither see nor forge.
+    pub fn token(&self, prototype: Ref, number: usize) -> Attempt<Js> {
+        let class = self.known.token_class;
+        let token = self.own(unsafe { sys::JS_NewObjectProtoClass(self.context, prototype.raw(), class) })?;
+        unsafe { sys::JS_SetOpaque(token.get().raw(), ptr::without_provenance_mut(number + 1)) };
+        Ok(token)
+    }
+
+    #[inline]
+    pub fn token_number(&self, value: Ref) -> Option<usize> {
+        unsafe { sys::JS_GetOpaque(value.raw(), self.known.token_class) }.addr().checked_sub(1)
+    }
+
+    pub fn promise(&self) -> Attempt<(Js, Resolvers)> {
+        let mut functions = [sys::JS_UNDEFINED; 2];
+        let promise =
+            self.own(unsafe { sys::JS_NewPromiseCapability(self.context, functions.as_mut_ptr()) })?;
+        Ok((promise, Resolvers { resolve: self.own(functions[0])?, reject: self.own(functions[1])? }))
+    }
+
+    /// As `Promise.resolve(value)`, for a value that is not a thenable.
+    #[inline]
+    pub fn fulfilled(&self, value: Js) -> Attempt<Js> {
+        let (prototype, class) = (self.known.promise_prototype.raw(), self.known.promise_class);
+        let promise = self.own(unsafe { sys::JS_NewObjectProtoClass(self.context, prototype, class) })?;
+        if !unsafe { layout::fulfil(self.context, promise.get().raw(), value.get().raw()) } {
+            return Err(Thrown);
+        }
+        value.into_raw();
+        Ok(promise)
+    }
+
+    /// As `Promise.resolve(value)`.
+    pub fn resolved(&self, value: Js) -> Attempt<Js> {
+        match unsafe { sys::JS_IsPromise(value.get().raw()) } {
+            true => Ok(value),
+            false => self.own(unsafe { sys::JS_NewSettledPromise(self.context, false, value.get().raw()) }),
+        }
+    }
+
+    /// As `new Error(message)`.
+    pub fn error(&self, message: &str) -> Attempt<Js> {
+        let error = self.own(unsafe { sys::JS_NewError(self.context) })?;
+        self.install(error.get(), "message", self.string(message)?).map(|()| error)
+    }
+
+    #[cold]
+    pub fn throw(&self, value: Js) -> Thrown {
+        unsafe { sys::JS_Throw(self.context, value.into_raw()) };
+        Thrown
+    }
+
+    #[cold]
+    pub fn throw_new(&self, kind: ErrorKind, message: impl AsRef<str>) -> Thrown {
+        let message = CString::new(message.as_ref().replace('\0', " ")).unwrap_or_default();
+        let throw = match kind {
+            ErrorKind::Type => sys::JS_ThrowTypeError,
+            ErrorKind::Range => sys::JS_ThrowRangeError,
+            ErrorKind::Syntax => sys::JS_ThrowSyntaxError,
+            ErrorKind::Reference => sys::JS_ThrowReferenceError,
+        };
+        unsafe { throw(self.context, c"%s".as_ptr(), message.as_ptr()) };
+        Thrown
+    }
+
+    /// `make` must run no JavaScript, and return a new object or array whose parts will never change.
+    pub fn make_frozen(&self, make: impl FnOnce() -> Attempt<Js>) -> Attempt<Frozen> {
+        let heap = &self.shared.heap;
+        let before = heap.allocated();
+        let root = make()?;
+        assert!(root.get().type_of() == super::Type::Object);
+        let bytes = heap.allocated().saturating_sub(before);
+        heap.count_frozen(bytes as isize);
+        unsafe {
+            layout::hide(root.get());
+            Ok(Frozen { root: NonNull::new_unchecked(root.into_raw().u.ptr), bytes })
+        }
+    }
+
+    /// `frozen` must be this `Vm`'s, and not yet released.
+    #[inline]
+    pub fn frozen_root(&self, frozen: Frozen) -> Js {
+        self.keep(unsafe { Ref::new(sys::JS_MKPTR(sys::JS_TAG_OBJECT, frozen.root.as_ptr())) })
+    }
+
+    /// `frozen` must be this `Vm`'s, and not yet released.
+    pub fn release(&self, frozen: Frozen) {
+        let root = sys::JS_MKPTR(sys::JS_TAG_OBJECT, frozen.root.as_ptr());
+        unsafe {
+            layout::show(self.context, Ref::new(root));
+            sys::JS_FreeValue(self.context, root);
+        }
+        self.shared.heap.count_frozen(-(frozen.bytes as isize));
+    }
+}

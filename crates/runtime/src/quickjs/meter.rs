@@ -1,0 +1,158 @@
+//! Measures the CPU time of JavaScript without a system call on the way in or out.
+//!
+//! The kernel signals the thread after every few milliseconds of its own CPU time, and never while
+//! it sleeps. Each signal bills the time since the last to whatever is running, as a profiler does,
+//! and makes QuickJS poll at its next branch. Left alone it would poll only every 10,000 branches,
+//! and a loop around one slow built-in could run for minutes.
+
+use std::cell::OnceCell;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicPtr, AtomicU64, compiler_fence};
+use std::time::Duration;
+use std::{io, mem, ptr};
+
+use super::layout::Alarm;
+
+const SIGNAL: libc::c_int = libc::SIGVTALRM;
+/// The kernel rounds this up to its own tick.
+const PERIOD: Duration = Duration::from_millis(2);
+/// A longer gap between signals is a paused virtual machine, and no fault of the function's.
+const LONGEST_SAMPLE: Duration = Duration::from_millis(20);
+/// How far beyond a call's whole allowance one built-in may run before the process gives up.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Shared with the signal handler, on one thread. Times are in nanoseconds.
+struct Meter {
+    /// Null unless JavaScript is running.
+    alarm: AtomicPtr<i32>,
+    clock: AtomicU64,
+    burned: AtomicU64,
+    first_sample: AtomicU64,
+    burned_at_poll: AtomicU64,
+    stuck_after: AtomicU64,
+}
+
+struct Timer(libc::timer_t);
+
+thread_local! {
+    // SAFETY: atomics may be zero.
+    static METER: Meter = const { unsafe { mem::zeroed() } };
+    static TIMER: OnceCell<Timer> = const { OnceCell::new() };
+}
+
+/// Starts this thread's timer, unless it has one.
+pub fn start() -> io::Result<()> {
+    TIMER.with(|timer| {
+        if timer.get().is_none() {
+            _ = timer.set(Timer::new()?);
+        }
+        Ok(())
+    })
+}
+
+impl Timer {
+    fn new() -> io::Result<Timer> {
+        let check = |status| if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) };
+        // SAFETY: the structures are plain data, and `sample` does only what a handler may.
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            action.sa_sigaction = sample as extern "C" fn(libc::c_int) as usize;
+            action.sa_flags = libc::SA_RESTART;
+            check(libc::sigaction(SIGNAL, &raw const action, ptr::null_mut()))?;
+
+            let mut event: libc::sigevent = mem::zeroed();
+            event.sigev_notify = libc::SIGEV_THREAD_ID;
+            event.sigev_signo = SIGNAL;
+            event.sigev_notify_thread_id = libc::gettid();
+            let mut id = ptr::null_mut();
+            check(libc::timer_create(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut event, &raw mut id))?;
+            let timer = Timer(id);
+
+            let period = libc::timespec { tv_sec: 0, tv_nsec: PERIOD.as_nanos() as _ };
+            let schedule = libc::itimerspec { it_interval: period, it_value: period };
+            check(libc::timer_settime(id, 0, &raw const schedule, ptr::null_mut())).map(|()| timer)
+        }
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        // SAFETY: the timer is ours.
+        unsafe { libc::timer_delete(self.0) };
+    }
+}
+
+extern "C" fn sample(_: libc::c_int) {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: this call is safe in a signal handler, and cannot fail.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut now) };
+    let now = now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64;
+    METER.with(|meter| {
+        let sample = now.saturating_sub(meter.clock.swap(now, Relaxed)).min(LONGEST_SAMPLE.as_nanos() as u64);
+        let Some(alarm) = Alarm::from_address(meter.alarm.load(Relaxed)) else { return };
+        let before = meter.burned.fetch_add(sample, Relaxed);
+        if before == 0 {
+            meter.first_sample.store(sample, Relaxed);
+        }
+        if before - meter.burned_at_poll.load(Relaxed) > meter.stuck_after.load(Relaxed) {
+            give_up();
+        }
+        // SAFETY: `Metering` clears the address before its context can go.
+        unsafe { alarm.raise() };
+    });
+}
+
+/// A few built-ins, such as a search of one huge string for another, neither poll nor allocate.
+/// Nothing can stop one, but an executor may die at any time, and it serves only this app.
+fn give_up() -> ! {
+    const REASON: &str = "a function is stuck in a built-in that cannot be interrupted: exiting\n";
+    // SAFETY: both calls are safe in a signal handler.
+    unsafe {
+        libc::write(libc::STDERR_FILENO, REASON.as_ptr().cast(), REASON.len());
+        libc::_exit(1)
+    }
+}
+
+/// The CPU time of the run under way.
+pub struct Burned {
+    /// Right on average, however short the run.
+    pub estimate: Duration,
+    /// Without the first sample, which may be mostly of what came before.
+    pub at_least: Duration,
+}
+
+pub fn read() -> Burned {
+    METER.with(|meter| {
+        let burned = meter.burned.load(Relaxed);
+        meter.burned_at_poll.store(burned, Relaxed);
+        let at_least = burned.saturating_sub(meter.first_sample.load(Relaxed));
+        Burned { estimate: Duration::from_nanos(burned), at_least: Duration::from_nanos(at_least) }
+    })
+}
+
+/// One run of JavaScript on this thread.
+pub struct Metering(());
+
+impl Metering {
+    pub fn begin(alarm: Alarm, allowance: Duration) -> Metering {
+        METER.with(|meter| {
+            meter.burned.store(0, Relaxed);
+            meter.burned_at_poll.store(0, Relaxed);
+            let stuck_after = allowance.saturating_add(PATIENCE).as_nanos();
+            meter.stuck_after.store(stuck_after.try_into().unwrap_or(u64::MAX), Relaxed);
+            compiler_fence(SeqCst);
+            meter.alarm.store(alarm.address(), Relaxed);
+        });
+        Metering(())
+    }
+
+    pub fn end(self) -> Duration {
+        read().estimate
+    }
+}
+
+impl Drop for Metering {
+    fn drop(&mut self) {
+        METER.with(|meter| meter.alarm.store(ptr::null_mut(), Relaxed));
+    }
+}

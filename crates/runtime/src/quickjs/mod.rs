@@ -1,0 +1,306 @@
+//! QuickJS behind a safe face. All that the rest of the crate knows of the engine is here.
+//!
+//! The face rests on two rules, which the types do not enforce:
+//!
+//! 1. A [`Js`] is dropped before the [`Vm`] that made it. Whatever holds one keeps its `Vm` in a later
+//!    field.
+//! 2. What a [`Ref`] lends of an object's insides is let go of before any JavaScript runs.
+
+mod heap;
+mod layout;
+mod make;
+mod meter;
+mod value;
+
+use std::cell::Cell;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr::{self, NonNull};
+use std::time::Duration;
+
+use rquickjs_sys as sys;
+
+use heap::Heap;
+pub use layout::{Characters, Fields, ShapeId};
+pub use make::{ErrorKind, Frozen, Resolvers};
+pub use value::{Js, Promise, Ref, Type};
+
+/// Of the thread's stack. Rust's threads have 2 MiB, and natives need some beyond this.
+const STACK_BYTES: usize = 1 << 20;
+
+/// An exception is pending in the [`Vm`].
+#[derive(Debug)]
+pub struct Thrown;
+
+pub type Attempt<T> = Result<T, Thrown>;
+
+/// What JavaScript can reach.
+pub trait Embedder {
+    /// Runs the function that [`Vm::native`] made with this number.
+    fn native(&self, number: u16, this: Ref, arguments: &[Ref]) -> Attempt<Js>;
+
+    /// Answers an import with [`Vm::compile`].
+    fn module(&self, name: &str) -> Attempt<Js>;
+}
+
+/// An amount of CPU time and memory.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub memory: usize,
+}
+
+/// The limit that stopped a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breach {
+    Cpu,
+    Memory,
+    Slice,
+}
+
+/// One QuickJS runtime with one context.
+pub struct Vm {
+    runtime: *mut sys::JSRuntime,
+    context: *mut sys::JSContext,
+    known: make::Known,
+    /// QuickJS holds its address.
+    shared: std::rc::Rc<Shared>,
+}
+
+/// What QuickJS's callbacks need.
+#[derive(Default)]
+struct Shared {
+    heap: Heap,
+    /// Set for the length of a run.
+    embedder: Cell<Option<NonNull<dyn Embedder>>>,
+    cpu: Cell<Duration>,
+    slice: Cell<Option<Duration>>,
+    breach: Cell<Option<Breach>>,
+}
+
+impl Vm {
+    pub fn new() -> Result<Vm, String> {
+        meter::start().map_err(|error| format!("cannot time functions on this thread: {error}"))?;
+        let shared = std::rc::Rc::new(Shared::default());
+        let opaque = ptr::from_ref(&*shared).cast_mut().cast();
+        // SAFETY: `shared` outlives the runtime, whose memory it owns.
+        unsafe {
+            let runtime =
+                sys::JS_NewRuntime2(&heap::FUNCTIONS, ptr::from_ref(&shared.heap).cast_mut().cast());
+            assert!(!runtime.is_null(), "out of memory");
+            sys::JS_SetGCThreshold(runtime, sys::size_t::MAX);
+            let context = sys::JS_NewContextRaw(runtime);
+            assert!(!context.is_null(), "out of memory");
+            // Not `performance`, nor weak references, whose callbacks would run in other calls' time.
+            for add in [
+                sys::JS_AddIntrinsicBaseObjects,
+                sys::JS_AddIntrinsicDate,
+                sys::JS_AddIntrinsicEval,
+                sys::JS_AddIntrinsicRegExp,
+                sys::JS_AddIntrinsicJSON,
+                sys::JS_AddIntrinsicProxy,
+                sys::JS_AddIntrinsicMapSet,
+                sys::JS_AddIntrinsicTypedArrays,
+                sys::JS_AddIntrinsicPromise,
+                sys::JS_AddIntrinsicAToB,
+            ] {
+                assert_eq!(add(context), 0, "out of memory");
+            }
+            let known = make::Known::new(runtime, context);
+            sys::JS_SetContextOpaque(context, opaque);
+            sys::JS_SetInterruptHandler(runtime, Some(poll), opaque);
+            sys::JS_SetModuleLoaderFunc(runtime, Some(module_name), Some(load_module), opaque);
+            shared.heap.attach(runtime, context);
+            Ok(Vm { runtime, context, known, shared })
+        }
+    }
+
+    /// Lets `work` run JavaScript, adding what it uses to `used`. Once that passes `limit`, or this
+    /// run passes `slice`, no more JavaScript runs and no `catch` or `finally` can stop that.
+    pub fn run<T>(
+        &self,
+        embedder: &(dyn Embedder + 'static),
+        used: &mut Usage,
+        limit: Usage,
+        slice: Option<Duration>,
+        work: impl FnOnce() -> T,
+    ) -> (T, Option<Breach>) {
+        let shared = &*self.shared;
+        // SAFETY: the runtime is alive.
+        unsafe {
+            sys::JS_UpdateStackTop(self.runtime);
+            sys::JS_SetMaxStackSize(self.runtime, STACK_BYTES as _);
+        }
+        shared.embedder.set(Some(NonNull::from(embedder)));
+        shared.cpu.set(limit.cpu.saturating_sub(used.cpu));
+        shared.slice.set(slice);
+        shared.heap.open_account(used.memory, limit.memory);
+        let metering = meter::Metering::begin(shared.heap.alarm(), limit.cpu);
+
+        let result = work();
+
+        used.cpu += metering.end();
+        if shared.breach.get().is_none() && shared.heap.is_exhausted() {
+            shared.breach.set(Some(Breach::Memory));
+        }
+        used.memory = shared.heap.close_account();
+        shared.embedder.set(None);
+        (result, shared.breach.take())
+    }
+
+    /// Whether the run has broken a limit and is unwinding.
+    pub fn is_stopping(&self) -> bool {
+        self.shared.breach.get().is_some()
+    }
+
+    /// An error's stack trace. Its getter is a function, so a run that is stopping gets its stack
+    /// back for this, until the next poll at the latest.
+    pub fn trace(&self, error: Ref) -> Attempt<Js> {
+        // SAFETY: the runtime is alive.
+        let allow = |bytes: usize| unsafe { sys::JS_SetMaxStackSize(self.runtime, bytes as _) };
+        allow(STACK_BYTES);
+        let trace = self.property(error, "stack");
+        if self.is_stopping() {
+            allow(1);
+        }
+        trace
+    }
+
+    /// Counts memory outside the engine against the running call.
+    pub fn charge(&self, bytes: usize) -> Attempt<()> {
+        match self.shared.heap.charge(bytes as isize) {
+            true => Ok(()),
+            false => Err(self.throw_new(ErrorKind::Range, "out of memory")),
+        }
+    }
+
+    pub fn refund(&self, bytes: usize) {
+        self.shared.heap.charge(-(bytes as isize));
+    }
+
+    /// Bytes in use, but for [`Frozen`] values.
+    pub fn memory(&self) -> usize {
+        self.shared.heap.in_use()
+    }
+
+    /// Runs promise jobs until there are none. Returns the first exception that no promise took.
+    pub fn drain_jobs(&self) -> Option<Js> {
+        let (mut context, mut first) = (ptr::null_mut(), None);
+        loop {
+            // SAFETY: the runtime is alive.
+            match unsafe { sys::JS_ExecutePendingJob(self.runtime, &raw mut context) } {
+                0 => return first,
+                1 => {}
+                _ => first = first.or(Some(self.catch(Thrown))),
+            }
+        }
+    }
+
+    /// Parses an ES module.
+    pub fn compile(&self, name: &str, code: &str) -> Attempt<Js> {
+        let name = CString::new(name).unwrap_or_default();
+        let terminated = [code.as_bytes(), &[0]].concat();
+        let flags = (sys::JS_EVAL_TYPE_MODULE | sys::JS_EVAL_FLAG_COMPILE_ONLY) as c_int;
+        // SAFETY: both texts end in NUL.
+        self.own(unsafe {
+            sys::JS_Eval(self.context, terminated.as_ptr().cast(), code.len() as _, name.as_ptr(), flags)
+        })
+    }
+
+    /// Links a module and runs its top level. Returns a promise.
+    pub fn evaluate(&self, module: &Js) -> Attempt<Js> {
+        // SAFETY: the call takes over the reference that it is given.
+        self.own(unsafe { sys::JS_EvalFunction(self.context, module.clone().into_raw()) })
+    }
+
+    pub fn exports(&self, module: &Js) -> Attempt<Js> {
+        // SAFETY: `as_module` checks what it is.
+        self.own(unsafe { sys::JS_GetModuleNamespace(self.context, module.as_module()) })
+    }
+
+    pub fn import_meta(&self, module: &Js) -> Attempt<Js> {
+        // SAFETY: `as_module` checks what it is.
+        self.own(unsafe { sys::JS_GetImportMeta(self.context, module.as_module()) })
+    }
+
+    /// A function that calls [`Embedder::native`] with `number`, which is below 2^15.
+    pub fn native(&self, name: &str, number: u16) -> Attempt<Js> {
+        let name = CString::new(name).unwrap_or_default();
+        let magic = i16::try_from(number).expect("QuickJS keeps the number in 16 signed bits").into();
+        // SAFETY: QuickJS declares one pointer type for all natives, and casts it back by `convention`.
+        self.own(unsafe {
+            let function = std::mem::transmute::<sys::JSCFunctionMagic, sys::JSCFunction>(Some(call_native));
+            let convention = sys::JSCFunctionEnum_JS_CFUNC_generic_magic;
+            sys::JS_NewCFunction2(self.context, function, name.as_ptr(), 0, convention, magic)
+        })
+    }
+}
+
+/// QuickJS calls this every 10,000 branches and calls, and at the first after the alarm is raised.
+unsafe extern "C" fn poll(context: *mut sys::JSContext, shared: *mut c_void) -> c_int {
+    // SAFETY: `Vm::new` registered this address.
+    let shared = unsafe { &*shared.cast::<Shared>() };
+    let burned = meter::read();
+    let breach = shared.breach.get().or_else(|| match () {
+        () if shared.heap.is_exhausted() => Some(Breach::Memory),
+        () if burned.estimate > shared.cpu.get() => Some(Breach::Cpu),
+        () if shared.slice.get().is_some_and(|slice| burned.at_least > slice) => Some(Breach::Slice),
+        () => None,
+    });
+    if breach.is_some() {
+        shared.breach.set(breach);
+        // The interruption is an error object, and is uncatchable only if there is room to make it.
+        shared.heap.spare_a_little();
+        // Some built-ins, such as `new Promise`, swallow it all the same. With no stack left, no
+        // function can be entered or resumed, so the run ends anyway.
+        // SAFETY: the context is alive.
+        unsafe { sys::JS_SetMaxStackSize(sys::JS_GetRuntime(context), 1) };
+    }
+    breach.is_some().into()
+}
+
+/// # Safety
+/// A run must be under way in `context`, and must outlast `'a`.
+unsafe fn embedder<'a>(context: *mut sys::JSContext) -> &'a dyn Embedder {
+    unsafe {
+        let shared = &*sys::JS_GetContextOpaque(context).cast::<Shared>();
+        shared.embedder.get().expect("JavaScript runs only inside `Vm::run`").as_ref()
+    }
+}
+
+unsafe extern "C" fn call_native(
+    context: *mut sys::JSContext,
+    this: sys::JSValue,
+    count: c_int,
+    arguments: *mut sys::JSValue,
+    number: c_int,
+) -> sys::JSValue {
+    // SAFETY: QuickJS keeps `this` and the arguments alive until this returns.
+    unsafe {
+        let result =
+            embedder(context).native(number as u16, Ref::new(this), Ref::slice(arguments, count as _));
+        result.map_or(sys::JS_EXCEPTION, Js::into_raw)
+    }
+}
+
+/// The bundler has resolved every import, so a name means the same in every module.
+unsafe extern "C" fn module_name(
+    context: *mut sys::JSContext,
+    _importer: *const c_char,
+    name: *const c_char,
+    _: *mut c_void,
+) -> *mut c_char {
+    // SAFETY: `name` ends in NUL.
+    unsafe { sys::js_strdup(context, name) }
+}
+
+unsafe extern "C" fn load_module(
+    context: *mut sys::JSContext,
+    name: *const c_char,
+    _: *mut c_void,
+) -> *mut sys::JSModuleDef {
+    // SAFETY: `name` ends in NUL, and the context holds on to every module that is compiled in it.
+    unsafe {
+        let module = embedder(context).module(&CStr::from_ptr(name).to_string_lossy());
+        module.map_or(ptr::null_mut(), |module| module.as_module())
+    }
+}

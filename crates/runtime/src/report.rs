@@ -1,0 +1,134 @@
+//! What a developer is told when a function throws: the message, and the line of source at fault.
+
+use std::fmt;
+
+use wire::message::invoke::Module;
+
+use crate::engine::Engine;
+use crate::json::Unencodable;
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type};
+
+/// A mutation's error is saved for an hour, and a log line is kept in memory.
+const LONGEST_TEXT: usize = 4096;
+/// Where an error that came from a callee was first thrown.
+const THROWN_AT: &str = "thrownAt";
+
+#[derive(Default)]
+pub struct Report {
+    message: String,
+    /// `file:line`
+    place: Option<String>,
+}
+
+impl Report {
+    pub fn saying(self, message: String) -> Report {
+        Report { message, ..self }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)?;
+        self.place.as_ref().map_or(Ok(()), |place| write!(f, " (at {place})"))
+    }
+}
+
+impl Engine {
+    /// This may run the app's code, and survives its throwing again.
+    pub fn report(&self, thrown: Ref) -> Report {
+        let quietly = |attempt: Attempt<String>| attempt.map_err(|thrown| self.vm.catch(thrown)).ok();
+        let text_of = |value: Attempt<Js>| {
+            let value = value.map_err(|thrown| self.vm.catch(thrown)).ok()?;
+            if value.get().is_nullish() { None } else { quietly(self.vm.display(value.get())) }
+        };
+        let text = |name| text_of(self.vm.property(thrown, name));
+        if !thrown.is_error() {
+            let message =
+                quietly(self.show_data(thrown)).unwrap_or_else(|| "a value that has no text".into());
+            return Report { message: shorten(message), place: None };
+        }
+        let message = match (text("name"), text("message").unwrap_or_default()) {
+            (Some(name), message) if message.is_empty() => name,
+            (Some(name), message) if name != "Error" => format!("{name}: {message}"),
+            (_, message) => message,
+        };
+        let place =
+            text(THROWN_AT).or_else(|| place(&self.app.bundle.modules, &text_of(self.vm.trace(thrown))?));
+        Report { message: shorten(message), place: place.map(shorten) }
+    }
+
+    /// The error that a callee's [`Report`] stands for.
+    pub fn error_from(&self, report: &str) -> Attempt<Js> {
+        let is_place =
+            |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
+        let parts = report.strip_suffix(')').and_then(|report| report.rsplit_once(" (at "));
+        let Some((message, place)) = parts.filter(|(_, place)| is_place(place)) else {
+            return self.vm.error(report);
+        };
+        let error = self.vm.error(message)?;
+        self.vm.install(error.get(), THROWN_AT, self.vm.string(place)?).map(|()| error)
+    }
+
+    /// As `console.log` prints it.
+    pub fn show(&self, values: &[Ref]) -> String {
+        let mut line = String::new();
+        for (index, value) in values.iter().enumerate().take_while(|_| !self.vm.is_stopping()) {
+            line = shorten(format!("{line}{}{}", if index == 0 { "" } else { " " }, self.report(*value)));
+        }
+        line
+    }
+
+    fn show_data(&self, value: Ref) -> Attempt<String> {
+        if value.type_of() == Type::Object {
+            match self.codec.encode(&self.vm, value, self.app.limits.result_bytes) {
+                Ok(json) => return Ok(json.to_string()),
+                Err(Unencodable::Thrown(thrown)) => drop(self.vm.catch(thrown)),
+                Err(_) => {}
+            }
+        }
+        self.vm.display(value)
+    }
+
+    #[cold]
+    pub fn unencodable(&self, what: &str, why: Unencodable, most_bytes: usize) -> Thrown {
+        let (kind, problem) = match why {
+            Unencodable::Thrown(thrown) => return thrown,
+            Unencodable::Nothing => (ErrorKind::Type, "must be JSON, and not undefined or a function".into()),
+            Unencodable::TooLarge => (ErrorKind::Range, format!("is larger than {}", size(most_bytes))),
+            Unencodable::TooDeep => (ErrorKind::Range, "is nested too deeply".into()),
+        };
+        self.vm.throw_new(kind, format!("{what} {problem}"))
+    }
+}
+
+pub fn size(bytes: usize) -> String {
+    if bytes.is_multiple_of(1 << 20) { format!("{} MiB", bytes >> 20) } else { format!("{bytes} bytes") }
+}
+
+fn shorten(mut text: String) -> String {
+    if text.len() > LONGEST_TEXT {
+        text.truncate(text.floor_char_boundary(LONGEST_TEXT));
+        text.push('…');
+    }
+    text
+}
+
+/// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
+fn place(modules: &[Module], stack: &str) -> Option<String> {
+    let frames = || stack.lines().filter_map(|frame| source_line(modules, frame));
+    let (file, line) =
+        frames().find(|(file, _)| !file.contains("node_modules/")).or_else(|| frames().next())?;
+    Some(format!("{file}:{line}"))
+}
+
+/// A frame is `at function (module:line:column)` or `at module:line:column`.
+fn source_line<'a>(modules: &'a [Module], frame: &str) -> Option<(&'a str, u32)> {
+    let (rest, column) = frame.trim_end_matches(')').rsplit_once(':')?;
+    let (rest, line) = rest.rsplit_once(':')?;
+    let position: (u32, u32) = (line.parse().ok()?, column.parse().ok()?);
+    let named = |module: &&Module| rest.strip_suffix(&module.name).is_some_and(|it| it.ends_with(['(', ' ']));
+    let module = modules.iter().find(named)?;
+    let begun = module.mappings.partition_point(|mapping| (mapping.line, mapping.column) <= position);
+    let line = module.mappings.get(begun.saturating_sub(1)).map_or(position.0, |mapping| mapping.source_line);
+    Some((module.name.split('?').next()?, line))
+}

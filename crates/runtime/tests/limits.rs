@@ -1,0 +1,168 @@
+//! A function that breaks a limit fails, and harms no other.
+
+mod support;
+
+use std::time::Duration;
+
+use runtime::{Limits, Step};
+use support::{App, bundle, with_main};
+use wire::message::invoke::Outcome;
+
+const BYSTANDER: &str = "export const bystander = query(async (ctx) => {
+    const held = new Array(1000).fill('x');
+    return held.length + await counters.get(ctx, 'a');
+});";
+
+fn little_cpu() -> Limits {
+    Limits { cpu: Duration::from_millis(50), ..Limits::default() }
+}
+
+fn little_memory() -> Limits {
+    Limits { cpu: Duration::from_secs(60), memory_bytes: 16 << 20, ..Limits::default() }
+}
+
+fn app(body: &str, limits: Limits) -> App {
+    App::load(&bundle(&(with_main(body) + BYSTANDER)), limits)
+}
+
+/// Twice over, with one bystander waiting meanwhile and another coming after.
+#[track_caller]
+fn fails_alone(body: &str, limits: Limits, complaint: &str) {
+    let mut app = app(body, limits);
+    for _ in 0..2 {
+        app.host.cached = Some(Default::default());
+        let (waiting, step) = app.start("bystander", "{}");
+        let answer = app.call("main", "{}");
+        assert!(answer.starts_with("threw: ") && answer.contains(complaint), "{body}: {answer:.200}");
+        app.host.cached = None;
+        assert_eq!(step, Step::Waiting);
+        assert_eq!(app.runtime.resume(waiting, &mut app.host), Step::Done(Outcome::Returned("1000".into())));
+        assert_eq!(app.call("bystander", "{}"), "1000");
+    }
+}
+
+#[test]
+fn nothing_outlasts_the_cpu_limit() {
+    for body in [
+        "for (;;);",
+        "for (;;) try { for (;;); } catch {} finally { continue }",
+        "for (;;) await 0;",
+        "for (;;) await counters.get(ctx, 'a');",
+        "for (;;) new Promise(() => { for (;;); });",
+        "const spin = () => Promise.resolve().then(spin, spin); spin(); return 1",
+        "const spin = () => queueMicrotask(spin); spin();",
+        "const spin = async () => { for (;;) try { await spin() } catch {} }; await spin();",
+        "async function* spin() { for (;;) yield } for await (const _ of spin());",
+        "/(a+)+$/.test('a'.repeat(50) + '!')",
+        "const text = 'a'.repeat(1 << 22); for (;;) text.indexOf('b');",
+        "return { toJSON() { for (;;); } }",
+        "throw Object.defineProperty(new Error(), 'message', { get() { for (;;); } })",
+        "for (;;) console.log({ get a() { for (;;); } })",
+    ] {
+        let limits = Limits { memory_bytes: 1 << 30, ..little_cpu() };
+        fails_alone(body, limits, "used more than 50ms of CPU time");
+    }
+    fails_alone("\n\nfor (;;) args.a;", little_cpu(), "(at index.js:3)");
+}
+
+#[test]
+fn cpu_time_adds_up_over_steps() {
+    let body =
+        "for (let step = 0; ; step++) { for (let i = 0; i < 1000; i++); await counters.get(ctx, `${step}`) }";
+    fails_alone(body, little_cpu(), "CPU time");
+}
+
+#[test]
+fn a_long_step_is_given_up() {
+    let limits = Limits { slice: Some(Duration::from_millis(5)), ..Limits::default() };
+    let mut app = app("try { for (;;); } finally { console.log('ran') }", limits);
+    assert_eq!(app.start("main", "{}").1, Step::OverSlice);
+    assert!(app.host.logs.is_empty());
+    assert_eq!(app.call("bystander", "{}"), "1000");
+}
+
+#[test]
+fn nothing_outgrows_the_memory_limit() {
+    for body in [
+        "const all = []; for (;;) all.push({ a: all.length });",
+        "const all = []; for (;;) try { all.push(new Array(1e5).fill(0)) } catch {}",
+        "try { new ArrayBuffer(1 << 30) } catch {} return 1",
+        "return new Uint8Array(17 << 20).length",
+        "let text = 'x'; for (;;) text = [text, text].join('');",
+        "'ab'.repeat(4 << 20).split('')",
+        "globalThis.kept = new Map(); for (let i = 0; ; i++) kept.set(i, 'x' + i);",
+        "const grow = async (all) => { await 0; return grow([all, {}]) }; await grow();",
+        "const all = []; for (let i = 0; ; i++) { all.push(new Uint8Array(1 << 20)); await counters.get(ctx, `${i}`) }",
+        "for (let i = 0; ; i++) counters.get(ctx, `${i}`);",
+        "for (;;) ctx.call(bystander, 'x'.repeat(1 << 20));",
+        "let value = new Date(); for (let i = 0; i < 60; i++) value = [value, value]; return value",
+    ] {
+        fails_alone(body, little_memory(), "used more than 16 MiB of memory");
+    }
+}
+
+#[test]
+fn garbage_is_not_held_against_a_call() {
+    let body = "for (let i = 0; i < 2000; i++) { const cycle = { bytes: new Uint8Array(1 << 16) }; cycle.self = cycle } return 1";
+    assert_eq!(app(body, little_memory()).call("main", "{}"), "1");
+}
+
+#[test]
+fn each_call_has_its_own_allowance() {
+    let body = "const held = new Uint8Array(12 << 20); await counters.get(ctx, args.id); return held.length";
+    let mut app = app(body, little_memory());
+    app.host.cached = Some(Default::default());
+    let calls: Vec<_> = (0..5).map(|id| app.start("main", &format!(r#"{{"id":"{id}"}}"#)).0).collect();
+    app.host.fetch_missed();
+    for call in calls {
+        assert_eq!(app.runtime.resume(call, &mut app.host), Step::Done(Outcome::Returned("12582912".into())));
+    }
+}
+
+#[test]
+fn globals_cannot_grow_for_ever() {
+    let mut app = app("return (globalThis.kept ??= []).push(new Uint8Array(8 << 20))", little_memory());
+    let most = (0..20).map(|_| app.call("main", "{}").parse::<u32>().unwrap()).max();
+    assert_eq!(most, Some(4));
+}
+
+#[test]
+fn recursion_runs_out_of_stack() {
+    for body in [
+        "const down = () => down() + 1; down()",
+        "const down = () => [0].map(down); down()",
+        "const down = () => registers.put(ctx, 'a', { toJSON: down }); down()",
+        "let value = []; for (let i = 0; i < 1e5; i++) value = [value]; return value",
+        "eval('['.repeat(1e5))",
+    ] {
+        fails_alone(body, Limits::default(), "stack");
+    }
+}
+
+#[test]
+fn the_deepest_value_can_be_read_at_the_bottom_of_the_stack() {
+    let body = "let value = 0; for (let i = 0; i < 500; i++) value = { a: [value] };
+                registers.put(ctx, 'a', value);
+                const down = () => { try { return down() } catch { return registers.get(ctx, 'a') } };
+                return JSON.stringify(await down()).length";
+    assert_eq!(app(body, Limits::default()).call("main", "{}"), "4001");
+}
+
+#[test]
+fn results_are_limited() {
+    fails_alone("return 'x'.repeat(4 << 20)", Limits::default(), "the result is larger than 4 MiB");
+    fails_alone("return [new Date(), 'x'.repeat(4 << 20)]", Limits::default(), "larger than 4 MiB");
+    let doubling = "let value = 0; for (let i = 0; i < 60; i++) value = [value, value]; return value";
+    fails_alone(doubling, Limits::default(), "larger than 4 MiB");
+    assert_eq!(app("return 'x'.repeat((4 << 20) - 2)", Limits::default()).call("main", "{}").len(), 4 << 20);
+}
+
+#[test]
+fn waiting_on_nothing_is_an_error() {
+    fails_alone("await new Promise(() => {})", Limits::default(), "waits on nothing");
+    fails_alone(
+        "await sets.size(ctx, 'b'); await new Promise(() => {})",
+        Limits::default(),
+        "waits on nothing",
+    );
+}

@@ -1,0 +1,171 @@
+//! A host with all its values in memory, where every write takes effect at once.
+#![allow(dead_code, reason = "each test uses a part of this")]
+
+use causal::{Stamp, View};
+use lattice::{Family, Json, Origin, Selector, Text, Value, Write};
+use runtime::{CallId, Host, Limits, Memo, Runtime, Step};
+use wire::message::invoke::{Bundle, Outcome};
+use wire::{Table, TableSet};
+
+#[derive(Default)]
+pub struct Memory {
+    pub values: Table<(Family, Text), (Value, Memo)>,
+    /// If set, only these keys hit.
+    pub cached: Option<TableSet<(Family, Text)>>,
+    pub missed: Vec<(Family, Text)>,
+    /// How many times a call has had to wait for misses.
+    pub rounds: usize,
+    pub callees: Vec<(CallId, String, Json)>,
+    pub calls: CallId,
+    pub logs: Vec<String>,
+    pub now: u64,
+    pub without_memos: bool,
+    seed: u64,
+}
+
+impl Host for Memory {
+    fn read(
+        &mut self,
+        _: CallId,
+        _: u32,
+        family: Family,
+        id: &str,
+        _: &Selector,
+    ) -> Option<(&Value, Option<&Memo>)> {
+        let key = (family, Text::from(id));
+        if self.cached.as_ref().is_some_and(|cached| !cached.contains(&key)) {
+            self.missed.push(key);
+            return None;
+        }
+        let (value, memo) = self.values.entry(key).or_insert_with(|| (empty(family), Memo::default()));
+        Some((value, (!self.without_memos).then_some(memo)))
+    }
+
+    fn mark(&self, _: CallId) -> u32 {
+        0
+    }
+
+    fn write(&mut self, _: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
+        let origin = Origin { stamp: Stamp::UNSAVED, view: View::default() };
+        for id in ids {
+            let (value, memo) =
+                self.values.entry((family, id)).or_insert_with(|| (empty(family), Memo::default()));
+            value.apply(&op, &origin);
+            *memo = Memo::default();
+        }
+        Ok(())
+    }
+
+    fn call(
+        &mut self,
+        _: CallId,
+        function: &str,
+        arguments: Json,
+        _: Option<&str>,
+    ) -> Result<CallId, String> {
+        self.calls += 1;
+        self.callees.push((self.calls, function.into(), arguments));
+        Ok(self.calls)
+    }
+
+    fn now(&self, _: CallId) -> u64 {
+        1_800_000_000_000 + self.now
+    }
+
+    fn random(&mut self) -> u64 {
+        self.seed += 1;
+        lattice::Place::of(&self.seed.to_string()).0
+    }
+
+    fn log(&mut self, _: CallId, level: &str, line: &str) {
+        self.logs.push(format!("{level}: {line}"));
+    }
+}
+
+fn empty(family: Family) -> Value {
+    let mut value = Value::empty(family.kind());
+    if let Value::Feed(feed) = &mut value {
+        feed.widen(u32::MAX);
+    }
+    value
+}
+
+impl Memory {
+    pub fn fetch_missed(&mut self) {
+        self.rounds += 1;
+        self.cached.as_mut().expect("only a cache can miss").extend(self.missed.drain(..));
+    }
+}
+
+pub struct App {
+    pub runtime: Runtime,
+    pub host: Memory,
+}
+
+/// Plain JavaScript that may use all of `hence`, with one family of each kind on its first line.
+pub fn bundle(code: &str) -> Bundle {
+    Bundle::of(format!(
+        "import {{ query, mutation, register, versions, counter, max, set, map, feed }} from 'hence'; \
+         const registers = register('r'), versioned = versions('v'), counters = counter('c'), maxima = max('x'), \
+         sets = set('s'), maps = map('m'), feeds = feed('f', {{ keep: 3 }}); {code}"
+    ))
+}
+
+impl App {
+    pub fn new(code: &str) -> App {
+        App::load(&bundle(code), Limits::default())
+    }
+
+    pub fn load(bundle: &Bundle, limits: Limits) -> App {
+        App { runtime: Runtime::load("app", bundle, limits).unwrap(), host: Memory::default() }
+    }
+
+    pub fn start(&mut self, function: &str, arguments: &str) -> (CallId, Step) {
+        self.host.calls += 1;
+        (self.host.calls, self.runtime.start(self.host.calls, function, arguments, &mut self.host))
+    }
+
+    /// Runs a call to its end, with its misses and its callees.
+    pub fn finish(&mut self, call: CallId, mut step: Step) -> Outcome {
+        let mut callees = Vec::new();
+        loop {
+            callees.append(&mut self.host.callees);
+            step = match step {
+                Step::Done(outcome) => return outcome,
+                Step::OverSlice => panic!("the call ran over its slice"),
+                Step::Waiting if !self.host.missed.is_empty() => {
+                    self.host.fetch_missed();
+                    self.runtime.resume(call, &mut self.host)
+                }
+                Step::Waiting => {
+                    let (callee, function, arguments) = callees.pop().expect("it waits for something");
+                    let first = self.runtime.start(callee, &function, &arguments, &mut self.host);
+                    let outcome = self.finish(callee, first);
+                    self.runtime.settle(call, callee, outcome, &mut self.host)
+                }
+            }
+        }
+    }
+
+    pub fn run(&mut self, function: &str, arguments: &str) -> Outcome {
+        let (call, step) = self.start(function, arguments);
+        self.finish(call, step)
+    }
+
+    /// The result, or `threw: ` and the message.
+    pub fn call(&mut self, function: &str, arguments: &str) -> String {
+        match self.run(function, arguments) {
+            Outcome::Returned(json) => json.to_string(),
+            Outcome::Threw(message) => format!("threw: {message}"),
+        }
+    }
+}
+
+/// An app whose one function, `main`, has this body.
+pub fn with_main(body: &str) -> String {
+    format!("export const main = mutation(async (ctx, args) => {{ {body} }});")
+}
+
+pub fn evaluate(body: &str) -> String {
+    App::new(&with_main(body)).call("main", "{}")
+}

@@ -1,0 +1,172 @@
+//! Values cross into JavaScript and back as `JSON.parse` and `JSON.stringify` would carry them, and
+//! no function can change what another reads.
+
+mod support;
+
+use proptest::prelude::*;
+use serde_json::Value;
+use support::{App, evaluate, with_main};
+
+#[test]
+fn results_are_what_stringify_makes() {
+    for value in [
+        "[0, -0, 1.5, -1e21, 1e15, 123456789012345680, 2 ** 31, -(2 ** 31), 5e-324, NaN, -Infinity]",
+        r#"['', '"\\\b\f\n\r\t\0\x1f\x7f', 'é\xff', '€😀', '\ud800', 'a\udc00b', '\u2028']"#,
+        "Array.from({ length: 40 }, (_, n) => 'x'.repeat(n) + '\"' + 'y'.repeat(40 - n))",
+        "['x'.repeat(5000) + 'é'.repeat(5000), 'ab\"'.repeat(5000).slice(100), ('€' + 'x'.repeat(5000)).slice(1)]",
+        "({ a: undefined, b: 1, c: undefined })",
+        "[{ a: undefined }, {}, [], [undefined], [[]]]",
+        "({ b: 1, 2: 2, a: 3, 1: 4, '': 5 })",
+        "({ 'é\"\\n': 1, 'Ã©': 2, '€': 3, ['__proto__']: 4 })",
+        "({ '\\ud800': 1 })",
+        "({ f() {}, s: Symbol(), [Symbol()]: 1, list: [() => {}, Symbol()] })",
+        "({ get a() { return 1 }, b: 2 })",
+        "Object.defineProperty({ a: 1 }, 'b', { value: 2 })",
+        "((object) => (delete object.a, object))({ a: 1, b: 2 })",
+        "[new Date(0), new Map([[1, 2]]), /x/, new Number(1), new String('a'), new Uint8Array(2), new Error('x')]",
+        "({ toJSON: () => 7 })",
+        "({ toJSON: 7 })",
+        "Object.assign([1], { toJSON: () => 7 })",
+        "[Object.create(null), Object.create({ toJSON: () => 7 }), new (class { a = 1 })()]",
+        "[[1, , 3], new Array(2), Object.assign([1], { length: 3 }), Object.freeze([1, [2]])]",
+        "[new Proxy({ a: 1 }, {}), new Proxy([1], {})]",
+        "Object.fromEntries(Array.from({ length: 100 }, (_, n) => ['key' + n, n]))",
+        "(Object.prototype.toJSON = () => 7, [{}])",
+        "(Array.prototype.toJSON = () => 7, { a: [] })",
+    ] {
+        let expected = evaluate(&format!("return JSON.stringify({value})"));
+        let expected: String = serde_json::from_str(&expected).unwrap();
+        let mut app = App::new(&with_main(&format!("return {value}")));
+        // The second time, the shapes are known.
+        assert_eq!([app.call("main", "{}"), app.call("main", "{}")], [expected.clone(), expected], "{value}");
+    }
+    assert_eq!(evaluate("return () => {}"), "null");
+    assert!(evaluate("const cycle = {}; cycle.self = cycle; return cycle").contains("circular"));
+}
+
+const ECHO: &str = "export const echo = mutation(async (ctx, { value, text }) => {
+    registers.put(ctx, 'a', value);
+    const stored = [await registers.get(ctx, 'a'), await registers.get(ctx, 'a')];
+    const expected = JSON.stringify(JSON.parse(text));
+    if (![value, ...stored].every((copy) => JSON.stringify(copy) === expected)) throw new Error(expected);
+    return [expected, stored[1]];
+});";
+
+fn echoes(app: &mut App, text: &str) {
+    let answer = app.call("echo", &format!(r#"{{"value": {text}, "text": {}}}"#, Value::from(text)));
+    let expected = serde_json::Deserializer::from_str(&answer[1..]).into_iter::<String>().next();
+    let expected = expected.unwrap().unwrap_or_else(|_| panic!("{text}: {answer}"));
+    assert_eq!(answer, format!("[{},{expected}]", Value::from(&*expected)));
+}
+
+#[test]
+fn odd_json_is_parsed_as_the_engine_would() {
+    let mut app = App::new(ECHO);
+    for text in [
+        r#" { "a" : [ 1 , -0 , 1E3 , 0.1e-2 , 1e999 , 12345678901234567890 ] , "b" : { } } "#,
+        r#"{"a": 1, "b": 2, "a": 3, "1": 4, "0": 5}"#,
+        r#"{"__proto__": {"polluted": true}, "toJSON": 1, "\u00c3\u00a9": 2, "é": 3}"#,
+        r#"["\ud800", "\ud83d\ude00", "\/\\", "\\"]"#,
+    ] {
+        echoes(&mut app, text);
+    }
+    for text in ["", "{", "[1,]", r#"{"a"}"#, r#""\"#, "nul", "1 2", "é", &"[".repeat(100_000)] {
+        assert!(app.call("echo", text).contains("JSON"), "{text:.20}");
+    }
+}
+
+fn any_json() -> impl Strategy<Value = Value> {
+    let text = || prop::collection::vec(any::<char>(), 0..24).prop_map(String::from_iter);
+    let leaf = prop_oneof![
+        Just(Value::Null),
+        any::<bool>().prop_map(Value::from),
+        any::<i64>().prop_map(|number| Value::from(number >> (number & 63))),
+        any::<f64>().prop_map(Value::from),
+        text().prop_map(Value::from),
+    ];
+    leaf.prop_recursive(4, 48, 6, move |inner| {
+        let key = prop_oneof![
+            text(),
+            (0..3u8).prop_map(|n| format!("k{n}")),
+            any::<u8>().prop_map(|n| n.to_string())
+        ];
+        prop_oneof![
+            prop::collection::vec(inner.clone(), 0..6).prop_map(Value::from),
+            prop::collection::vec((key, inner), 0..6).prop_map(Value::from_iter),
+        ]
+    })
+}
+
+proptest! {
+    #[test]
+    fn any_value_survives_being_stored(values in prop::collection::vec(any_json(), 8)) {
+        let mut app = App::new(ECHO);
+        values.iter().for_each(|value| echoes(&mut app, &value.to_string()));
+    }
+}
+
+const STORE: &str = "const value = (n) => ({ list: [{ n }, [n]], padding: 'enough to be worth a memo' });
+    export const put = mutation((ctx, n) => { registers.put(ctx, 'a', value(n)); feeds.append(ctx, 'a', value(n)) });
+    export const get = query(async (ctx) => (await registers.get(ctx, 'a')).list);";
+
+#[test]
+fn values_read_cannot_be_changed() {
+    for change in [
+        "read.padding = 1",
+        "read.more = 1",
+        "delete read.list",
+        "read.list.push(1)",
+        "read.list.length = 0",
+        "read.list[0].n++",
+        "read.list[1][0]++",
+        "Object.setPrototypeOf(read, null)",
+        "(await feeds.newest(ctx, 'a'))[0].list.reverse()",
+    ] {
+        let main = with_main(&format!("const read = await registers.get(ctx, 'a'); {change}"));
+        let mut app = App::new(&format!("{STORE}{main}"));
+        app.call("put", "1");
+        assert!(app.call("main", "{}").starts_with("threw: TypeError"), "{change}");
+        assert_eq!(app.call("get", "{}"), r#"[{"n":1},[1]]"#);
+    }
+}
+
+#[test]
+fn a_list_that_is_read_belongs_to_its_reader() {
+    let main = with_main("return (await feeds.newest(ctx, 'a', args)).reverse().map((it) => it.list[0].n)");
+    let mut app = App::new(&format!("{STORE}{main}"));
+    ["1", "2", "3"].iter().for_each(|n| drop(app.call("put", n)));
+    assert_eq!(
+        ["2", "2", "3", "1"].map(|limit| app.call("main", limit)),
+        ["[2,3]", "[2,3]", "[1,2,3]", "[3]"]
+    );
+}
+
+#[test]
+fn a_memo_is_shared_and_its_parts_may_outlive_it() {
+    let main = with_main(
+        "const read = await registers.get(ctx, 'a'), same = read === await registers.get(ctx, 'a');
+         const cycle = { part: read.list[0] }; cycle.self = cycle;
+         (globalThis.kept ??= []).push(read.list[1]);
+         // Enough to make the collector run.
+         for (let i = 0; i < 100; i++) { const garbage = { read, bytes: new Uint8Array(1 << 16) }; garbage.self = garbage }
+         return same && kept.every(([n], index) => n === index)",
+    );
+    let mut app = App::new(&format!("{STORE}{main}"));
+    for n in 0..50 {
+        app.call("put", &n.to_string());
+        assert_eq!(app.call("main", "{}"), "true");
+    }
+}
+
+#[test]
+fn a_memo_may_meet_another_runtime_and_outlive_both() {
+    let (mut first, mut second) = (App::new(STORE), App::new(STORE));
+    first.call("put", "1");
+    for _ in 0..3 {
+        assert_eq!(first.call("get", "{}"), r#"[{"n":1},[1]]"#);
+        std::mem::swap(&mut first.runtime, &mut second.runtime);
+    }
+    second.runtime = App::new(STORE).runtime;
+    first.runtime = App::new(STORE).runtime;
+    assert_eq!(first.call("get", "{}"), r#"[{"n":1},[1]]"#);
+}

@@ -1,0 +1,76 @@
+// How a post reaches its author's followers.
+//
+// An account's first followers subscribe, and each post is written to their inboxes. Later followers
+// pull from the account's outbox when they read. The choice is made once for each follow and never
+// revised, so nothing has to be moved as an account grows, and there is no moment at which a
+// follower is served by neither way. A post costs at most MOST_SUBSCRIBERS appends, however famous
+// its author, and a reader who follows nobody famous reads one feed.
+import type { MutationContext, QueryContext } from "hence";
+import { inbox, lastPosted, outbox, posts, pulledAuthors, subscribers, unfollowedAuthors } from "./state";
+
+/** Concurrent follows may overshoot it, which does no harm. */
+const MOST_SUBSCRIBERS = 10_000;
+
+// An id is a time and then 62 random bits, in base 36, so that ids sort by time.
+const digits = (number: number, width: number) => Math.floor(number).toString(36).padStart(width, "0");
+const randomDigits = () => digits(Math.random() * 36 ** 6, 6);
+const newId = (time: number) => digits(time, 9) + randomDigits() + randomDigits();
+const timeOf = (id: string) => parseInt(id.slice(0, 9), 36);
+
+export async function startFollowing(ctx: MutationContext, user: string, authors: string[]) {
+  const [unfollowed, audiences] = await Promise.all([
+    unfollowedAuthors.members(ctx, user),
+    Promise.all(authors.map((author) => subscribers.size(ctx, author))),
+  ]);
+  authors.forEach((author, index) => {
+    if (audiences[index] < MOST_SUBSCRIBERS) subscribers.add(ctx, author, user);
+    else pulledAuthors.add(ctx, user, author);
+    if (unfollowed.includes(author)) unfollowedAuthors.remove(ctx, user, author);
+  });
+}
+
+export function stopFollowing(ctx: MutationContext, user: string, author: string) {
+  subscribers.remove(ctx, author, user);
+  pulledAuthors.remove(ctx, user, author);
+  unfollowedAuthors.add(ctx, user, author);
+}
+
+/** Saves posts and delivers them. Readers see all of it or none, so no feed can name a missing post. */
+export async function publish(ctx: MutationContext, author: string, texts: string[], parent: string | null) {
+  const [readers, last = 0] = await Promise.all([subscribers.members(ctx, author), lastPosted.get(ctx, author)]);
+  readers.push(author);
+  // Whatever the clocks say, a post sorts after its author's last, and after its parent.
+  let time = Math.max(ctx.now() - 1, last, parent === null ? 0 : timeOf(parent));
+  const ids = texts.map((text) => {
+    if (typeof text !== "string") throw new TypeError("text must be a string");
+    const id = newId(++time);
+    posts.put(ctx, id, { author, text, parent });
+    outbox.append(ctx, author, id);
+    inbox.appendMany(ctx, readers, id);
+    return id;
+  });
+  lastPosted.raise(ctx, author, time);
+  return ids;
+}
+
+/** The ids of the newest `count` posts by the user and those the user follows, newest first. */
+export async function newestFor(ctx: QueryContext, user: string, count: number) {
+  const [ids, authors] = await Promise.all([inbox.newest(ctx, user, count), pulledAuthors.members(ctx, user)]);
+  if (authors.length === 0) return ids;
+
+  // Only posts newer than the last of a full inbox can matter, and most authors have none.
+  const oldest = ids[count - 1] ?? "";
+  const since = oldest ? timeOf(oldest) : 0;
+  const times = await lastPosted.getMany(ctx, authors);
+  const active = authors.filter((_, index) => times[index]! >= since);
+  if (active.length === 0) return ids;
+
+  for (const pulled of await Promise.all(active.map((author) => outbox.newest(ctx, author, count)))) {
+    for (const id of pulled) {
+      if (id <= oldest) break;
+      // Someone who follows twice may both subscribe and pull.
+      if (!ids.includes(id)) ids.push(id);
+    }
+  }
+  return ids.sort().reverse().slice(0, count);
+}

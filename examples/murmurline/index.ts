@@ -1,0 +1,89 @@
+// Murmurline, a small social network. In every function `user` is the caller.
+//
+// Nothing here locks, retries or checks whether a cause has arrived. Each request reads one causal
+// snapshot, and its writes are saved and shown all together.
+import { mutation, query, type QueryContext } from "hence";
+import { publish, startFollowing, stopFollowing } from "./delivery";
+import { conceals, type Item, itemsOf, privacyFilters, timelineFilters } from "./items";
+import * as state from "./state";
+import { fillTimeline } from "./timeline";
+
+export { cards, chain, page, profile } from "./spread";
+
+/** "At most one" cannot be merged after the fact, so signups for one handle take turns. */
+export const signup = mutation(
+  { guard: "handle" },
+  async (ctx, { user, handle }: { user: string; handle: string }) => {
+    const owner = await state.ownerOfHandle.get(ctx, handle);
+    if (owner !== undefined) return { ok: owner === user };
+    state.ownerOfHandle.put(ctx, handle, user);
+    state.handleOfUser.put(ctx, user, handle);
+    return { ok: true };
+  },
+);
+
+export const follow = mutation(async (ctx, { user, targets }: { user: string; targets: string[] }) => {
+  await startFollowing(ctx, user, targets.filter((target) => target !== user));
+});
+
+export const unfollow = mutation((ctx, { user, target }: { user: string; target: string }) => {
+  if (target !== user) stopFollowing(ctx, user, target);
+});
+
+export const post = mutation(async (ctx, { user, text }: { user: string; text: string }) => {
+  const [id] = await publish(ctx, user, [text], null);
+  return { id };
+});
+
+/** For loading data in bulk. */
+export const postMany = mutation(async (ctx, { user, texts }: { user: string; texts: string[] }) => {
+  await publish(ctx, user, texts, null);
+});
+
+export const reply = mutation(async (ctx, { user, parent, text }: { user: string; parent: string; text: string }) => {
+  await mustSee(ctx, user, parent);
+  const [id] = await publish(ctx, user, [text], parent);
+  state.replies.append(ctx, parent, id);
+  state.replyCounts.add(ctx, parent, 1);
+  return { id };
+});
+
+export const react = mutation(async (ctx, { user, post }: { user: string; post: string }) => {
+  await mustSee(ctx, user, post);
+  state.reactionCounts.add(ctx, post, 1);
+});
+
+/** Causality alone would let a reader on an older snapshot still see the post. A barrier does not. */
+export const hide = mutation(
+  { barrier: true },
+  async (ctx, { user, post, from }: { user: string; post: string; from: string }) => {
+    const found = await state.posts.get(ctx, post);
+    if (found === undefined || found.author !== user) throw new Error("only its author can hide a post");
+    state.hiddenPosts.add(ctx, from, post);
+  },
+);
+
+export const block = mutation({ barrier: true }, (ctx, { user, target }: { user: string; target: string }) => {
+  state.blockingAuthors.add(ctx, target, user);
+});
+
+export const timeline = query(async (ctx, { user }: { user: string }) => {
+  const filters = timelineFilters(ctx, user);
+  return { items: await fillTimeline(ctx, user, (ids) => itemsOf(ctx, ids, filters)) };
+});
+
+export const thread = query(async (ctx, { user, post }: { user: string; post: string }) => {
+  const filters = privacyFilters(ctx, user);
+  const opening = itemsOf(ctx, [post], filters);
+  const replyIds = await state.replies.newest(ctx, post, state.REPLIES_SHOWN);
+  const replies = replyIds.length > 0 ? await itemsOf(ctx, replyIds, filters, false) : [];
+  const [item] = await opening;
+  // No one has said that this post exists, unless it has replies. Then its absence must show.
+  if (item === undefined || ("missing" in item && replyIds.length === 0)) return { post: null, replies: [] };
+  return { post: item as Item, replies };
+});
+
+async function mustSee(ctx: QueryContext, user: string, id: string) {
+  const [post, filters] = await Promise.all([state.posts.get(ctx, id), privacyFilters(ctx, user)]);
+  if (post === undefined || conceals(filters, id, post)) throw new Error("there is no such post");
+}
