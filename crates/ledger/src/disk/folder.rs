@@ -145,3 +145,27 @@ fn writable(path: &Path) -> io::Result<File> {
 fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chores_are_done_in_order_and_the_first_error_stops_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = FolderDisk::open(folder.path().join("new/ledger")).unwrap();
+        disk.commit("old", 2, b"cd").unwrap();
+        disk.queue(Chore::Put { name: "put".into(), bytes: Arc::new(b"xyz".into()) });
+        disk.queue(Chore::Prepare { name: "next".into(), length: 8192, reuse: Some("old".into()) });
+        disk.queue(Chore::Remove { name: "old".into() });
+        disk.queue(Chore::Remove { name: "put".into() });
+        while disk.chores_done().is_ok() {
+            thread::yield_now();
+        }
+
+        disk.commit("next", 0, b"ab").unwrap();
+        assert_eq!(disk.read("next", 0, 6).unwrap(), b"abcd\0\0");
+        assert_eq!(disk.read("put", 1, 100).unwrap(), b"yz");
+        assert_eq!(disk.list().unwrap().len(), 2);
+    }
+}

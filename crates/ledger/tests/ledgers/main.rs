@@ -2,4 +2,8 @@
 
 mod client;
 mod cluster;
+mod failures;
+mod rules;
+mod script;
 mod seeded;
+mod service;

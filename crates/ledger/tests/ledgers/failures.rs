@@ -1,0 +1,177 @@
+//! What happens to a ledger when machines and disks fail, come and go.
+
+use std::collections::BTreeSet;
+
+use hence_ledger::Tuning;
+use wire::message::append::Verdict;
+use wire::message::replicate::Step;
+
+use crate::cluster::{Cluster, millis, seconds};
+use crate::script::{Script, small};
+
+const NO_PROBLEMS: [&str; 0] = [];
+
+#[test]
+fn any_two_machines_may_be_lost_for_good() {
+    for survivor in 0..3 {
+        let mut script = Script::new(6, small());
+        let stamps: Vec<_> = (0..50).map(|key| script.write(key)).collect();
+        let members = script.members();
+        (0..3).filter(|&place| place != survivor).for_each(|place| script.destroy(members[place]));
+        script.write(50);
+        assert_eq!(script.audit(), NO_PROBLEMS);
+
+        // The newcomers now hold it all.
+        script.destroy(members[survivor]);
+        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        assert_eq!(script.replay().keys, Vec::from_iter(0..=50));
+    }
+}
+
+#[test]
+fn a_frozen_member_is_replaced_and_does_no_harm_when_it_wakes() {
+    for place in 0..3 {
+        let mut script = Script::new(4, Tuning::default());
+        let [leader, ..] = script.members();
+        let frozen = script.host(script.members()[place]);
+        script.world.pause(frozen);
+        let attempt = script.attempt(1);
+        script.submit(leader, attempt);
+        script.await_next_epoch();
+        let stamp = script.write(1);
+        script.world.resume(frozen);
+        script.wait(seconds(1));
+        script.expect_receipt(1, stamp);
+        assert_eq!(script.replay().keys, [1]);
+    }
+}
+
+#[test]
+fn after_power_fails_everywhere_one_good_disk_is_enough() {
+    let mut script = Script::new(3, small());
+    let stamps: Vec<_> = (0..50).map(|key| script.write(key)).collect();
+    let [first, second, third] = script.members();
+    script.kill(third);
+    script.destroy(first);
+    script.destroy(second);
+    (0..3).for_each(|node| script.start(node));
+    (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+    assert_eq!(script.audit(), NO_PROBLEMS);
+}
+
+#[test]
+fn three_empty_disks_are_not_taken_for_an_empty_ledger() {
+    let mut script = Script::new(3, Tuning::default());
+    script.write(1);
+    (0..3).for_each(|node| script.destroy(node));
+    (0..3).for_each(|node| script.start(node));
+    assert!(matches!(script.request(1), Verdict::NotNow));
+    assert!(script.waiting_for()[0].contains("hence ledger recover 0"));
+}
+
+#[test]
+fn an_operator_may_go_on_without_a_member_that_never_returns() {
+    let mut script = Script::new(4, Tuning::default());
+    let stamp = script.write(1);
+    let [first, second, third] = script.members();
+    [first, second, third].into_iter().for_each(|node| script.kill(node));
+    [second, third].into_iter().for_each(|node| script.start(node));
+    assert!(matches!(script.request(1), Verdict::NotNow));
+    script.recover();
+    script.expect_receipt(1, stamp);
+}
+
+#[test]
+fn an_operator_may_go_on_without_any_of_the_members() {
+    let mut script = Script::new(6, Tuning::default());
+    let lost = script.write(1);
+    script.members().into_iter().for_each(|node| script.destroy(node));
+    script.wait(seconds(2));
+    script.recover();
+    assert!(script.write(2) > lost);
+}
+
+#[test]
+fn an_operator_may_give_up_history_that_no_node_has() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(1);
+    script.wait(millis(200));
+    let [first, second, third] = script.members();
+    script.hold(|_, step| matches!(step, Step::Copy(Some(_), _)));
+    script.kill(first);
+    script.await_next_epoch();
+    [second, third].into_iter().for_each(|node| script.destroy(node));
+    script.wait(seconds(6));
+    assert!(script.waiting_for()[0].contains("no running node has"));
+    script.recover();
+    script.write(2);
+    assert_eq!(script.audit(), NO_PROBLEMS);
+}
+
+#[test]
+fn damage_is_noticed_when_it_is_read_and_mended() {
+    let mut script = Script::new(3, small());
+    let stamps: Vec<_> = (0..100).map(|key| script.write(key)).collect();
+    for _ in 0..40 {
+        let draw = script.world.random().bits();
+        script.disk(script.members()[0]).corrupt(draw);
+    }
+    (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+    assert_eq!(script.replay().keys, Vec::from_iter(0..100));
+    assert_eq!(script.audit(), NO_PROBLEMS);
+}
+
+#[test]
+fn a_node_whose_disk_is_full_stops_and_says_why() {
+    let mut script = Script::new(4, Tuning::default());
+    let [leader, ..] = script.members();
+    script.disk(leader).fail(5);
+    script.write(1);
+    let halts = script.world.take_halts();
+    assert!(
+        matches!(&halts[..], [(host, why)] if *host == script.host(leader) && why.contains("no storage space"))
+    );
+}
+
+#[test]
+fn another_clusters_disk_is_left_alone() {
+    let mut script = Script::new(3, Tuning::default());
+    script.kill(0);
+    script.edit(|map| map.secret = [8; 32]);
+    script.start(0);
+    script.wait(millis(100));
+    assert!(script.world.take_halts()[0].1.contains("another cluster"));
+}
+
+#[test]
+fn members_spread_onto_new_nodes_and_leave_draining_ones() {
+    let mut cluster = Cluster::new(1, 3, 4, Tuning::default());
+    let places = |cluster: &Cluster, count| -> BTreeSet<_> {
+        let map = cluster.map();
+        map.ledgers.iter().flat_map(|epoch| &epoch.members[..count]).map(|member| member.node).collect()
+    };
+    (3..12).for_each(|_| cluster.add_node());
+    cluster.world.run_for(seconds(30));
+    assert_eq!((places(&cluster, 3).len(), places(&cluster, 1).len()), (12, 4));
+
+    let version = cluster.map().version;
+    cluster.world.run_for(seconds(30));
+    assert_eq!(cluster.map().version, version, "they have come to rest");
+
+    cluster.edit(|map| map.nodes.range_mut(0..9).for_each(|(_, node)| node.draining = true));
+    cluster.world.run_for(seconds(45));
+    assert_eq!((places(&cluster, 3), places(&cluster, 1).len()), ([9, 10, 11].into(), 3));
+    assert!(cluster.disks[..9].iter().all(|disk| disk.bytes() < 100), "only their labels are left");
+}
+
+#[test]
+fn a_ledger_outlives_a_zone_and_returns_to_it() {
+    let mut script = Script::new(6, Tuning::default());
+    let zones = |script: &Script| script.members().map(|node| node % 3).into_iter().collect::<BTreeSet<_>>();
+    [0, 3].into_iter().for_each(|node| script.destroy(node));
+    script.write(1);
+    assert_eq!(zones(&script), [1, 2].into());
+    script.start(3);
+    script.wait(seconds(5));
+    assert_eq!(zones(&script), [0, 1, 2].into());
+}

@@ -1,0 +1,153 @@
+//! A race for each of the design's rules. Each fails if its rule is taken out (`causal::rules`).
+
+use hence_ledger::Tuning;
+use lattice::Span;
+use wire::message::append::Verdict;
+use wire::message::publish::Publish;
+use wire::message::replicate::{Replicate, Step};
+
+use crate::cluster::{millis, seconds};
+use crate::script::{Script, small};
+
+#[test]
+fn rule_1_time_is_not_closed_past_a_record_in_flight() {
+    let mut script = Script::new(3, Tuning::default());
+    let [leader, _, last] = script.members();
+    script.follow(vec![Span::ALL]);
+    script
+        .hold(move |to, step| to == last && matches!(step, Step::Batch(batch) if !batch.entries.is_empty()));
+    let attempt = script.attempt(1);
+    script.submit(leader, attempt);
+    script.wait(millis(100));
+    let early = script.published();
+    assert_eq!((early.keys.len(), script.verdicts().len()), (0, 0));
+
+    script.release();
+    script.wait(millis(20));
+    assert!(matches!(script.verdicts()[..], [Verdict::Saved(stamp)] if stamp.time() > early.closed));
+    assert_eq!(script.published().keys, [1]);
+}
+
+#[test]
+fn rule_2_a_leader_that_is_cut_off_closes_nothing_that_its_successor_may_stamp() {
+    let mut script = Script::new(4, Tuning::default());
+    let [leader, ..] = script.members();
+    script.follow(vec![Span::ALL]);
+    script.hold(move |to, step| to == leader || matches!(step, Step::Batch(batch) if batch.epoch == 1));
+    let clock = script.wall() + seconds(60);
+    script.tell(leader, Publish::Taken { ledger: 0, stream: 0, through: Default::default(), clock });
+    script.await_next_epoch();
+    assert!(script.published().closed <= script.epoch().start);
+}
+
+#[test]
+fn rule_3_a_repeat_is_not_answered_until_the_first_attempt_is_saved() {
+    let mut script = Script::new(3, Tuning::default());
+    let [leader, _, last] = script.members();
+    script
+        .hold(move |to, step| to == last && matches!(step, Step::Batch(batch) if !batch.entries.is_empty()));
+    for _ in 0..2 {
+        let attempt = script.attempt(1);
+        script.submit(leader, attempt);
+    }
+    script.wait(millis(100));
+    assert!(script.verdicts().is_empty());
+
+    script.release();
+    script.wait(millis(20));
+    let verdicts = script.verdicts();
+    assert!(
+        matches!(&verdicts[..], [Verdict::Saved(at), Verdict::Earlier { token, .. }] if token.contains(*at))
+    );
+}
+
+#[test]
+fn rule_4_a_leader_judges_nothing_until_it_has_every_receipt() {
+    let mut script = Script::new(6, Tuning::default());
+    let stamp = script.write(1);
+    script.wait(millis(200));
+    let [first, second, third] = script.members();
+    script.hold(|_, step| matches!(step, Step::Copy(Some(_), _)));
+    script.kill(first);
+    script.await_next_epoch();
+    script.kill(second);
+    script.kill(third);
+    script.await_next_epoch();
+    assert!(matches!(script.request(1), Verdict::NotNow));
+
+    script.release();
+    script.start(second);
+    script.wait(seconds(2));
+    script.expect_receipt(1, stamp);
+}
+
+#[test]
+fn rule_4_receipts_outlive_their_records() {
+    let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, ..small() });
+    let stamps: Vec<_> = (0..100).map(|key| script.write(key)).collect();
+    script.registry.borrow_mut().trim = script.wall() + seconds(60);
+    script.wait(seconds(5));
+    assert!(script.replay().trimmed);
+    (0..3).for_each(|node| script.kill(node));
+    (0..3).for_each(|node| script.start(node));
+    (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+}
+
+#[test]
+fn rule_5_a_sealed_member_acknowledges_nothing() {
+    let mut script = Script::new(3, Tuning::default());
+    let [leader, second, _] = script.members();
+    script.hold(|_, step| matches!(step, Step::Seal { sure: false, .. } | Step::Standing(_)));
+    let step = Step::Seal { epoch: script.epoch(), sure: true };
+    script.tell(second, Replicate { ledger: 0, from: 99, step });
+    script.wait(millis(5));
+    let attempt = script.attempt(1);
+    script.submit(leader, attempt);
+    script.wait(millis(100));
+    assert!(script.verdicts().is_empty());
+}
+
+#[test]
+fn rule_6_an_epoch_begins_with_its_inheritance_on_three_disks() {
+    let mut script = Script::new(6, Tuning::default());
+    let [leader, second, third] = script.members();
+    script.hold(move |to, step| to == third && matches!(step, Step::Batch(batch) if batch.epoch == 1));
+    let attempt = script.attempt(1);
+    script.submit(leader, attempt);
+    script.wait(millis(5));
+    script.destroy(third);
+    script.kill(leader);
+    script.await_next_epoch();
+    script.destroy(second);
+    script.await_next_epoch();
+    script.wait(millis(100));
+    assert_eq!(script.replay().keys, [1]);
+}
+
+#[test]
+fn rule_7_a_member_that_restarted_is_not_believed_alone() {
+    let mut script = Script::new(6, Tuning::default());
+    let [first, second, third] = script.members();
+    let old = script.disk(third).image();
+    let stamp = script.write(1);
+    [first, second, third].into_iter().for_each(|node| script.kill(node));
+    script.disk(third).restore(old);
+    script.start(third);
+    script.wait(seconds(3));
+    assert_eq!(script.epoch().number, 1);
+    assert!(script.waiting_for()[0].contains("hence ledger recover 0"));
+
+    script.start(first);
+    script.start(second);
+    script.expect_receipt(1, stamp);
+}
+
+#[test]
+fn rule_9_records_stay_until_the_stores_have_them() {
+    let mut script = Script::new(3, small());
+    for key in 0..100 {
+        script.write(key);
+    }
+    script.wait(seconds(10));
+    assert_eq!(script.replay().keys, Vec::from_iter(0..100));
+}

@@ -1,0 +1,208 @@
+//! The steps that short tests are written in: one ledger, one writer and one follower, all by hand.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use hence_ledger::Tuning;
+use lattice::Span;
+use wire::map::{Epoch, NodeId};
+use wire::message::append::{Append, Attempt, Verdict};
+use wire::message::oversee::Oversee;
+use wire::message::publish::Publish;
+use wire::message::replicate::{Replicate, Step};
+use wire::{Address, Message, Peer};
+use world::Fate;
+
+use crate::client::{attempt, key_of};
+use crate::cluster::{Cluster, millis, seconds};
+
+pub struct Script {
+    cluster: Cluster,
+    writer: Address,
+    follower: Address,
+    attempts: u64,
+}
+
+/// What the follower has been sent.
+#[derive(Debug, Default, PartialEq)]
+pub struct Published {
+    pub keys: Vec<u64>,
+    pub closed: Time,
+    pub trimmed: bool,
+}
+
+/// Files that fill after a few entries.
+pub fn small() -> Tuning {
+    Tuning { segment_bytes: 2048, table_bytes: 1024, recent_bytes: 256, ..Tuning::default() }
+}
+
+impl Script {
+    pub fn new(nodes: u32, tuning: Tuning) -> Script {
+        let mut cluster = Cluster::new(1, nodes, 1, tuning);
+        let [writer, follower] = ["writer", "follower"].map(|name| cluster.world.add_probe(name));
+        Script { cluster, writer, follower, attempts: 0 }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.map().ledgers[0].clone()
+    }
+
+    /// The leader first.
+    pub fn members(&self) -> [NodeId; 3] {
+        std::array::from_fn(|place| self.epoch().members[place].node)
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        self.world.run_for(span);
+    }
+
+    pub fn wall(&self) -> Time {
+        world::GENESIS + self.world.now()
+    }
+
+    pub fn await_next_epoch(&mut self) {
+        let (registry, current) = (self.registry.clone(), self.epoch().number);
+        assert!(self.world.run_until(seconds(5), |_| registry.borrow().map.ledgers[0].number > current));
+    }
+
+    /// Holds back the steps on their way to a node that `held` picks, until `release`.
+    pub fn hold(&mut self, held: impl Fn(NodeId, &Step) -> bool + 'static) {
+        let hosts = self.hosts.clone();
+        self.world.set_filter(move |envelope| {
+            let to = hosts.iter().position(|host| host.address(1) == envelope.to);
+            match (to, envelope.message) {
+                (Some(to), Message::Replicate(Replicate { step, .. })) if held(to as NodeId, step) => {
+                    Fate::Hold
+                }
+                _ => Fate::Deliver,
+            }
+        });
+    }
+
+    pub fn release(&mut self) {
+        self.world.clear_filter();
+    }
+
+    pub fn destroy(&mut self, node: NodeId) {
+        let host = self.host(node);
+        self.world.cut_power(host);
+        self.disk(node).wipe();
+    }
+
+    pub fn tell(&mut self, node: NodeId, message: impl Into<Message>) {
+        let (follower, to) = (self.follower, Peer::At(self.address(node)));
+        self.world.send(follower, to, message);
+    }
+
+    /// `hence ledger recover 0`.
+    pub fn recover(&mut self) {
+        let epoch = self.epoch().number;
+        (0..self.hosts.len() as NodeId)
+            .for_each(|node| self.tell(node, Oversee::Recover { ledger: 0, epoch }));
+        self.await_next_epoch();
+    }
+
+    /// A new attempt at request `key`, which has seen nothing.
+    pub fn attempt(&mut self, key: u64) -> Attempt {
+        self.attempts += 1;
+        attempt(key, self.attempts, None, View::default())
+    }
+
+    pub fn submit(&mut self, node: NodeId, attempt: Attempt) {
+        let (writer, to) = (self.writer, Peer::At(self.address(node)));
+        self.world.send(writer, to, Append::Submit { id: 0, ledger: 0, attempt: Arc::new(attempt) });
+    }
+
+    pub fn verdicts(&mut self) -> Vec<Verdict> {
+        let verdict = |(_, message)| match message {
+            Message::Append(Append::Verdict { verdict, .. }) => verdict,
+            other => panic!("the writer got {other:?}"),
+        };
+        self.cluster.world.received(self.writer).into_iter().map(verdict).collect()
+    }
+
+    /// Sends an attempt to whoever leads, again and again. `NotNow` if two seconds bring no better.
+    pub fn ask(&mut self, attempt: Attempt) -> Verdict {
+        self.verdicts();
+        for _ in 0..100 {
+            self.submit(self.members()[0], attempt.clone());
+            for _ in 0..10 {
+                self.wait(millis(2));
+                if let Some(verdict) = self.verdicts().into_iter().find(|it| !matches!(it, Verdict::NotNow)) {
+                    return verdict;
+                }
+            }
+        }
+        Verdict::NotNow
+    }
+
+    pub fn request(&mut self, key: u64) -> Verdict {
+        let attempt = self.attempt(key);
+        self.ask(attempt)
+    }
+
+    #[track_caller]
+    pub fn write(&mut self, key: u64) -> Stamp {
+        stamp_of(self.request(key))
+    }
+
+    #[track_caller]
+    pub fn expect_receipt(&mut self, key: u64, stamp: Stamp) {
+        let verdict = self.request(key);
+        assert!(matches!(&verdict, Verdict::Earlier { token, .. } if token.contains(stamp)), "{verdict:?}");
+    }
+
+    /// Follows the leader from the very start.
+    pub fn follow(&mut self, spans: Vec<Span>) {
+        self.tell(
+            self.members()[0],
+            Publish::Follow { ledger: 0, stream: 0, after: Some(Time::ZERO), spans },
+        );
+    }
+
+    pub fn published(&mut self) -> Published {
+        let mut published = Published::default();
+        for (_, message) in self.cluster.world.received(self.follower) {
+            match message {
+                Message::Publish(Publish::Records { through, records, .. }) => {
+                    published.keys.extend(records.iter().map(|record| key_of(record)));
+                    published.closed = through;
+                }
+                Message::Publish(Publish::Trimmed { .. }) => published.trimmed = true,
+                _ => {}
+            }
+        }
+        published
+    }
+
+    pub fn replay(&mut self) -> Published {
+        self.published();
+        self.follow(vec![Span::ALL]);
+        self.wait(millis(100));
+        self.published()
+    }
+}
+
+#[track_caller]
+pub fn stamp_of(verdict: Verdict) -> Stamp {
+    match verdict {
+        Verdict::Saved(stamp) => stamp,
+        Verdict::Earlier { token, .. } => *token.references().last().expect("its own record"),
+        other => panic!("not saved: {other:?}"),
+    }
+}
+
+impl Deref for Script {
+    type Target = Cluster;
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Script {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}

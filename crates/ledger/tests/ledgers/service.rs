@@ -1,0 +1,150 @@
+//! What a ledger that nothing is wrong with does for executors and followers.
+
+use causal::{Time, View};
+use hence_ledger::Tuning;
+use lattice::{Op, Place, Span};
+use wire::message::append::{Attempt, Claim, Verdict};
+use wire::message::invoke::Outcome;
+use wire::message::publish::{Publish, WINDOW_BYTES};
+
+use crate::cluster::{millis, seconds};
+use crate::script::{Script, small, stamp_of};
+
+fn dated(script: &mut Script, key: u64, issued: Time) -> Verdict {
+    let attempt = script.attempt(key);
+    script.ask(Attempt { claim: Claim { issued: Some(issued), ..attempt.claim }, ..attempt })
+}
+
+fn guarded(script: &mut Script, key: u64, view: View) -> Verdict {
+    let attempt = script.attempt(key);
+    script.ask(Attempt { guard: Some(7), view, ..attempt })
+}
+
+#[test]
+fn a_throw_is_remembered_and_not_published() {
+    let mut script = Script::new(3, Tuning::default());
+    let thrown = Outcome::Threw("no".into());
+    let attempt = Attempt { writes: Vec::new(), outcome: thrown.clone(), ..script.attempt(1) };
+    assert!(matches!(script.ask(attempt.clone()), Verdict::Saved(_)));
+    assert!(matches!(script.request(1), Verdict::Earlier { outcome, .. } if outcome == thrown));
+    let other = Attempt { claim: Claim { fingerprint: 2, ..attempt.claim }, ..attempt };
+    assert!(matches!(script.ask(other), Verdict::KeyReused));
+    assert_eq!(script.replay().keys, []);
+}
+
+#[test]
+fn a_record_is_stamped_above_all_that_it_saw() {
+    let mut script = Script::new(3, Tuning::default());
+    let ahead = script.wall() + seconds(7200);
+    let attempt = Attempt { view: View::at(ahead), ..script.attempt(1) };
+    assert!(stamp_of(script.ask(attempt)).time() > ahead);
+}
+
+#[test]
+fn a_guard_is_remembered_from_memory_from_disk_and_by_the_horizon() {
+    let mut script = Script::new(3, small());
+    script.edit(|map| map.settings.receipt_life = seconds(5));
+    let first = stamp_of(guarded(&mut script, 0, View::default()));
+    let mut token = View::default();
+    for pause in [0, 0, 10] {
+        let Verdict::Behind(needed) = guarded(&mut script, 1, View::default()) else {
+            panic!("it got ahead")
+        };
+        assert!(needed.contains(first));
+        token = needed;
+        for key in 10..40 {
+            script.write(key);
+        }
+        script.wait(seconds(pause));
+    }
+    assert!(
+        matches!(guarded(&mut script, 1, View::default()), Verdict::Behind(view) if view.contains(first))
+    );
+    token.raise(script.wall());
+    assert!(matches!(guarded(&mut script, 1, token), Verdict::Saved(_)));
+}
+
+#[test]
+fn keys_expire_after_their_life_and_not_before() {
+    let mut script = Script::new(3, Tuning::default());
+    script.edit(|map| map.settings.receipt_life = seconds(20));
+    let issued = script.wall();
+    stamp_of(dated(&mut script, 1, issued));
+    let stamp = script.write(2);
+    script.wait(seconds(19));
+    assert!(matches!(dated(&mut script, 1, issued), Verdict::Earlier { .. }));
+    script.expect_receipt(2, stamp);
+
+    script.wait(seconds(5));
+    assert!(matches!(dated(&mut script, 1, issued), Verdict::KeyExpired));
+    assert!(script.write(2) > stamp);
+    let tomorrow = script.wall() + seconds(86_400);
+    assert!(matches!(dated(&mut script, 3, tomorrow), Verdict::KeyFromFuture));
+}
+
+#[test]
+fn even_the_median_wall_clock_may_jump() {
+    for error in [-5 * 3600, 5 * 3600] {
+        let mut script = Script::new(3, small());
+        let stamps: Vec<_> = (0..50).map(|key| script.write(key)).collect();
+        let controller = script.controller;
+        script.world.set_wall_error(controller, error);
+        script.wait(seconds(2));
+        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        if error > 0 {
+            let now = script.wall();
+            stamp_of(dated(&mut script, 50, now));
+        }
+        assert_eq!(script.epoch().number, 1);
+    }
+}
+
+#[test]
+fn disk_use_is_flat_under_steady_load() {
+    let mut script = Script::new(3, small());
+    script.edit(|map| map.settings.receipt_life = seconds(4));
+    let mut sizes = Vec::new();
+    for second in 0..60 {
+        for key in 0..40 {
+            script.write(100 * second + key);
+        }
+        script.registry.borrow_mut().trim = script.wall();
+        script.wait(seconds(1));
+        sizes.push(script.disks.iter().map(|disk| disk.bytes()).sum::<usize>());
+    }
+    let peak = |sizes: &[usize]| sizes.iter().copied().max().unwrap_or(0);
+    assert!(peak(&sizes[30..]) < peak(&sizes[..30]) * 11 / 10, "{sizes:?}");
+}
+
+#[test]
+fn a_follower_gets_only_its_spans() {
+    let mut script = Script::new(3, Tuning::default());
+    let half = Span { first: Place(0), last: Place(u64::MAX / 2) };
+    script.follow(vec![half]);
+    for key in 0..40 {
+        script.write(key);
+    }
+    script.wait(millis(20));
+    let wanted: Vec<u64> = (0..40).filter(|key| half.contains(Place::of(&key.to_string()))).collect();
+    assert_eq!(script.published().keys, wanted);
+}
+
+#[test]
+fn a_follower_that_takes_nothing_is_sent_one_window() {
+    let mut script = Script::new(3, Tuning::default());
+    script.follow(vec![Span::ALL]);
+    for key in 0..12 {
+        let mut attempt = script.attempt(key);
+        attempt.writes[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
+        stamp_of(script.ask(attempt));
+    }
+    script.wait(millis(100));
+    let first = script.published();
+    assert_eq!(first.keys, Vec::from_iter(0..8));
+
+    let taken = Publish::Taken { ledger: 0, stream: 0, through: first.closed, clock: Time::ZERO };
+    let [leader, ..] = script.members();
+    script.tell(leader, taken);
+    script.wait(millis(100));
+    assert_eq!(script.published().keys, Vec::from_iter(8..12));
+}
