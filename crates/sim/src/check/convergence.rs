@@ -1,0 +1,16 @@
+//! After healing, every replica of every key, asked directly, holds the same value: the right one.
+
+use causal::View;
+
+use super::{Model, Verdict};
+use crate::history::Inspection;
+
+pub fn check(model: &Model) -> Verdict {
+    for Inspection { store, snapshot, family, id, value } in &model.history.inspections {
+        let expected = model.stored(*family, id, &model.in_view(&View::at(*snapshot)));
+        if *value != expected {
+            return Err(format!("at {snapshot:?} store {store} has {family:?} {id} as {value}, not {expected}"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! One checker for each promise.
+//!
+//! [`values`] shows that each run read exactly the records in its view. The others can then speak
+//! of sets of records instead of values: what a run saw, what a client knew, what a record depends on.
+
+mod barriers;
+mod causality;
+mod convergence;
+mod durability;
+mod exactly_once;
+mod guards;
+mod model;
+mod records;
+mod sessions;
+mod values;
+
+use crate::Failure;
+use crate::history::History;
+use model::Model;
+
+type Verdict = Result<(), String>;
+type Checker = fn(&Model) -> Verdict;
+
+/// Causes come before their symptoms, so that a failure is named for the promise that broke first.
+const CHECKERS: [(&str, Checker); 8] = [
+    ("exactly once", exactly_once::check),
+    ("durability", durability::check),
+    ("causality", causality::check),
+    ("sessions", sessions::check),
+    ("guards", guards::check),
+    ("barriers", barriers::check),
+    ("values", values::check),
+    ("convergence", convergence::check),
+];
+
+/// The history must be of a cluster that has healed, and has published all that it saved.
+pub fn all(history: &History) -> Result<(), Failure> {
+    if let Some(complaint) = history.complaints.first() {
+        return Err(Failure::new("contract", complaint));
+    }
+    let model = Model::new(history).map_err(|detail| Failure::new("values", detail))?;
+    CHECKERS.iter().try_for_each(|(name, check)| check(&model).map_err(|detail| Failure::new(name, detail)))
+}

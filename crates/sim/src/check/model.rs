@@ -1,0 +1,214 @@
+//! What every read ought to return, worked out from the contract's table and nothing else.
+//!
+//! It shares no code with `lattice`. A value is defined by the whole list of edits in view, with no
+//! folding, windows or caching.
+
+use std::collections::BTreeMap;
+
+use causal::{Stamp, View};
+use lattice::Text;
+use serde_json::{Value, json};
+use wire::Table;
+
+use super::records::Records;
+use crate::history::{History, RunId};
+use crate::workload::program::{Change, FEED_KEEPS, Family, Function, Part, Step};
+
+pub struct Model<'a> {
+    pub history: &'a History,
+    /// In stamp order.
+    pub saved: Vec<Saved>,
+    pub record_of: BTreeMap<RunId, usize>,
+    edits: Table<(Family, &'a str), Vec<Edit<'a>>>,
+}
+
+pub struct Saved {
+    pub stamp: Stamp,
+    pub run: RunId,
+    /// The records that its run saw: its true dependencies.
+    pub saw: Records,
+    pub barrier: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Edit<'a> {
+    family: Family,
+    id: &'a str,
+    change: &'a Change,
+    tag: u32,
+    run: RunId,
+    /// `None` for a write of the run that is reading.
+    record: Option<usize>,
+}
+
+/// A run, done again.
+struct Replay<'a, 'm> {
+    run: RunId,
+    /// `None` if only the writes are wanted.
+    reading: Option<(&'m Model<'a>, &'m Records)>,
+    writes: Vec<Edit<'a>>,
+    barrier: bool,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(history: &'a History) -> Result<Model<'a>, String> {
+        let mut model = Model { history, saved: Vec::new(), record_of: BTreeMap::new(), edits: Table::default() };
+        for (record, (&stamp, &run)) in history.records.iter().enumerate() {
+            let program = history.program(run);
+            let barrier = program.function == Function::Barrier;
+            let mut replay = Replay { run, reading: None, writes: Vec::new(), barrier };
+            replay.steps(&program.steps).ok_or(format!("{run:?} threw, yet its writes are at {stamp:?}"))?;
+            for edit in replay.writes {
+                let edits = model.edits.entry((edit.family, edit.id)).or_default();
+                edits.push(Edit { record: Some(record), ..edit });
+            }
+            model.saved.push(Saved { stamp, run, saw: Records::default(), barrier: replay.barrier });
+            model.record_of.insert(run, record);
+        }
+        for record in 0..model.saved.len() {
+            model.saved[record].saw = model.seen_by(model.saved[record].run)?;
+        }
+        Ok(model)
+    }
+
+    pub fn in_view(&self, view: &View) -> Records {
+        let mut records = Records::first(self.below(view));
+        self.referenced(view).for_each(|record| records.insert(record));
+        records
+    }
+
+    /// How many records lie at or below the view's snapshot.
+    pub fn below(&self, view: &View) -> usize {
+        self.saved.partition_point(|saved| saved.stamp.time() <= view.snapshot())
+    }
+
+    pub fn referenced(&self, view: &View) -> impl Iterator<Item = usize> {
+        let place = |stamp| self.saved.binary_search_by_key(stamp, |saved| saved.stamp).ok();
+        view.references().iter().filter_map(place)
+    }
+
+    pub fn seen_by(&self, run: RunId) -> Result<Records, String> {
+        let known = self.history.runs.get(&run).ok_or_else(|| format!("{run:?} never reached a ledger"))?;
+        Ok(self.in_view(&known.view))
+    }
+
+    pub fn describe(&self, record: usize) -> String {
+        format!("record {:?} of request {}", self.saved[record].stamp, self.saved[record].run.request)
+    }
+
+    /// What a run should report having read. `None` if it should throw.
+    pub fn reads_of(&self, run: RunId, seen: &Records) -> Option<Value> {
+        let mut replay = Replay { run, reading: Some((self, seen)), writes: Vec::new(), barrier: false };
+        replay.steps(&self.history.program(run).steps)
+    }
+
+    pub fn stored(&self, family: Family, id: &str, seen: &Records) -> Value {
+        self.read(family, id, &family.everything(), seen, &[])
+    }
+
+    fn read(&self, family: Family, id: &str, part: &Part, seen: &Records, own: &[Edit<'a>]) -> Value {
+        let saved = self.edits.get(&(family, id)).into_iter().flatten();
+        let edits: Vec<&Edit> = saved
+            .filter(|edit| edit.record.is_some_and(|record| seen.contains(record)))
+            .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
+            .collect();
+        let amounts = edits.iter().filter_map(|edit| edit.amount());
+        match (family, part) {
+            (Family::Marks | Family::Register, _) => json!(edits.last().and_then(|edit| edit.value())),
+            (Family::Counter, _) => json!(amounts.sum::<i64>()),
+            (Family::Max, _) => json!(amounts.max()),
+            (Family::Versions, _) => {
+                let unseen = |&at: &usize| !edits[at + 1..].iter().any(|later| self.saw(later, edits[at]));
+                (0..edits.len()).filter(unseen).map(|at| edits[at].value()).collect()
+            }
+            (Family::Feed, Part::Newest { limit }) => {
+                edits.iter().rev().take(FEED_KEEPS.min(*limit as usize)).map(|edit| edit.value()).collect()
+            }
+            (Family::Feed, _) => json!(edits.len().min(FEED_KEEPS)),
+            (Family::Set | Family::Map, _) => {
+                let elements = self.elements(&edits);
+                let page = |after: &'_ Option<Text>, limit: &u32| {
+                    let later = elements.iter().filter(|(name, _)| Some(**name) > after.as_deref());
+                    later.take(*limit as usize).collect::<Vec<_>>()
+                };
+                match part {
+                    Part::Has { name } => json!(elements.contains_key(name.as_str())),
+                    Part::Field { name } => json!(elements.get(name.as_str())),
+                    Part::Members { after, limit } => page(after, limit).iter().map(|(name, _)| **name).collect(),
+                    Part::Entries { after, limit } => json!(page(after, limit)),
+                    _ => json!(elements.len()),
+                }
+            }
+        }
+    }
+
+    /// A field has its last put. A member is there while some insert has been seen by no remove.
+    fn elements(&self, edits: &[&Edit<'a>]) -> BTreeMap<&'a str, Option<String>> {
+        let mut standing = BTreeMap::<&str, Vec<&Edit>>::new();
+        for &edit in edits {
+            match edit.change {
+                Change::Insert { name } | Change::PutField { name } => standing.entry(name).or_default().push(edit),
+                Change::Remove { name } => standing.entry(name).or_default().retain(|add| !self.saw(edit, add)),
+                Change::DeleteField { name } => standing.entry(name).or_default().clear(),
+                _ => {}
+            }
+        }
+        standing.into_iter().filter_map(|(name, edits)| Some((name, edits.last()?.value()))).collect()
+    }
+
+    fn saw(&self, later: &Edit, earlier: &Edit) -> bool {
+        match (later.record, earlier.record) {
+            (Some(later), Some(earlier)) => later == earlier || self.saved[later].saw.contains(earlier),
+            _ => true,
+        }
+    }
+}
+
+impl Edit<'_> {
+    fn value(&self) -> Option<String> {
+        let RunId { request, nonce } = self.run;
+        matches!(self.change, Change::Put | Change::PutField { .. } | Change::Append)
+            .then(|| format!("{request}.{nonce}.{}", self.tag))
+    }
+
+    fn amount(&self) -> Option<i64> {
+        let (Change::Add { amount } | Change::Raise { amount }) = self.change else { return None };
+        Some(amount + (self.run.nonce % 1000) as i64)
+    }
+}
+
+impl<'a> Replay<'a, '_> {
+    /// Mirrors `perform` in `app.js`. `None` is a throw.
+    fn steps(&mut self, steps: &'a [Step]) -> Option<Value> {
+        let mut reads = Vec::new();
+        for step in steps {
+            match step {
+                Step::Read { family, ids, part } => reads.extend(self.reading.map(|(model, seen)| {
+                    ids.iter().map(|id| model.read(*family, id, part, seen, &self.writes)).collect()
+                })),
+                &Step::Write { family, ref ids, ref change, tag } => {
+                    let run = self.run;
+                    self.writes.extend(ids.iter().map(|id| Edit { family, id, change, tag, run, record: None }));
+                }
+                Step::Calls { calls } => {
+                    reads.push(calls.iter().map(|call| self.call(call.callee, &call.steps)).collect());
+                }
+                Step::Toss { even, odd } => {
+                    reads.push(self.steps(if self.run.nonce.is_multiple_of(2) { even } else { odd })?);
+                }
+                Step::Throw => return None,
+            }
+        }
+        Some(Value::Array(reads))
+    }
+
+    fn call(&mut self, callee: Function, steps: &'a [Step]) -> Value {
+        let (written, barrier) = (self.writes.len(), self.barrier);
+        self.barrier |= callee == Function::Barrier;
+        self.steps(steps).unwrap_or_else(|| {
+            self.writes.truncate(written);
+            self.barrier = barrier;
+            json!("threw")
+        })
+    }
+}

@@ -1,0 +1,54 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// A storage node's disks. Clones are handles on the same ones.
+#[derive(Clone, Default)]
+pub struct Disks {
+    pub ledger: ledger::MemoryDisk,
+    pub store: store::MemoryDisk,
+    failing: Rc<Cell<bool>>,
+}
+
+#[derive(Clone)]
+pub struct DisksImage(ledger::Image, store::DiskImage);
+
+impl Disks {
+    /// For a node that is about to start: what its last run had not synced is lost or torn.
+    pub fn reopen(&self, draw: u64) {
+        self.ledger.crash(draw);
+        self.store.fail(false);
+        self.failing.set(false);
+    }
+
+    /// Until they are reopened, a write is torn and returns an error.
+    pub fn fail(&self, draw: u64) {
+        self.ledger.fail(draw);
+        self.store.fail(true);
+        self.failing.set(true);
+    }
+
+    pub fn are_failing(&self) -> bool {
+        self.failing.get()
+    }
+
+    pub fn wipe(&self) {
+        self.ledger.wipe();
+        self.store.wipe();
+    }
+
+    pub fn corrupt(&self, draw: u64) {
+        self.ledger.corrupt(draw);
+        if draw.is_multiple_of(3) {
+            self.store.corrupt();
+        }
+    }
+
+    pub fn image(&self) -> DisksImage {
+        DisksImage(self.ledger.image(), self.store.image())
+    }
+
+    pub fn restore(&self, image: DisksImage) {
+        self.ledger.restore(image.0);
+        self.store.restore(image.1);
+    }
+}

@@ -1,0 +1,69 @@
+//! A gateway without its HTTP: calls are handed to it, and its responses go to the mailbox.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use follow::Identity;
+use gateway::Gateway;
+use wire::map::Role;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use super::operations::BEARER;
+use super::{Cluster, Mailbox, Notice, addresses};
+use crate::workload::{APP, Call};
+
+pub struct Front {
+    gateway: Gateway,
+    /// They wait here for a turn, as they would in a frozen gateway's sockets.
+    calls: Vec<Call>,
+    mailbox: Rc<RefCell<Mailbox>>,
+}
+
+impl Front {
+    pub(super) fn new(identity: Identity, mailbox: Rc<RefCell<Mailbox>>) -> Front {
+        Front { gateway: Gateway::new(identity), calls: Vec::new(), mailbox }
+    }
+}
+
+impl Machine for Front {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.gateway.receive(from, message, io);
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.gateway.lost(peer, io);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        for Call { send, function, arguments, session, key, affinity } in self.calls.drain(..) {
+            let call = gateway::Call {
+                app: APP,
+                function: &function,
+                bearer: BEARER,
+                arguments: &arguments,
+                session: Some(&session),
+                key: key.as_deref(),
+                affinity: affinity.as_deref(),
+..gateway::Call::default()
+            };
+            self.gateway.call(send as u64, call, io);
+        }
+        let next = self.gateway.poll(io);
+        while let Some((send, response)) = self.gateway.next_response() {
+            let response = response.map(|served| (served.outcome, served.token)).map_err(|problem| problem.status());
+            self.mailbox.borrow_mut().notices.push_back(Notice::Response { send: send as usize, response });
+        }
+        next
+    }
+}
+
+impl Cluster {
+    /// Sends a call to any gateway. A dead one refuses the connection, which is as good as a 503.
+    pub fn submit(&mut self, call: Call) {
+        let (send, gateway) = (call.send, self.world.random().pick(&addresses(&self.nodes, Role::Gateway)));
+        self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
+        if self.world.drive(gateway, |front: &mut Front, _| front.calls.push(call)).is_none() {
+            self.mailbox.borrow_mut().notices.push_back(Notice::Response { send, response: Err(503) });
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Looks inside a healed cluster: are all the copies there, and what does each hold?
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use causal::Time;
+use lattice::{Json, Key, Place, Selector, Span, Text, Value};
+use serde_json::json;
+use wire::map::{Map, NodeId, Role};
+use wire::message::control::Detail;
+use wire::message::read::{Read, Want};
+use wire::{Message, Peer};
+
+use super::Cluster;
+use crate::history::Inspection;
+use crate::workload::program::Family;
+
+const ALL: u32 = 1000;
+
+impl Cluster {
+    /// Every ledger and every range has three whole copies on live nodes, in two zones or more.
+    pub fn is_whole(&self) -> Result<(), String> {
+        let map = self.map();
+        for (ledger, epoch) in (0..).zip(&map.ledgers) {
+            let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
+            let holds = |detail: &Detail| {
+                let Detail::Ledger(reports) = detail else { return false };
+                reports.iter().any(|report| (report.ledger, report.epoch, report.whole) == (ledger, epoch.number, true))
+            };
+            self.has_copies(&map, &members, Role::Ledger, holds).map_err(|why| format!("ledger {ledger} {why}: {epoch:?}"))?;
+        }
+        for range in &map.ranges {
+            let holds = |detail: &Detail| {
+                let Detail::Store(reports) = detail else { return false };
+                let covers = |span: Span| span.contains(range.span.first) && span.contains(range.span.last);
+                reports.iter().any(|report| covers(report.span) && report.durable.is_some())
+            };
+            self.has_copies(&map, &range.replicas, Role::Store, holds).map_err(|why| format!("a range {why}: {range:?}"))?;
+        }
+        if map.ranges.is_empty() { Err("there are no ranges".into()) } else { Ok(()) }
+    }
+
+    fn has_copies(&self, map: &Map, holders: &[NodeId], role: Role, holds: impl Fn(&Detail) -> bool) -> Result<(), String> {
+        let zones: BTreeSet<&str> = holders.iter().map(|holder| map.nodes[holder].zone.as_str()).collect();
+        if BTreeSet::from_iter(holders).len() < 3 || zones.len() < 2 {
+            return Err("lacks three copies in two zones".into());
+        }
+        for &holder in holders {
+            let node = &self.nodes[self.node_with_id(holder).expect("the map has no strangers")];
+            let mailbox = self.mailbox.borrow();
+            let beat = mailbox.heartbeats.get(&(holder, role));
+            let beat = beat.filter(|beat| beat.pid == node.pid && self.world.is_up(node.host));
+            if !beat.is_some_and(|beat| holds(&beat.report.detail)) {
+                return Err(format!("is not whole on {}", node.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// What the storage nodes say that they are waiting for.
+    pub fn excuses(&self) -> Vec<String> {
+        let mailbox = self.mailbox.borrow();
+        let excuses = mailbox.heartbeats.values().filter(|beat| !beat.report.waiting_for.is_empty());
+        excuses.map(|beat| format!("{:?} {}: {:?}", beat.role, beat.node, beat.report.waiting_for)).collect()
+    }
+
+    /// Asks every replica for the whole of each key. It fails unless all of them answer.
+    pub fn inspect_replicas(&mut self, keys: &[(Family, Text)], snapshot: Time) -> Result<(), String> {
+        let (map, batch) = (self.map(), self.world.random().within(0..1 << 32) << 20);
+        let mut asked = Vec::new();
+        for (family, id) in keys {
+            for &store in &map.range_of(Place::of(id)).ok_or("there are no ranges")?.replicas {
+                let want = Want { key: Key { family: family.stored(), id: id.clone() }, selector: everything(*family) };
+                let get = Read::Get { id: batch + asked.len() as u64, snapshot, wants: vec![want] };
+                self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
+                asked.push((store, *family, id));
+            }
+        }
+        self.world.run_for(Duration::from_millis(50));
+
+        let mut answered = 0;
+        for (_, message) in self.world.received(self.inspector) {
+            let Message::Read(Read::Got { id, results }) = message else { continue };
+            let Some(&(store, family, id)) = asked.get(id.wrapping_sub(batch) as usize) else { continue };
+            let fill = results[0].as_ref().map_err(|unable| format!("store {store} says {unable:?} of {id}"))?;
+            let inspection = Inspection { store, snapshot, family, id: id.clone(), value: as_read(&fill.value) };
+            self.history.borrow_mut().inspections.push(inspection);
+            answered += 1;
+        }
+        if answered == asked.len() { Ok(()) } else { Err(format!("a replica has not reached {snapshot:?}")) }
+    }
+}
+
+fn everything(family: Family) -> Selector {
+    match family {
+        Family::Set | Family::Map => Selector::Page { after: None, limit: ALL },
+        Family::Feed => Selector::Newest(ALL),
+        _ => Selector::Whole,
+    }
+}
+
+/// The value as a function would read it.
+fn as_read(value: &Value) -> serde_json::Value {
+    let parse = |json: &Json| serde_json::from_str(json).unwrap_or(json!("not JSON"));
+    match value {
+        Value::Register(held) => json!(held.as_ref().map(parse)),
+        Value::Versions(versions) => versions.values().map(parse).collect(),
+        Value::Counter(count) => json!(count.to_number() as i64),
+        Value::Max(held) => json!(held.map(|number| number as i64)),
+        Value::Set(set) => set.page(None, ALL).map(|(member, _)| member.as_str()).collect(),
+        Value::Map(map) => map.page(None, ALL).map(|(field, value)| json!([field, parse(value)])).collect(),
+        Value::Feed(feed) => feed.newest(ALL).map(parse).collect(),
+    }
+}

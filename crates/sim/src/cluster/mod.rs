@@ -1,0 +1,291 @@
+//! The production machines, laid out on simulated computers, with their disks and their registry.
+//!
+//! This stands where the `hence` program stands in production: it starts roles and does nothing for
+//! them. Computer `n` is in zone `n % ZONES`.
+
+mod disks;
+mod executors;
+mod front;
+mod health;
+mod operations;
+mod operator;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use follow::Identity;
+use wire::map::{self, Map, NodeId, Role};
+use wire::message::control::{Control, Heartbeat};
+use wire::{Address, Message};
+use world::{Fate, Host, Random, World};
+
+use crate::history::History;
+use crate::plan::Plan;
+use crate::workload::Response;
+pub use disks::{Disks, DisksImage};
+use executors::Executors;
+use front::Front;
+use operator::Operator;
+
+pub const ZONES: usize = 3;
+pub const SECRET: [u8; 32] = [7; 32];
+
+/// Storage nodes that are not in the cluster at first.
+const UNJOINED: usize = 2;
+
+pub struct Node {
+    pub name: String,
+    /// `None` until it has joined.
+    id: Option<NodeId>,
+    pub computer: usize,
+    pub host: Host,
+    pub roles: BTreeMap<Role, Address>,
+    pub disks: Option<Disks>,
+    /// Its disks have been harmed, which is the only good reason to stop.
+    pub may_halt: bool,
+    destroyed: bool,
+    draining: bool,
+    pid: u32,
+}
+
+/// What the simulation must attend to before the world moves on.
+pub enum Notice {
+    Response { send: usize, response: Response },
+    Proposal,
+}
+
+/// What machines, and the tap on the network, leave for the simulation.
+#[derive(Default)]
+struct Mailbox {
+    notices: VecDeque<Notice>,
+    heartbeats: BTreeMap<(NodeId, Role), Heartbeat>,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub nodes: Vec<Node>,
+    pub history: Rc<RefCell<History>>,
+    plan: Plan,
+    registry: registry::Memory,
+    executors: Executors,
+    mailbox: Rc<RefCell<Mailbox>>,
+    /// These two are outside the cluster, and no fault touches them.
+    operator: Address,
+    inspector: Address,
+    deploys: u32,
+    last_pid: u32,
+}
+
+impl Cluster {
+    pub fn found(plan: &Plan, random: &mut Random) -> Cluster {
+        let mut world = World::with_config(random.bits(), plan.network.clone());
+        let mut nodes = lay_out(plan, &mut world);
+        let founders = nodes.len() - UNJOINED;
+        nodes.iter_mut().zip(1..=founders as NodeId).for_each(|(node, id)| node.id = Some(id));
+        let entries = nodes[..founders].iter().map(Node::entry).collect();
+        let registry = registry::Memory::new(control::found(SECRET, plan.settings.clone(), plan.ledgers, entries));
+
+        let (history, mailbox) = (Rc::new(RefCell::new(History::new())), Rc::<RefCell<Mailbox>>::default());
+        tap(&mut world, history.clone(), mailbox.clone());
+        let executors = Executors::new(&nodes, &mut world);
+        let (outside, inspector) = (world.add_host("operator"), world.add_probe("inspector"));
+        let operator = outside.address(1);
+        world.start(outside, operator, Operator::new(addresses(&nodes, Role::Controller)));
+
+        let plan = plan.clone();
+        let mut cluster =
+            Cluster { world, nodes, history, plan, registry, executors, mailbox, operator, inspector, deploys: 0, last_pid: 0 };
+        (0..founders).for_each(|node| cluster.start(node));
+        cluster
+    }
+
+    /// Runs the world for `span`, or until there is a notice.
+    pub fn run(&mut self, span: Duration) -> Option<Notice> {
+        let end = self.world.now() + span;
+        loop {
+            let mut halts = Vec::new();
+            let interrupted = self.world.run_until(end - self.world.now(), |world| {
+                halts = world.take_halts();
+                !halts.is_empty() || !self.mailbox.borrow().notices.is_empty() || self.executors.has_orders()
+            });
+            halts.into_iter().for_each(|(host, reason)| self.halted(host, reason));
+            self.carry_out_orders();
+            let notice = self.mailbox.borrow_mut().notices.pop_front();
+            if notice.is_some() || !interrupted {
+                return notice;
+            }
+        }
+    }
+
+    /// Does nothing to a node that is up, destroyed or not yet joined.
+    pub fn start(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
+        self.last_pid += 1;
+        node.pid = self.last_pid;
+        let (node, controllers) = (&self.nodes[index], addresses(&self.nodes, Role::Controller));
+        node.disks.iter().for_each(|disks| disks.reopen(self.world.random().bits()));
+        for (&role, &address) in &node.roles {
+            let identity = Identity { node: id, pid: node.pid, controllers: controllers.clone() };
+            let (world, host, disks) = (&mut self.world, node.host, || node.disks.clone().expect("it stores"));
+            let seed = world.random().bits();
+            match role {
+                Role::Ledger => {
+                    world.start(host, address, ledger::LedgerNode::new(identity, disks().ledger, self.plan.tuning.clone()));
+                }
+                Role::Store => world.start(host, address, store::Store::simulated(identity, disks().store)),
+                Role::Relay => world.start(host, address, relay::Relay::new(identity, seed)),
+                Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),
+                Role::Controller => world.start(host, address, control::Controller::new(identity, self.registry.client())),
+                Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
+            }
+        }
+        self.set_pace(index, None);
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        self.world.kill(self.nodes[node].host);
+        self.executors.abandon(node).into_iter().for_each(|host| self.world.kill(host));
+    }
+
+    pub fn cut_power(&mut self, node: usize) {
+        self.world.cut_power(self.nodes[node].host);
+        self.executors.abandon(node).into_iter().for_each(|host| self.world.cut_power(host));
+    }
+
+    /// It stays away until the cluster has been found whole without it.
+    pub fn destroy(&mut self, node: usize) {
+        self.cut_power(node);
+        self.nodes[node].destroyed = true;
+    }
+
+    /// Gives every role the usual pace, but for one that is to be slow.
+    pub fn set_pace(&mut self, node: usize, slow: Option<(Role, Duration)>) {
+        for (&role, &address) in &self.nodes[node].roles {
+            let longest = slow.filter(|(slow, _)| *slow == role).map_or(self.plan.turn, |(_, turn)| turn);
+            self.world.set_turn_time(address, Duration::ZERO..longest);
+        }
+    }
+
+    pub fn set_registry_down(&mut self, down: bool) {
+        self.world.note(format_args!("the registry is {}", if down { "down" } else { "up" }));
+        self.registry.set_down(down);
+    }
+
+    /// Ends every fault but destruction and wrong wall clocks.
+    pub fn heal(&mut self) {
+        self.world.heal();
+        self.set_registry_down(false);
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));
+        for node in 0..self.nodes.len() {
+            if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) {
+                self.kill(node);
+            }
+            self.start(node);
+            self.set_pace(node, None);
+        }
+        self.leave_room_for_copies();
+    }
+
+    /// Brings back what was destroyed, on whatever its disks held, and sets the clocks right.
+    pub fn restore_all(&mut self) {
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world.set_wall_error(host, 0));
+        self.nodes.iter_mut().for_each(|node| node.destroyed = false);
+        self.heal();
+    }
+
+    pub fn map(&self) -> Map {
+        self.registry.map()
+    }
+
+    pub fn node_with_id(&self, id: NodeId) -> Option<usize> {
+        self.nodes.iter().position(|node| node.id == Some(id))
+    }
+
+    pub fn computers(&self) -> Vec<usize> {
+        BTreeSet::from_iter(self.nodes.iter().map(|node| node.computer)).into_iter().collect()
+    }
+
+    pub fn nodes_on(&self, computers: &[usize]) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| computers.contains(&self.nodes[node].computer)).collect()
+    }
+
+    /// Executors' too, those not yet started included.
+    pub fn hosts_on(&self, computers: &[usize]) -> Vec<Host> {
+        let hosts = |node: usize| self.executors.hosts_of(node).chain([self.nodes[node].host]);
+        self.nodes_on(computers).into_iter().flat_map(hosts).collect()
+    }
+
+    pub fn hosts_but(&self, these: &[Host]) -> Vec<Host> {
+        self.hosts_on(&self.computers()).into_iter().filter(|host| !these.contains(host)).collect()
+    }
+
+    fn halted(&mut self, host: Host, reason: String) {
+        match self.nodes.iter().position(|node| node.host == host) {
+            Some(node) if self.nodes[node].may_halt => self.kill(node),
+            None if reason == executors::DRAINED => self.kill_executor(host),
+            _ => {
+                let complaint = format!("{} halted at {:?}: {reason}", self.world.name(host), self.world.now());
+                self.history.borrow_mut().complaints.push(complaint);
+            }
+        }
+    }
+}
+
+impl Node {
+    fn entry(&self) -> map::Node {
+        map::Node {
+            name: self.name.clone(),
+            zone: format!("zone-{}", self.computer % ZONES),
+            dir: String::new(),
+            roles: self.roles.clone(),
+            url: None,
+            draining: false,
+            spare: false,
+        }
+    }
+}
+
+/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent.
+fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
+    const STORAGE: &[Role] = &[Role::Relay, Role::Ledger, Role::Store];
+    let first_controller = if plan.shared_computers { 0 } else { 10 * ZONES };
+    let groups = [
+        ("storage", STORAGE, 0, plan.storage_nodes),
+        ("control", &[Role::Controller, Role::Agent], first_controller, plan.controllers),
+        ("gateway", &[Role::Gateway], 20 * ZONES, plan.gateways),
+        ("storage", STORAGE, plan.storage_nodes, UNJOINED),
+    ];
+    let mut nodes = Vec::new();
+    for (kind, roles, first, count) in groups {
+        for computer in first..first + count {
+            let name = format!("{kind}-{}", nodes.len() + 1);
+            let host = world.add_host(&name);
+            let disks = roles.contains(&Role::Store).then(Disks::default);
+            let roles = roles.iter().map(|&role| (role, host.address(role as u16 + 1))).collect();
+            let (may_halt, destroyed, draining) = (false, false, false);
+            nodes.push(Node { name, id: None, computer, host, roles, disks, may_halt, destroyed, draining, pid: 0 });
+        }
+    }
+    nodes
+}
+
+fn addresses(nodes: &[Node], role: Role) -> Vec<Address> {
+    nodes.iter().filter_map(|node| node.roles.get(&role).copied()).collect()
+}
+
+/// Listens to every message, and changes none.
+fn tap(world: &mut World, history: Rc<RefCell<History>>, mailbox: Rc<RefCell<Mailbox>>) {
+    world.set_filter(move |envelope| {
+        match envelope.message {
+            Message::Control(Control::Propose(_)) => mailbox.borrow_mut().notices.push_back(Notice::Proposal),
+            Message::Control(Control::Heartbeat(beat)) if matches!(beat.role, Role::Ledger | Role::Store) => {
+                mailbox.borrow_mut().heartbeats.insert((beat.node, beat.role), beat.clone());
+            }
+            message => history.borrow_mut().overhear(message),
+        }
+        Fate::Deliver
+    });
+}

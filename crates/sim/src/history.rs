@@ -1,0 +1,140 @@
+//! All that the checkers know of a run: what clients sent and got, and what crossed the wire.
+//!
+//! The wire supplies *witnesses*: the view on which the system says that each attempt ran, and the
+//! stamp under which it published each record. None is taken on trust. Every read is worked out
+//! again from its view, and every view is held against what its client had been shown.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use lattice::{Op, Record, Text};
+use serde::Deserialize;
+use serde_json::Value;
+use wire::Message;
+use wire::map::NodeId;
+use wire::message::append::Append;
+use wire::message::invoke::Outcome;
+use wire::message::publish::Publish;
+
+use crate::workload::program::{Family, Program};
+
+pub struct History {
+    pub requests: Vec<Request>,
+    pub sends: Vec<Send>,
+    /// In the order that clients got them.
+    pub answers: Vec<Answer>,
+    /// Every attempt of a mutation that reached a ledger, and every query that was answered.
+    pub runs: BTreeMap<RunId, Run>,
+    /// Every record that a ledger has shown to anyone.
+    pub records: BTreeMap<Stamp, RunId>,
+    pub inspections: Vec<Inspection>,
+    /// What was wrong on sight.
+    pub complaints: Vec<String>,
+    marks: lattice::Family,
+}
+
+pub struct Request {
+    pub program: Program,
+    pub key: Option<String>,
+    /// It has the key of an earlier, answered request, and other arguments.
+    pub reuses_key: bool,
+    pub first_send: usize,
+}
+
+pub struct Send {
+    pub request: usize,
+    pub at: Duration,
+    /// How many answers there had been, to all clients.
+    pub answers_before: usize,
+    /// The answers whose tokens it carries.
+    pub tokens: Vec<usize>,
+}
+
+/// A 200 or a 422.
+pub struct Answer {
+    pub send: usize,
+    pub at: Duration,
+    pub run: RunId,
+    pub outcome: Outcome,
+    pub token: View,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct RunId {
+    pub request: usize,
+    pub nonce: u64,
+}
+
+pub struct Run {
+    pub view: View,
+    pub outcome: Outcome,
+}
+
+/// What one replica held for a key.
+pub struct Inspection {
+    pub store: NodeId,
+    pub snapshot: Time,
+    pub family: Family,
+    pub id: Text,
+    pub value: Value,
+}
+
+impl RunId {
+    /// `None` for an error that the app did not throw.
+    pub fn of(outcome: &Outcome) -> Option<RunId> {
+        match outcome {
+            Outcome::Returned(result) => serde_json::from_str(result).ok(),
+            Outcome::Threw(error) => RunId::parse(error.split(['<', '>']).nth(1)?),
+        }
+    }
+
+    fn parse(text: &str) -> Option<RunId> {
+        let mut numbers = text.split('.');
+        Some(RunId { request: numbers.next()?.parse().ok()?, nonce: numbers.next()?.parse().ok()? })
+    }
+}
+
+impl History {
+    pub fn new() -> History {
+        History {
+            requests: Vec::new(),
+            sends: Vec::new(),
+            answers: Vec::new(),
+            runs: BTreeMap::new(),
+            records: BTreeMap::new(),
+            inspections: Vec::new(),
+            complaints: Vec::new(),
+            marks: Family::Marks.stored(),
+        }
+    }
+
+    pub fn program(&self, run: RunId) -> &Program {
+        &self.requests[run.request].program
+    }
+
+    pub fn overhear(&mut self, message: &Message) {
+        match message {
+            Message::Append(Append::Submit { attempt, .. }) => {
+                if let Some(id) = RunId::of(&attempt.outcome) {
+                    self.runs.insert(id, Run { view: attempt.view.clone(), outcome: attempt.outcome.clone() });
+                }
+            }
+            Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
+            Message::Publish(Publish::Records { records, .. }) => {
+                records.iter().for_each(|record| self.note_record(record));
+            }
+            _ => {}
+        }
+    }
+
+    /// A part of a record that lacks its mark is passed over: some store gets the part that has it.
+    fn note_record(&mut self, record: &Record) {
+        let mark = record.writes.iter().find(|write| write.family == self.marks);
+        let Some(Op::Assign(Some(mark))) = mark.map(|write| &write.op) else { return };
+        let run = RunId::parse(mark.trim_matches('"')).expect("the app wrote the mark");
+        if let Some(other) = self.records.insert(record.stamp(), run).filter(|&other| other != run) {
+            self.complaints.push(format!("{other:?} and {run:?} share the stamp {:?}", record.stamp()));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What one seed decides before anything runs: the cluster, its settings and its clients.
+//!
+//! Sizes and lifetimes are drawn small, so that eviction, trimming, splitting and expiry, which take
+//! hours in production, happen within seconds. Each seed also leaves out most kinds of fault and
+//! some kinds of request, since a few things done often find more than everything done rarely.
+
+use std::time::Duration;
+
+use wire::Settings;
+use world::Random;
+
+use crate::workload::{Habits, Mix};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub storage_nodes: usize,
+    pub controllers: usize,
+    /// Whether controllers run on the storage nodes' computers, and so fail with them.
+    pub shared_computers: bool,
+    pub gateways: usize,
+    pub ledgers: usize,
+    pub settings: Settings,
+    pub tuning: ledger::Tuning,
+    pub network: world::Config,
+    /// The longest turn of a healthy machine.
+    pub turn: Duration,
+    pub habits: Habits,
+    /// How long each round of faults lasts. The cluster must be whole again after each.
+    pub rounds: Vec<Duration>,
+}
+
+impl Plan {
+    pub fn draw(random: &mut Random, trace: bool) -> Plan {
+        let millis = Duration::from_millis;
+        let request_limit = millis(random.pick(&[700, 1500, 4000]));
+        let keys_expire = random.one_in(3);
+        let settings = Settings {
+            tick: millis(random.pick(&[10, 25, 50, 50, 80])),
+            request_limit,
+            history: request_limit + millis(random.pick(&[200, 2000])),
+            receipt_life: if keys_expire { random.millis(1000..4000) } else { Duration::from_secs(3600) },
+            lease: millis(random.pick(&[400, 1000])),
+            suspect_after: millis(random.pick(&[200, 300])),
+            repair_after: millis(random.pick(&[800, 2500])),
+            cache_bytes: random.pick(&[1 << 10, 16 << 10, 16 << 20]),
+            relay_cache_bytes: random.pick(&[1 << 10, 16 << 20]),
+            push_limit: random.pick(&[0, 1, 4, 200]),
+            store_memory_bytes: random.pick(&[64 << 10, 1 << 20, 1 << 30]),
+            range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
+            ..Settings::default()
+        };
+        let delay = Duration::from_micros(random.pick(&[100, 1000, 4000]));
+        let network = world::Config {
+            delay: delay / 4..delay,
+            timeout: millis(500)..millis(random.pick(&[1000, 8000])),
+            decode: random.one_in(8),
+            trace,
+            ..world::Config::default()
+        };
+        let sessions = 2 + random.below(6);
+        let requests_a_second = random.pick(&[20, 50, 50, 120]);
+        let habits = Habits {
+            sessions,
+            pause: Duration::ZERO..millis(2000 * sessions as u64 / requests_a_second),
+            patience: millis(random.pick(&[20, 400]))..millis(1500),
+            keys_expire,
+            mix: Mix::draw(random),
+        };
+        let rounds = if random.one_in(25) { 4 } else { 1 };
+        Plan {
+            storage_nodes: random.pick(&[5, 6, 6, 7]),
+            controllers: random.pick(&[3, 3, 5]),
+            shared_computers: random.one_in(2),
+            gateways: random.pick(&[2, 2, 3]),
+            ledgers: random.pick(&[1, 2, 2, 3, 4]),
+            settings,
+            tuning: ledger::Tuning::drawn(random.bits()),
+            network,
+            turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
+            habits,
+            rounds: (0..rounds).map(|_| random.millis(2000..7000)).collect(),
+        }
+    }
+}

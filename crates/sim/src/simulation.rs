@@ -1,0 +1,150 @@
+//! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
+
+use std::time::Duration;
+
+use causal::Signer;
+use world::Random;
+
+use crate::cluster::{Cluster, Notice, SECRET};
+use crate::nemesis::Nemesis;
+use crate::plan::Plan;
+use crate::workload::Workload;
+use crate::{Failure, Summary, check};
+
+/// From healing until every request is answered and every replica has every write.
+const TO_CONVERGE: Duration = Duration::from_secs(10);
+/// From healing until every lost copy has been made again.
+const TO_REPAIR: Duration = Duration::from_secs(30);
+/// Clients go on for this long after healing, so that recovery is under load.
+const AFTERMATH: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+pub struct Simulation {
+    plan: Plan,
+    random: Random,
+    cluster: Cluster,
+    workload: Workload,
+    nemesis: Option<Nemesis>,
+    faults: usize,
+}
+
+impl Simulation {
+    pub fn new(seed: u64, trace: bool) -> Simulation {
+        let mut random = Random::new(seed);
+        let plan = Plan::draw(&mut random, trace);
+        let cluster = Cluster::found(&plan, &mut random);
+        cluster.world.note(format_args!("{plan:?}"));
+        let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());
+        Simulation { plan, random, cluster, workload, nemesis: None, faults: 0 }
+    }
+
+    pub fn run(mut self) -> Result<Summary, Failure> {
+        self.cluster.install_app(&mut self.random);
+        self.await_until(TO_CONVERGE, Self::is_settled)?;
+        for length in self.plan.rounds.clone() {
+            self.cluster.restore_all();
+            self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+            self.round(length)?;
+        }
+        let history = self.cluster.history.borrow();
+        check::all(&history)?;
+        Ok(Summary {
+            simulated: self.now(),
+            answers: history.answers.len(),
+            records: history.records.len(),
+            faults: self.faults,
+            epochs: self.cluster.map().ledgers.iter().map(|epoch| epoch.number).sum(),
+            hash: self.cluster.world.hash(),
+        })
+    }
+
+    fn round(&mut self, length: Duration) -> Result<(), Failure> {
+        self.workload.start(self.now());
+        self.nemesis = Some(Nemesis::new(self.random.fork(), &self.cluster));
+        self.pass(length);
+        self.faults += self.nemesis.take().map_or(0, |nemesis| nemesis.strikes);
+        self.cluster.heal();
+        let healed = self.now();
+        self.pass(AFTERMATH);
+        self.workload.stop();
+
+        self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
+        self.await_until(healed + TO_CONVERGE, Self::audit)?;
+        self.await_until(healed + TO_REPAIR, Self::is_settled)?;
+        self.await_until(self.now() + TO_CONVERGE, |this| this.audit().and_then(|()| this.inspect()))
+    }
+
+    fn is_answered(&mut self) -> Result<(), String> {
+        let open = self.workload.open_requests();
+        if open.is_empty() { Ok(()) } else { Err(format!("requests {open:?} have no answer")) }
+    }
+
+    fn is_settled(&mut self) -> Result<(), String> {
+        self.cluster.is_whole()?;
+        self.cluster.unfinished_edit().map_or(Ok(()), |_| Err("an operator's command is not done".into()))
+    }
+
+    /// A stranger, with no token, reads everything, and must see all that anyone has seen.
+    fn audit(&mut self) -> Result<(), String> {
+        if self.is_answered().is_ok() {
+            self.workload.audit(self.now(), &mut self.cluster.history.borrow_mut());
+        }
+        self.pass(LOOK_EVERY);
+        self.is_answered()?;
+        let history = self.cluster.history.borrow();
+        let needed = history.answers.iter().map(|answer| answer.token.ceiling());
+        let needed = needed.chain(history.records.keys().map(|stamp| stamp.time())).max();
+        let read = history.answers.last().map(|audit| audit.token.snapshot());
+        if read >= needed { Ok(()) } else { Err(format!("a new session reads at {read:?}, below {needed:?}")) }
+    }
+
+    fn inspect(&mut self) -> Result<(), String> {
+        let snapshot = self.cluster.history.borrow().answers.last().ok_or("no audit")?.token.snapshot();
+        self.cluster.inspect_replicas(&self.plan.habits.mix.keys(), snapshot)
+    }
+
+    /// Lets time pass until `condition` holds. A node that stops for its harmed disk is restarted.
+    fn await_until(
+        &mut self,
+        deadline: Duration,
+        condition: impl Fn(&mut Self) -> Result<(), String>,
+    ) -> Result<(), Failure> {
+        while let Err(why) = condition(self) {
+            if let Some(complaint) = self.cluster.history.borrow().complaints.first() {
+                return Err(Failure::new("contract", complaint));
+            }
+            if self.now() > deadline {
+                return Err(Failure::new("liveness", format!("at {:?} {why}; {:?}", self.now(), self.cluster.excuses())));
+            }
+            (0..self.cluster.nodes.len()).for_each(|node| self.cluster.start(node));
+            self.pass(LOOK_EVERY);
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, span: Duration) {
+        let end = self.now() + span;
+        while self.now() < end {
+            self.nemesis.iter_mut().for_each(|nemesis| nemesis.act(&mut self.cluster));
+            let calls = self.workload.act(self.now(), &mut self.cluster.history.borrow_mut());
+            calls.into_iter().for_each(|call| self.cluster.submit(call));
+
+            let due = [self.workload.next_due(), self.nemesis.as_ref().and_then(Nemesis::next_due)];
+            let next = due.into_iter().flatten().fold(end, Duration::min);
+            match self.cluster.run(next.saturating_sub(self.now())) {
+                Some(Notice::Response { send, response }) => {
+                    self.cluster.world.note(format_args!("client <- send {send}: {response:?}"));
+                    self.workload.receive(send, response, self.now(), &mut self.cluster.history.borrow_mut());
+                }
+                Some(Notice::Proposal) => {
+                    self.nemesis.iter_mut().for_each(|nemesis| nemesis.notice_proposal(&mut self.cluster));
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.cluster.world.now()
+    }
+}

@@ -1,0 +1,89 @@
+// The simulation's app: an interpreter for the steps of `program.rs`.
+//
+// Each run draws a nonce, which shapes its writes and its result, so no two attempts are alike.
+// The simulator puts a `const VERSION` before this text.
+import { query, mutation, register, versions, counter, max, set, map, feed } from "hence";
+
+const families = {
+  Marks: register("Marks"),
+  Register: register("Register"),
+  Versions: versions("Versions"),
+  Counter: counter("Counter"),
+  Max: max("Max"),
+  Set: set("Set"),
+  Map: map("Map"),
+  Feed: feed("Feed", { keep: 12 }),
+};
+
+function read(ctx, family, id, { kind, name, after, limit }) {
+  const page = { after: after ?? undefined, limit };
+  switch (kind) {
+    case "Whole": return family.get(ctx, id);
+    case "Has": return family.has(ctx, id, name);
+    case "Field": return family.get(ctx, id, name);
+    case "Size": return family.size(ctx, id);
+    case "Members": return family.members(ctx, id, page);
+    case "Entries": return family.entries(ctx, id, page);
+    case "Newest": return family.newest(ctx, id, limit);
+  }
+}
+
+function write(ctx, family, id, { kind, name, amount }, value, nonce) {
+  switch (kind) {
+    case "Put": return family.put(ctx, id, value);
+    case "Delete": return family.delete(ctx, id);
+    case "Add": return family.add(ctx, id, amount + (nonce % 1000));
+    case "Raise": return family.raise(ctx, id, amount + (nonce % 1000));
+    case "Insert": return family.add(ctx, id, name);
+    case "Remove": return family.remove(ctx, id, name);
+    case "PutField": return family.put(ctx, id, name, value);
+    case "DeleteField": return family.delete(ctx, id, name);
+    case "Append": return family.append(ctx, id, value);
+  }
+}
+
+function call(ctx, run, { callee, affinity, steps }) {
+  const options = affinity === null ? {} : { affinity };
+  return ctx.call(callees[callee], { run, steps }, options).catch(() => "threw");
+}
+
+async function perform(ctx, { run, steps }) {
+  const reads = run.version === VERSION && run.now === ctx.now() ? [] : ["another version or time"];
+  for (const step of steps) {
+    const family = families[step.family];
+    const value = `${run.request}.${run.nonce}.${step.tag}`;
+    switch (step.kind) {
+      case "Read":
+        reads.push(await Promise.all(step.ids.map((id) => read(ctx, family, id, step.part))));
+        break;
+      case "Write":
+        if (step.change.kind === "Append" && step.ids.length > 1) family.appendMany(ctx, step.ids, value);
+        else for (const id of step.ids) write(ctx, family, id, step.change, value, run.nonce);
+        break;
+      case "Calls":
+        reads.push(await Promise.all(step.calls.map((each) => call(ctx, run, each))));
+        break;
+      case "Toss":
+        reads.push(await perform(ctx, { run, steps: run.nonce % 2 ? step.odd : step.even }));
+        break;
+      case "Throw":
+        throw new Error(`<${run.request}.${run.nonce}>`);
+    }
+  }
+  return reads;
+}
+
+async function begin(ctx, { request, steps }) {
+  const run = { request, nonce: Math.floor(Math.random() * 2 ** 40), version: VERSION, now: ctx.now() };
+  return { request, nonce: run.nonce, reads: await perform(ctx, { run, steps }) };
+}
+
+export const Query = query(begin);
+export const Mutation = mutation(begin);
+export const Barrier = mutation({ barrier: true }, begin);
+export const Guarded = mutation({ guard: "guard" }, begin);
+
+export const innerQuery = query(perform);
+export const innerMutation = mutation(perform);
+export const innerBarrier = mutation({ barrier: true }, perform);
+const callees = { Query: innerQuery, Mutation: innerMutation, Barrier: innerBarrier };

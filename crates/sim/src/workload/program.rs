@@ -1,0 +1,106 @@
+//! What a request does: a short program, which `app.js` runs and the model runs again.
+
+use lattice::{Kind, Text};
+use serde::Serialize;
+
+/// The `keep` of the app's feeds.
+pub const FEED_KEEPS: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Function {
+    Query,
+    Mutation,
+    Barrier,
+    Guarded,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Program {
+    #[serde(skip)]
+    pub function: Function,
+    pub request: usize,
+    pub guard: Option<u64>,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind")]
+pub enum Step {
+    Read { family: Family, ids: Vec<Text>, part: Part },
+    /// A value that it writes is the text `request.nonce.tag`.
+    Write { family: Family, ids: Vec<Text>, change: Change, tag: u32 },
+    /// All at once. If there are several, either none writes or they only add to counters.
+    Calls { calls: Vec<Call> },
+    /// Goes by the run's nonce, so that two attempts may write different keys, or one may throw.
+    Toss { even: Vec<Step>, odd: Vec<Step> },
+    Throw,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Call {
+    pub callee: Function,
+    pub affinity: Option<Text>,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub enum Family {
+    /// A register for each request that writes, by which its record is known on the wire.
+    Marks,
+    Register,
+    Versions,
+    Counter,
+    Max,
+    Set,
+    Map,
+    Feed,
+}
+
+impl Family {
+    pub const SHARED: [Family; 7] = {
+        use Family::*;
+        [Register, Versions, Counter, Max, Set, Map, Feed]
+    };
+
+    pub fn stored(self) -> lattice::Family {
+        let kind = Kind::ALL[(self as usize).saturating_sub(1)];
+        lattice::Family::new(super::APP, &format!("{self:?}"), kind)
+    }
+
+    /// The read that shows all of a key.
+    pub fn everything(self) -> Part {
+        match self {
+            Family::Set => Part::Members { after: None, limit: 1000 },
+            Family::Map => Part::Entries { after: None, limit: 1000 },
+            Family::Feed => Part::Newest { limit: 1000 },
+            _ => Part::Whole,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind")]
+pub enum Part {
+    Whole,
+    Has { name: Text },
+    Field { name: Text },
+    Size,
+    Members { after: Option<Text>, limit: u32 },
+    Entries { after: Option<Text>, limit: u32 },
+    Newest { limit: u32 },
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind")]
+pub enum Change {
+    Put,
+    Delete,
+    /// The run adds its nonce modulo 1000 to an amount.
+    Add { amount: i64 },
+    Raise { amount: i64 },
+    Insert { name: Text },
+    Remove { name: Text },
+    PutField { name: Text },
+    DeleteField { name: Text },
+    Append,
+}
