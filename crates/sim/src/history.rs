@@ -117,7 +117,8 @@ impl History {
         match message {
             Message::Append(Append::Submit { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
-                    self.runs.insert(id, Run { view: attempt.view.clone(), outcome: attempt.outcome.clone() });
+                    self.runs
+                        .insert(id, Run { view: attempt.view.clone(), outcome: attempt.outcome.clone() });
                 }
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),

@@ -43,7 +43,8 @@ impl Failure {
 /// Runs one seed. With `trace` it prints every message and fault, which changes nothing else.
 pub fn run(seed: u64, trace: bool) -> Result<Summary, Failure> {
     std::panic::catch_unwind(|| simulation::Simulation::new(seed, trace).run()).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Failure::new("no panic", text.unwrap_or_default()))
     })
 }

@@ -56,9 +56,14 @@ fn main() -> ExitCode {
             let (sender, next, trace) = (sender.clone(), &next, options.replay.is_some());
             let work = move || {
                 let taken = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-                taken.take_while(|&seed| seed < seeds.end).try_for_each(|seed| sender.send((seed, run(seed, trace))))
+                taken
+                    .take_while(|&seed| seed < seeds.end)
+                    .try_for_each(|seed| sender.send((seed, run(seed, trace))))
             };
-            thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work).expect("a thread starts");
+            thread::Builder::new()
+                .stack_size(STACK_BYTES)
+                .spawn_scoped(scope, work)
+                .expect("a thread starts");
         }
         drop(sender);
         for (seed, result) in results {
@@ -86,7 +91,10 @@ fn main() -> ExitCode {
 fn run(seed: u64, trace: bool) -> Result<Summary, Failure> {
     let summary = hence_sim::run(seed, trace)?;
     if seed.is_multiple_of(REPLAY_EVERY) && hence_sim::run(seed, false).as_ref() != Ok(&summary) {
-        return Err(Failure { promise: "replay", detail: "a second run of the seed went differently".into() });
+        return Err(Failure {
+            promise: "replay",
+            detail: "a second run of the seed went differently".into(),
+        });
     }
     Ok(summary)
 }

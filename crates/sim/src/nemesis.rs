@@ -85,7 +85,8 @@ impl Nemesis {
         let mean_gap = Duration::from_millis(random.pick(&[150, 400, 1000]));
         cluster.world.note(format_args!("a round of {kinds:?}; the victims are computers {victims:?}"));
         let (images, agenda) = (Vec::new(), BTreeMap::new());
-        let mut nemesis = Nemesis { random, kinds, mean_gap, victims, images, agenda, planned: 0, strikes: 0 };
+        let mut nemesis =
+            Nemesis { random, kinds, mean_gap, victims, images, agenda, planned: 0, strikes: 0 };
         nemesis.plan(cluster, mean_gap, Action::Strike);
         nemesis
     }
@@ -179,7 +180,8 @@ impl Nemesis {
             }
             Kind::Destroy => {
                 let all = self.random.one_in(2);
-                let doomed = if all { self.victims.clone() } else { vec![self.choose(self.victims.clone())?] };
+                let doomed =
+                    if all { self.victims.clone() } else { vec![self.choose(self.victims.clone())?] };
                 cluster.nodes_on(&doomed).into_iter().for_each(|node| cluster.destroy(node));
             }
             Kind::Partition | Kind::OneWayPartition => {
@@ -196,20 +198,26 @@ impl Nemesis {
                 let side = self.side(computer, cluster);
                 self.flap(side, 8, cluster);
             }
-            Kind::CutLink | Kind::SlowLink | Kind::BrokenConnections => self.harm_links(kind, computer, cluster),
+            Kind::CutLink | Kind::SlowLink | Kind::BrokenConnections => {
+                self.harm_links(kind, computer, cluster)
+            }
             Kind::RegistryDown => {
                 cluster.set_registry_down(true);
                 self.undo(cluster, Action::RegistryUp);
             }
             // Cluster time goes by the median, so most clocks must be right.
             Kind::ClockJump => {
-                let (computer, hours) = (self.choose(self.victims.clone())?, self.random.pick(&[-30, -2, 0, 2, 30]));
+                let (computer, hours) =
+                    (self.choose(self.victims.clone())?, self.random.pick(&[-30, -2, 0, 2, 30]));
                 let hosts = cluster.hosts_on(&[computer]);
                 hosts.into_iter().for_each(|host| cluster.world.set_wall_error(host, hours * 3600));
             }
             Kind::Scale => cluster.scale(&mut self.random),
             Kind::Deploy => cluster.deploy(),
-            Kind::AddStorage => cluster.join_storage()?,
+            Kind::AddStorage => {
+                let node = cluster.join_storage(self.random.one_in(3))?;
+                self.plan(cluster, Duration::from_millis(400), Action::Start(node));
+            }
             Kind::Drain => cluster.toggle_draining(node)?,
         }
         Some(())
@@ -231,8 +239,13 @@ impl Nemesis {
     /// for good it needs an operator. Rounds that destroy therefore restart no other ledger nodes.
     fn restartable(&mut self, node: usize, cluster: &Cluster) -> Option<usize> {
         let neighbours = cluster.nodes_on(&[cluster.nodes[node].computer]);
-        let keeps_ledgers = neighbours.iter().any(|&node| cluster.nodes[node].roles.contains_key(&Role::Ledger));
-        if self.destroys() && keeps_ledgers { self.choose(cluster.nodes_on(&self.victims)) } else { Some(node) }
+        let keeps_ledgers =
+            neighbours.iter().any(|&node| cluster.nodes[node].roles.contains_key(&Role::Ledger));
+        if self.destroys() && keeps_ledgers {
+            self.choose(cluster.nodes_on(&self.victims))
+        } else {
+            Some(node)
+        }
     }
 
     fn pause(&mut self, hosts: Vec<Host>, cluster: &mut Cluster) -> Option<()> {
@@ -276,7 +289,9 @@ impl Nemesis {
         for &host in &hosts {
             match kind {
                 Kind::CutLink => cluster.world.partition(&[host], &others),
-                Kind::SlowLink => others.iter().for_each(|&other| cluster.world.set_delay(host, other, delay.clone())),
+                Kind::SlowLink => {
+                    others.iter().for_each(|&other| cluster.world.set_delay(host, other, delay.clone()))
+                }
                 _ => {
                     for other in cluster.hosts_but(&[]).into_iter().filter(|_| self.random.one_in(2)) {
                         cluster.world.break_connections(host, other);

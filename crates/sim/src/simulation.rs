@@ -95,7 +95,11 @@ impl Simulation {
         let needed = history.answers.iter().map(|answer| answer.token.ceiling());
         let needed = needed.chain(history.records.keys().map(|stamp| stamp.time())).max();
         let read = history.answers.last().map(|audit| audit.token.snapshot());
-        if read >= needed { Ok(()) } else { Err(format!("a new session reads at {read:?}, below {needed:?}")) }
+        if read >= needed {
+            Ok(())
+        } else {
+            Err(format!("a new session reads at {read:?}, below {needed:?}"))
+        }
     }
 
     fn inspect(&mut self) -> Result<(), String> {
@@ -103,7 +107,7 @@ impl Simulation {
         self.cluster.inspect_replicas(&self.plan.habits.mix.keys(), snapshot)
     }
 
-    /// Lets time pass until `condition` holds. A node that stops for its harmed disk is restarted.
+    /// Lets time pass until `condition` holds.
     fn await_until(
         &mut self,
         deadline: Duration,
@@ -114,9 +118,12 @@ impl Simulation {
                 return Err(Failure::new("contract", complaint));
             }
             if self.now() > deadline {
-                return Err(Failure::new("liveness", format!("at {:?} {why}; {:?}", self.now(), self.cluster.excuses())));
+                return Err(Failure::new(
+                    "liveness",
+                    format!("at {:?} {why}; {:?}", self.now(), self.cluster.excuses()),
+                ));
             }
-            (0..self.cluster.nodes.len()).for_each(|node| self.cluster.start(node));
+            self.cluster.tend();
             self.pass(LOOK_EVERY);
         }
         Ok(())

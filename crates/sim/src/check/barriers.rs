@@ -10,15 +10,22 @@ pub fn check(model: &Model) -> Verdict {
     let mut acknowledged = vec![Records::default()];
     for (before, answer) in history.answers.iter().enumerate() {
         acknowledged.push(acknowledged[before].clone());
-        if let Some(&record) = model.record_of.get(&answer.run).filter(|&&record| model.saved[record].barrier) {
+        if let Some(&record) = model.record_of.get(&answer.run).filter(|&&record| model.saved[record].barrier)
+        {
             acknowledged[before + 1].insert(record);
         }
 
         let request = &history.requests[answer.run.request];
-        let began = if request.program.function == Function::Query { answer.send } else { request.first_send };
+        let began =
+            if request.program.function == Function::Query { answer.send } else { request.first_send };
         let send = &history.sends[began];
         if let Some(barrier) = model.seen_by(answer.run)?.lacks(&acknowledged[send.answers_before]) {
-            return Err(format!("{:?}, sent at {:?}, missed the barrier {}", answer.run, send.at, model.describe(barrier)));
+            return Err(format!(
+                "{:?}, sent at {:?}, missed the barrier {}",
+                answer.run,
+                send.at,
+                model.describe(barrier)
+            ));
         }
     }
     Ok(())

@@ -16,7 +16,11 @@ pub fn check(model: &Model) -> Verdict {
         let mut needed = causes[model.below(&run.view)].clone();
         model.referenced(&run.view).for_each(|record| needed.add_all(&model.saved[record].saw));
         if let Some(cause) = model.in_view(&run.view).lacks(&needed) {
-            return Err(format!("{id:?} on {:?} saw an effect of {}, but not it", run.view, model.describe(cause)));
+            return Err(format!(
+                "{id:?} on {:?} saw an effect of {}, but not it",
+                run.view,
+                model.describe(cause)
+            ));
         }
     }
     Ok(())

@@ -9,7 +9,9 @@ pub fn check(model: &Model) -> Verdict {
     for Inspection { store, snapshot, family, id, value } in &model.history.inspections {
         let expected = model.stored(*family, id, &model.in_view(&View::at(*snapshot)));
         if *value != expected {
-            return Err(format!("at {snapshot:?} store {store} has {family:?} {id} as {value}, not {expected}"));
+            return Err(format!(
+                "at {snapshot:?} store {store} has {family:?} {id} as {value}, not {expected}"
+            ));
         }
     }
     Ok(())

@@ -9,7 +9,11 @@ pub fn check(model: &Model) -> Verdict {
     for (record, saved) in model.saved.iter().enumerate() {
         let Some(guard) = model.history.program(saved.run).guard else { continue };
         if let Some(last) = last_on.insert(guard, record).filter(|&last| !saved.saw.contains(last)) {
-            return Err(format!("on guard {guard}, {} missed {}", model.describe(record), model.describe(last)));
+            return Err(format!(
+                "on guard {guard}, {} missed {}",
+                model.describe(record),
+                model.describe(last)
+            ));
         }
     }
     Ok(())

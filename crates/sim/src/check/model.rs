@@ -52,7 +52,8 @@ struct Replay<'a, 'm> {
 
 impl<'a> Model<'a> {
     pub fn new(history: &'a History) -> Result<Model<'a>, String> {
-        let mut model = Model { history, saved: Vec::new(), record_of: BTreeMap::new(), edits: Table::default() };
+        let mut model =
+            Model { history, saved: Vec::new(), record_of: BTreeMap::new(), edits: Table::default() };
         for (record, (&stamp, &run)) in history.records.iter().enumerate() {
             let program = history.program(run);
             let barrier = program.function == Function::Barrier;
@@ -134,7 +135,9 @@ impl<'a> Model<'a> {
                 match part {
                     Part::Has { name } => json!(elements.contains_key(name.as_str())),
                     Part::Field { name } => json!(elements.get(name.as_str())),
-                    Part::Members { after, limit } => page(after, limit).iter().map(|(name, _)| **name).collect(),
+                    Part::Members { after, limit } => {
+                        page(after, limit).iter().map(|(name, _)| **name).collect()
+                    }
                     Part::Entries { after, limit } => json!(page(after, limit)),
                     _ => json!(elements.len()),
                 }
@@ -147,8 +150,12 @@ impl<'a> Model<'a> {
         let mut standing = BTreeMap::<&str, Vec<&Edit>>::new();
         for &edit in edits {
             match edit.change {
-                Change::Insert { name } | Change::PutField { name } => standing.entry(name).or_default().push(edit),
-                Change::Remove { name } => standing.entry(name).or_default().retain(|add| !self.saw(edit, add)),
+                Change::Insert { name } | Change::PutField { name } => {
+                    standing.entry(name).or_default().push(edit)
+                }
+                Change::Remove { name } => {
+                    standing.entry(name).or_default().retain(|add| !self.saw(edit, add))
+                }
                 Change::DeleteField { name } => standing.entry(name).or_default().clear(),
                 _ => {}
             }
@@ -188,7 +195,14 @@ impl<'a> Replay<'a, '_> {
                 })),
                 &Step::Write { family, ref ids, ref change, tag } => {
                     let run = self.run;
-                    self.writes.extend(ids.iter().map(|id| Edit { family, id, change, tag, run, record: None }));
+                    self.writes.extend(ids.iter().map(|id| Edit {
+                        family,
+                        id,
+                        change,
+                        tag,
+                        run,
+                        record: None,
+                    }));
                 }
                 Step::Calls { calls } => {
                     reads.push(calls.iter().map(|call| self.call(call.callee, &call.steps)).collect());

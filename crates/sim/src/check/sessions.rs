@@ -18,17 +18,27 @@ pub fn check(model: &Model) -> Verdict {
         };
         // A mutation's outcome may be that of its first attempt, whoever asks for it later.
         let request = &history.requests[answer.run.request];
-        let began = if request.program.function == Function::Query { answer.send } else { request.first_send };
+        let began =
+            if request.program.function == Function::Query { answer.send } else { request.first_send };
         let seen = model.seen_by(answer.run)?;
         if let Some(record) = seen.lacks(&known_at(began)) {
-            return Err(format!("{:?} missed {}, which its session knew", answer.run, model.describe(record)));
+            return Err(format!(
+                "{:?} missed {}, which its session knew",
+                answer.run,
+                model.describe(record)
+            ));
         }
 
         let mut known = known_at(answer.send);
         known.add_all(&seen);
         model.record_of.get(&answer.run).into_iter().for_each(|&own| known.insert(own));
         if let Some(record) = model.in_view(&answer.token).lacks(&known) {
-            return Err(format!("the token of {:?} at {:?} forgets {}", answer.run, answer.at, model.describe(record)));
+            return Err(format!(
+                "the token of {:?} at {:?} forgets {}",
+                answer.run,
+                answer.at,
+                model.describe(record)
+            ));
         }
         known_after.push(known);
     }

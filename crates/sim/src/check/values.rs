@@ -14,7 +14,9 @@ pub fn check(model: &Model) -> Verdict {
     for (&id, run) in &model.history.runs {
         let expected = model.reads_of(id, &model.in_view(&run.view));
         let got = match &run.outcome {
-            Outcome::Returned(result) => serde_json::from_str(result).ok().map(|mut all: Value| all["reads"].take()),
+            Outcome::Returned(result) => {
+                serde_json::from_str(result).ok().map(|mut all: Value| all["reads"].take())
+            }
             Outcome::Threw(_) => None,
         };
         if got != expected {

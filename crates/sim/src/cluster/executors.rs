@@ -16,7 +16,7 @@ use super::{Cluster, Node};
 
 /// No limit that goes by a real clock may be reached, or a seed would not replay.
 pub const LIMITS: Limits =
-    Limits { cpu: Duration::from_secs(3600), memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None };
+    Limits { cpu: Duration::MAX, memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None };
 
 pub const DRAINED: &str = "it has finished its requests";
 
@@ -61,7 +61,9 @@ pub struct Executors {
 impl Executors {
     pub fn new(nodes: &[Node], world: &mut World) -> Executors {
         let mut berths = Vec::new();
-        for (agent, node) in nodes.iter().enumerate().filter(|(_, node)| node.roles.contains_key(&Role::Agent)) {
+        for (agent, node) in
+            nodes.iter().enumerate().filter(|(_, node)| node.roles.contains_key(&Role::Agent))
+        {
             for port in PORTS {
                 let host = world.add_host(format!("executor-{}-{port}", agent + 1));
                 berths.push(Berth { agent, host, address: node.host.address(port), process: None });
@@ -99,7 +101,8 @@ impl Cluster {
 
     pub fn kill_executor(&mut self, host: Host) {
         self.world.kill(host);
-        let berth = self.executors.berths.iter_mut().find(|berth| berth.host == host).expect("an executor's host");
+        let berth =
+            self.executors.berths.iter_mut().find(|berth| berth.host == host).expect("an executor's host");
         if let (agent, Some(id)) = (berth.agent, berth.process.take()) {
             self.tell_agent(agent, Launched::Exited { id });
         }
@@ -108,7 +111,8 @@ impl Cluster {
     pub(super) fn carry_out_orders(&mut self) {
         let orders = std::mem::take(&mut self.executors.exchange.open().orders);
         for (agent, id, order) in orders {
-            let running = self.executors.berths.iter().find(|berth| (berth.agent, berth.process) == (agent, Some(id)));
+            let running =
+                self.executors.berths.iter().find(|berth| (berth.agent, berth.process) == (agent, Some(id)));
             match (order, running) {
                 (Order::Start(launch), _) => self.launch(agent, id, launch),
                 (Order::Kill, Some(berth)) => self.kill_executor(berth.host),
@@ -121,7 +125,12 @@ impl Cluster {
     }
 
     fn launch(&mut self, agent: usize, id: u64, Launch { app, listen: address, relays }: Launch) {
-        let berth = self.executors.berths.iter_mut().find(|berth| berth.address == address).expect("the agent's port");
+        let berth = self
+            .executors
+            .berths
+            .iter_mut()
+            .find(|berth| berth.address == address)
+            .expect("the agent's port");
         let (seed, log) = (self.world.random().bits(), Box::new(|_: &str, _: &str, _: &str| {}));
         let config = executor::Config { app, address, relays, seed, limits: LIMITS, slow_lane: None, log };
         berth.process = Some(id);

@@ -44,13 +44,14 @@ impl Machine for Front {
                 session: Some(&session),
                 key: key.as_deref(),
                 affinity: affinity.as_deref(),
-..gateway::Call::default()
+                ..gateway::Call::default()
             };
             self.gateway.call(send as u64, call, io);
         }
         let next = self.gateway.poll(io);
         while let Some((send, response)) = self.gateway.next_response() {
-            let response = response.map(|served| (served.outcome, served.token)).map_err(|problem| problem.status());
+            let response =
+                response.map(|served| (served.outcome, served.token)).map_err(|problem| problem.status());
             self.mailbox.borrow_mut().notices.push_back(Notice::Response { send: send as usize, response });
         }
         next

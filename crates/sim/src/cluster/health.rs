@@ -25,9 +25,12 @@ impl Cluster {
             let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
             let holds = |detail: &Detail| {
                 let Detail::Ledger(reports) = detail else { return false };
-                reports.iter().any(|report| (report.ledger, report.epoch, report.whole) == (ledger, epoch.number, true))
+                reports
+                    .iter()
+                    .any(|report| (report.ledger, report.epoch, report.whole) == (ledger, epoch.number, true))
             };
-            self.has_copies(&map, &members, Role::Ledger, holds).map_err(|why| format!("ledger {ledger} {why}: {epoch:?}"))?;
+            self.has_copies(&map, &members, Role::Ledger, holds)
+                .map_err(|why| format!("ledger {ledger} {why}: {epoch:?}"))?;
         }
         for range in &map.ranges {
             let holds = |detail: &Detail| {
@@ -35,12 +38,19 @@ impl Cluster {
                 let covers = |span: Span| span.contains(range.span.first) && span.contains(range.span.last);
                 reports.iter().any(|report| covers(report.span) && report.durable.is_some())
             };
-            self.has_copies(&map, &range.replicas, Role::Store, holds).map_err(|why| format!("a range {why}: {range:?}"))?;
+            self.has_copies(&map, &range.replicas, Role::Store, holds)
+                .map_err(|why| format!("a range {why}: {range:?}"))?;
         }
         if map.ranges.is_empty() { Err("there are no ranges".into()) } else { Ok(()) }
     }
 
-    fn has_copies(&self, map: &Map, holders: &[NodeId], role: Role, holds: impl Fn(&Detail) -> bool) -> Result<(), String> {
+    fn has_copies(
+        &self,
+        map: &Map,
+        holders: &[NodeId],
+        role: Role,
+        holds: impl Fn(&Detail) -> bool,
+    ) -> Result<(), String> {
         let zones: BTreeSet<&str> = holders.iter().map(|holder| map.nodes[holder].zone.as_str()).collect();
         if BTreeSet::from_iter(holders).len() < 3 || zones.len() < 2 {
             return Err("lacks three copies in two zones".into());
@@ -70,7 +80,10 @@ impl Cluster {
         let mut asked = Vec::new();
         for (family, id) in keys {
             for &store in &map.range_of(Place::of(id)).ok_or("there are no ranges")?.replicas {
-                let want = Want { key: Key { family: family.stored(), id: id.clone() }, selector: everything(*family) };
+                let want = Want {
+                    key: Key { family: family.stored(), id: id.clone() },
+                    selector: everything(*family),
+                };
                 let get = Read::Get { id: batch + asked.len() as u64, snapshot, wants: vec![want] };
                 self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
                 asked.push((store, *family, id));
@@ -82,8 +95,10 @@ impl Cluster {
         for (_, message) in self.world.received(self.inspector) {
             let Message::Read(Read::Got { id, results }) = message else { continue };
             let Some(&(store, family, id)) = asked.get(id.wrapping_sub(batch) as usize) else { continue };
-            let fill = results[0].as_ref().map_err(|unable| format!("store {store} says {unable:?} of {id}"))?;
-            let inspection = Inspection { store, snapshot, family, id: id.clone(), value: as_read(&fill.value) };
+            let fill =
+                results[0].as_ref().map_err(|unable| format!("store {store} says {unable:?} of {id}"))?;
+            let inspection =
+                Inspection { store, snapshot, family, id: id.clone(), value: as_read(&fill.value) };
             self.history.borrow_mut().inspections.push(inspection);
             answered += 1;
         }

@@ -37,7 +37,8 @@ const UNJOINED: usize = 2;
 
 pub struct Node {
     pub name: String,
-    /// `None` until it has joined.
+    /// Whether it founded the cluster or has been asked to join. It has no id until that is done.
+    invited: bool,
     id: Option<NodeId>,
     pub computer: usize,
     pub host: Host,
@@ -46,7 +47,6 @@ pub struct Node {
     /// Its disks have been harmed, which is the only good reason to stop.
     pub may_halt: bool,
     destroyed: bool,
-    draining: bool,
     pid: u32,
 }
 
@@ -83,9 +83,13 @@ impl Cluster {
         let mut world = World::with_config(random.bits(), plan.network.clone());
         let mut nodes = lay_out(plan, &mut world);
         let founders = nodes.len() - UNJOINED;
-        nodes.iter_mut().zip(1..=founders as NodeId).for_each(|(node, id)| node.id = Some(id));
+        nodes
+            .iter_mut()
+            .zip(1..=founders as NodeId)
+            .for_each(|(node, id)| (node.invited, node.id) = (true, Some(id)));
         let entries = nodes[..founders].iter().map(Node::entry).collect();
-        let registry = registry::Memory::new(control::found(SECRET, plan.settings.clone(), plan.ledgers, entries));
+        let registry =
+            registry::Memory::new(control::found(SECRET, plan.settings.clone(), plan.ledgers, entries));
 
         let (history, mailbox) = (Rc::new(RefCell::new(History::new())), Rc::<RefCell<Mailbox>>::default());
         tap(&mut world, history.clone(), mailbox.clone());
@@ -95,8 +99,19 @@ impl Cluster {
         world.start(outside, operator, Operator::new(addresses(&nodes, Role::Controller)));
 
         let plan = plan.clone();
-        let mut cluster =
-            Cluster { world, nodes, history, plan, registry, executors, mailbox, operator, inspector, deploys: 0, last_pid: 0 };
+        let mut cluster = Cluster {
+            world,
+            nodes,
+            history,
+            plan,
+            registry,
+            executors,
+            mailbox,
+            operator,
+            inspector,
+            deploys: 0,
+            last_pid: 0,
+        };
         (0..founders).for_each(|node| cluster.start(node));
         cluster
     }
@@ -122,6 +137,15 @@ impl Cluster {
     /// Does nothing to a node that is up, destroyed or not yet joined.
     pub fn start(&mut self, index: usize) {
         let node = &mut self.nodes[index];
+        if node.invited && node.id.is_none() {
+            node.id = self
+                .registry
+                .map()
+                .nodes
+                .iter()
+                .find(|(_, known)| known.name == node.name)
+                .map(|(&id, _)| id);
+        }
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
         self.last_pid += 1;
         node.pid = self.last_pid;
@@ -129,16 +153,23 @@ impl Cluster {
         node.disks.iter().for_each(|disks| disks.reopen(self.world.random().bits()));
         for (&role, &address) in &node.roles {
             let identity = Identity { node: id, pid: node.pid, controllers: controllers.clone() };
-            let (world, host, disks) = (&mut self.world, node.host, || node.disks.clone().expect("it stores"));
+            let (world, host, disks) =
+                (&mut self.world, node.host, || node.disks.clone().expect("it stores"));
             let seed = world.random().bits();
             match role {
                 Role::Ledger => {
-                    world.start(host, address, ledger::LedgerNode::new(identity, disks().ledger, self.plan.tuning.clone()));
+                    world.start(
+                        host,
+                        address,
+                        ledger::LedgerNode::new(identity, disks().ledger, self.plan.tuning.clone()),
+                    );
                 }
                 Role::Store => world.start(host, address, store::Store::simulated(identity, disks().store)),
                 Role::Relay => world.start(host, address, relay::Relay::new(identity, seed)),
                 Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),
-                Role::Controller => world.start(host, address, control::Controller::new(identity, self.registry.client())),
+                Role::Controller => {
+                    world.start(host, address, control::Controller::new(identity, self.registry.client()))
+                }
                 Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
             }
         }
@@ -183,9 +214,14 @@ impl Cluster {
             if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) {
                 self.kill(node);
             }
-            self.start(node);
             self.set_pace(node, None);
         }
+        self.tend();
+    }
+
+    /// All the help that a healed cluster gets: a node that has stopped is started again.
+    pub fn tend(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.start(node));
         self.leave_room_for_copies();
     }
 
@@ -227,7 +263,8 @@ impl Cluster {
             Some(node) if self.nodes[node].may_halt => self.kill(node),
             None if reason == executors::DRAINED => self.kill_executor(host),
             _ => {
-                let complaint = format!("{} halted at {:?}: {reason}", self.world.name(host), self.world.now());
+                let complaint =
+                    format!("{} halted at {:?}: {reason}", self.world.name(host), self.world.now());
                 self.history.borrow_mut().complaints.push(complaint);
             }
         }
@@ -265,8 +302,19 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
             let host = world.add_host(&name);
             let disks = roles.contains(&Role::Store).then(Disks::default);
             let roles = roles.iter().map(|&role| (role, host.address(role as u16 + 1))).collect();
-            let (may_halt, destroyed, draining) = (false, false, false);
-            nodes.push(Node { name, id: None, computer, host, roles, disks, may_halt, destroyed, draining, pid: 0 });
+            let (may_halt, destroyed, invited) = (false, false, false);
+            nodes.push(Node {
+                name,
+                id: None,
+                computer,
+                host,
+                roles,
+                disks,
+                may_halt,
+                destroyed,
+                invited,
+                pid: 0,
+            });
         }
     }
     nodes

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use wire::map::{AppKey, Manifest};
+use wire::map::{self, AppKey, Manifest, NodeId};
 use wire::message::admin::Edit;
 use world::{GENESIS, Random};
 
 use super::executors::LIMITS;
-use super::{Cluster, Node, Operator, ZONES};
+use super::{Cluster, Operator};
 use crate::workload::{self, APP};
 
 pub const BEARER: &str = "a key for the simulation";
@@ -16,7 +16,8 @@ pub const BEARER: &str = "a key for the simulation";
 impl Cluster {
     pub fn install_app(&mut self, random: &mut Random) {
         self.deploy();
-        let key = AppKey { label: "key".into(), hash: *blake3::hash(BEARER.as_bytes()).as_bytes(), made: GENESIS };
+        let key =
+            AppKey { label: "key".into(), hash: *blake3::hash(BEARER.as_bytes()).as_bytes(), made: GENESIS };
         self.edit(Edit::AddKey { app: APP.into(), key });
         self.scale(random);
     }
@@ -37,35 +38,34 @@ impl Cluster {
         self.edit(Edit::Scale { app: APP.into(), min: Some(min), max: Some(max), idle: Some(idle) });
     }
 
-    /// Nodes join in order, one at a time, so each one's id is known beforehand.
-    pub fn join_storage(&mut self) -> Option<()> {
-        let node = self.nodes.iter().position(|node| node.id.is_none())?;
-        self.nodes[node].id = Some(node as u32 + 1);
-        self.edit(Edit::Join(self.nodes[node].entry()));
-        self.start(node);
-        Some(())
+    /// Returns the node, which can be started once the controllers have let it in. A spare takes
+    /// ranges only when they find that the load calls for it.
+    pub fn join_storage(&mut self, spare: bool) -> Option<usize> {
+        let node = self.nodes.iter().position(|node| !node.invited)?;
+        self.nodes[node].invited = true;
+        self.edit(Edit::Join(map::Node { spare, draining: spare, ..self.nodes[node].entry() }));
+        Some(node)
     }
 
     pub fn toggle_draining(&mut self, index: usize) -> Option<()> {
-        let node = &mut self.nodes[index];
-        let id = node.id.filter(|_| node.disks.is_some())?;
-        node.draining = !node.draining;
-        let draining = node.draining;
-        self.edit(Edit::Drain { node: id, draining });
-        self.leave_room_for_copies();
+        let node = self.nodes[index].id.filter(|_| self.nodes[index].disks.is_some())?;
+        self.edit(Edit::Drain { node, draining: !self.map().nodes[&node].draining });
         Some(())
     }
 
-    /// Calls off all draining unless three storage nodes in two zones would be left.
+    /// Calls off all draining if, with nodes destroyed, it leaves no three in two zones.
     pub(super) fn leave_room_for_copies(&mut self) {
-        let takes_copies = |node: &&Node| node.id.is_some() && node.disks.is_some() && !node.draining && !node.destroyed;
-        let zones: Vec<usize> = self.nodes.iter().filter(takes_copies).map(|node| node.computer % ZONES).collect();
-        if zones.len() < 3 || BTreeSet::from_iter(zones).len() < 2 {
-            for index in 0..self.nodes.len() {
-                if let (Some(node), true) = (self.nodes[index].id, std::mem::take(&mut self.nodes[index].draining)) {
-                    self.edit(Edit::Drain { node, draining: false });
-                }
-            }
+        if self.unfinished_edit().is_some() || !self.nodes.iter().any(|node| node.destroyed) {
+            return;
+        }
+        let map = self.map();
+        let stores = self.nodes.iter().filter(|node| node.disks.is_some() && !node.destroyed);
+        let (draining, serving): (Vec<NodeId>, _) =
+            stores.filter_map(|node| node.id).partition(|node| map.nodes[node].draining);
+        if serving.len() < 3
+            || BTreeSet::from_iter(serving.iter().map(|node| &map.nodes[node].zone)).len() < 2
+        {
+            draining.into_iter().for_each(|node| self.edit(Edit::Drain { node, draining: false }));
         }
     }
 

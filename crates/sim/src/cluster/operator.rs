@@ -26,12 +26,17 @@ impl Machine for Operator {
     fn receive(&mut self, _: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
-                Ok(_) => {
+                Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
+                // A drain is rightly refused if it would leave too few nodes.
+                Err(Declined::Invalid(reason))
+                    if !matches!(self.edits[0], Edit::Drain { draining: true, .. }) =>
+                {
+                    io.halt(reason)
+                }
+                _ => {
                     self.edits.pop_front();
                     (self.done, self.due) = (id + 1, io.now());
                 }
-                Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
-                Err(Declined::Invalid(reason)) => io.halt(reason),
             },
             _ => {}
         }

@@ -36,7 +36,10 @@ impl Mix {
     }
 
     pub fn keys(&self) -> Vec<(Family, Text)> {
-        self.families.iter().flat_map(|&family| (0..self.ids).map(move |number| (family, id(number)))).collect()
+        self.families
+            .iter()
+            .flat_map(|&family| (0..self.ids).map(move |number| (family, id(number))))
+            .collect()
     }
 
     pub fn program(&self, request: usize, random: &mut Random) -> Program {

@@ -56,9 +56,13 @@ const PARALLEL: usize = 3;
 
 #[derive(Clone, Copy)]
 enum Action {
-    Begin { session: usize },
+    Begin {
+        session: usize,
+    },
     /// Does nothing if the request has been answered or sent again since.
-    Resend { send: usize },
+    Resend {
+        send: usize,
+    },
 }
 
 /// A request that its client is waiting on.
@@ -245,14 +249,25 @@ impl Workload {
         }
     }
 
-    fn send(&mut self, request: usize, session: Option<usize>, tokens: Vec<usize>, now: Duration, history: &mut History) {
+    fn send(
+        &mut self,
+        request: usize,
+        session: Option<usize>,
+        tokens: Vec<usize>,
+        now: Duration,
+        history: &mut History,
+    ) {
         let send = history.sends.len();
         let Request { program, key, .. } = &history.requests[request];
         self.calls.push(Call {
             send,
             function: format!("{:?}", program.function),
             arguments: serde_json::to_string(program).expect("programs serialize"),
-            session: tokens.iter().map(|&answer| self.token_texts[answer].as_str()).collect::<Vec<_>>().join(","),
+            session: tokens
+                .iter()
+                .map(|&answer| self.token_texts[answer].as_str())
+                .collect::<Vec<_>>()
+                .join(","),
             key: key.clone(),
             affinity: session.filter(|_| !self.random.one_in(3)).map(|session| format!("user-{session}")),
         });

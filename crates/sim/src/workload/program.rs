@@ -26,13 +26,27 @@ pub struct Program {
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "kind")]
 pub enum Step {
-    Read { family: Family, ids: Vec<Text>, part: Part },
+    Read {
+        family: Family,
+        ids: Vec<Text>,
+        part: Part,
+    },
     /// A value that it writes is the text `request.nonce.tag`.
-    Write { family: Family, ids: Vec<Text>, change: Change, tag: u32 },
+    Write {
+        family: Family,
+        ids: Vec<Text>,
+        change: Change,
+        tag: u32,
+    },
     /// All at once. If there are several, either none writes or they only add to counters.
-    Calls { calls: Vec<Call> },
+    Calls {
+        calls: Vec<Call>,
+    },
     /// Goes by the run's nonce, so that two attempts may write different keys, or one may throw.
-    Toss { even: Vec<Step>, odd: Vec<Step> },
+    Toss {
+        even: Vec<Step>,
+        odd: Vec<Step>,
+    },
     Throw,
 }
 
@@ -96,11 +110,23 @@ pub enum Change {
     Put,
     Delete,
     /// The run adds its nonce modulo 1000 to an amount.
-    Add { amount: i64 },
-    Raise { amount: i64 },
-    Insert { name: Text },
-    Remove { name: Text },
-    PutField { name: Text },
-    DeleteField { name: Text },
+    Add {
+        amount: i64,
+    },
+    Raise {
+        amount: i64,
+    },
+    Insert {
+        name: Text,
+    },
+    Remove {
+        name: Text,
+    },
+    PutField {
+        name: Text,
+    },
+    DeleteField {
+        name: Text,
+    },
     Append,
 }
