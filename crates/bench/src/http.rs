@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -221,13 +222,16 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<(Response, usize)>> {
     Ok(Some((response, length.ok_or_else(|| io::Error::other("an answer has no Content-Length"))?)))
 }
 
-#[allow(deprecated, reason = "this picks ring, the only provider built, which needs just a C compiler")]
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
 fn connector(target: &Target) -> Result<TlsConnector> {
     let path = target.ca.as_ref().context("https needs --ca, the authority's PEM file")?;
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_file_iter(path).with_context(|| format!("reading {path:?}"))? {
         roots.add(certificate?)?;
     }
-    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let config = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     Ok(Arc::new(config).into())
 }

@@ -51,17 +51,21 @@ pub fn ensure_loaded(args: &Args) -> Result<()> {
             bar.finish_and_clear();
             announce(args, &announcer(driver.index))?;
         }
-        for other in 0..driver.count {
-            while !has_announced(args, &announcer(other))? {
-                std::thread::sleep(Duration::from_millis(200));
-            }
-        }
+        (0..driver.count).try_for_each(|other| wait_for(args, &announcer(other)))?;
         eprintln!("{stage:?} loaded after {:.1} s", began.elapsed().as_secs_f64());
         if stage == Stage::Follows {
             std::thread::sleep(FOLLOW_TAKES_EFFECT);
         }
     }
-    announce(args, "loaded")
+    announce(args, "loaded")?;
+    wait_for(args, "loaded")
+}
+
+fn wait_for(args: &Args, announcer: &str) -> Result<()> {
+    while !has_announced(args, announcer)? {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
 }
 
 fn announce(args: &Args, announcer: &str) -> Result<()> {
