@@ -113,6 +113,11 @@ impl History {
         &self.requests[run.request].program
     }
 
+    /// The answer to the last request. Between rounds, and at the end, that is an audit.
+    pub fn audit(&self) -> Option<&Answer> {
+        self.answers.iter().rfind(|answer| answer.run.request + 1 == self.requests.len())
+    }
+
     pub fn overhear(&mut self, message: &Message) {
         match message {
             Message::Append(Append::Submit { attempt, .. }) => {

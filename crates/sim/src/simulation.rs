@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causal::Signer;
+use causal::{Signer, Time};
 use world::Random;
 
 use crate::cluster::{Cluster, Notice, SECRET};
@@ -69,9 +69,9 @@ impl Simulation {
         self.workload.stop();
 
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
-        self.await_until(healed + TO_CONVERGE, Self::audit)?;
+        self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
-        self.await_until(self.now() + TO_CONVERGE, |this| this.audit().and_then(|()| this.inspect()))
+        self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
     fn is_answered(&mut self) -> Result<(), String> {
@@ -85,25 +85,25 @@ impl Simulation {
     }
 
     /// A stranger, with no token, reads everything, and must see all that anyone has seen.
-    fn audit(&mut self) -> Result<(), String> {
-        if self.is_answered().is_ok() {
-            self.workload.audit(self.now(), &mut self.cluster.history.borrow_mut());
+    fn audit(&mut self) -> Result<Time, String> {
+        let began = self.now();
+        self.workload.audit(began, &mut self.cluster.history.borrow_mut());
+        while self.is_answered().is_err() && self.now() < began + TO_CONVERGE {
+            self.pass(LOOK_EVERY / 5);
         }
-        self.pass(LOOK_EVERY);
-        self.is_answered()?;
         let history = self.cluster.history.borrow();
+        let read = history.audit().ok_or("an audit has no answer")?.token.snapshot();
         let needed = history.answers.iter().map(|answer| answer.token.ceiling());
-        let needed = needed.chain(history.records.keys().map(|stamp| stamp.time())).max();
-        let read = history.answers.last().map(|audit| audit.token.snapshot());
-        if read >= needed {
-            Ok(())
+        let needed = needed.chain(history.records.keys().map(|stamp| stamp.time())).fold(read, Time::max);
+        if read == needed {
+            Ok(read)
         } else {
             Err(format!("a new session reads at {read:?}, below {needed:?}"))
         }
     }
 
     fn inspect(&mut self) -> Result<(), String> {
-        let snapshot = self.cluster.history.borrow().answers.last().ok_or("no audit")?.token.snapshot();
+        let snapshot = self.audit()?;
         self.cluster.inspect_replicas(&self.plan.habits.mix.keys(), snapshot)
     }
 

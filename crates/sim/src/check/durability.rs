@@ -18,7 +18,7 @@ pub fn check(model: &Model) -> Verdict {
             acknowledged.insert(*model.record_of.get(&answer.run).ok_or_else(lost)?);
         }
     }
-    let audit = history.answers.last().ok_or("nothing was answered")?;
+    let audit = history.audit().ok_or("there was no audit")?;
     match model.seen_by(audit.run)?.lacks(&acknowledged) {
         Some(record) => Err(format!("the last audit missed {}", model.describe(record))),
         None => Ok(()),
