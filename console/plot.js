@@ -17,10 +17,12 @@ export class Plot {
   add(value, note) {
     const samples = (this.#samples = [...this.#samples, value].slice(-KEPT));
     const top = Math.max(0, ...samples.filter(Number.isFinite));
+    // Until it is full, what there is takes up the whole width.
+    const stride = (KEPT - 1) / Math.max(samples.length - 1, 10);
     const step = (sample, index) => {
       if (!Number.isFinite(sample)) return "";
       const pen = Number.isFinite(samples[index - 1]) ? "L" : "M";
-      return `${pen}${KEPT - samples.length + index} ${1 - sample / (top || 1)}`;
+      return `${pen}${KEPT - 1 - (samples.length - 1 - index) * stride} ${1 - sample / (top || 1)}`;
     };
     this.card.querySelector("path").setAttribute("d", samples.map(step).join(""));
     this.card.querySelector("strong").textContent = Number.isFinite(value) ? this.format(value) : "–";

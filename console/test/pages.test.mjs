@@ -98,8 +98,9 @@ test("the console shows nodes, plots and state, and calls a function", () =>
     const { id } = JSON.parse(await page.textContent("#call output"));
 
     const load = spawn(program, ["bench", "--users", 100, "--rate", 200, "--seconds", 5, "--dir", dir], { stdio: "ignore" });
+    const loaded = once(load, "exit");
     await page.locator("#plots .card", { hasText: "Cache hits" }).getByText(/^[\d.]+%$/).waitFor();
-    await once(load, "exit");
+    await loaded;
 
     await page.selectOption("#state select", "posts");
     await page.click("#state .row button");
@@ -110,4 +111,5 @@ test("the console shows nodes, plots and state, and calls a function", () =>
 
     process.kill(JSON.parse(hence("status", "--json")).nodes.find((node) => node.id === "storage-6").pid, "SIGKILL");
     await page.locator(".node.down", { hasText: "storage-6" }).waitFor();
+    assert.equal(await page.locator(".node.down").count(), 1);
   }));

@@ -163,6 +163,9 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
         Err(_) => return Err(Problem::BadRequest("this is not HTTP/1.1")),
     };
     let target = head.path.unwrap_or_default();
+    // A client that takes this for a proxy sends the whole URL.
+    let after_scheme = target.strip_prefix("http://").or_else(|| target.strip_prefix("https://"));
+    let target = after_scheme.and_then(|rest| Some(&rest[rest.find('/')?..])).unwrap_or(target);
     request.method = head.method.unwrap_or_default();
     request.path = target.split_once('?').map_or(target, |(path, _)| path);
     let http_1_0 = head.version == Some(0);
@@ -238,7 +241,7 @@ mod tests {
     use super::*;
 
     const PLAIN: &[u8] = b"POST /a?b HTTP/1.1\r\nAuthorization: bearer k\r\nHence-Session: s\r\nhence-session: t\r\nContent-Length: 7\r\n\r\n[1,2,3]";
-    const CHUNKED: &[u8] = b"POST /a HTTP/1.1\r\nAuthorization: Bearer k\r\nHence-Session: s,t\r\nTransfer-Encoding: chunked\r\n\r\n3;x=y\r\n[1,\r\n4\r\n2,3]\r\n0\r\nTrailer: 1\r\n\r\n";
+    const CHUNKED: &[u8] = b"POST http://host/a HTTP/1.1\r\nAuthorization: Bearer k\r\nHence-Session: s,t\r\nTransfer-Encoding: chunked\r\n\r\n3;x=y\r\n[1,\r\n4\r\n2,3]\r\n0\r\nTrailer: 1\r\n\r\n";
 
     /// The first verdict on bytes that come `step` at a time.
     fn in_pieces(bytes: &[u8], step: usize) -> Option<Parsed<'_>> {

@@ -62,7 +62,10 @@ struct App {
 
 impl Status {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let report = Report::of(cluster)?;
+        let report = match Local::of(cluster) {
+            Ok(local) => Report::local(&local),
+            Err(_) => Report::from(&cluster.status()?),
+        };
         if self.json {
             print(serde_json::to_string(&report)?);
         } else {
@@ -148,13 +151,6 @@ impl From<&wire::map::Node> for Process {
 }
 
 impl Report {
-    pub fn of(cluster: &Cluster) -> Result<Report> {
-        Ok(match Local::of(cluster) {
-            Ok(local) => Report::local(&local),
-            Err(_) => Report::from(&cluster.status()?),
-        })
-    }
-
     /// On this machine the kernel knows who is alive sooner than controllers do, and without them.
     fn local(local: &Local) -> Report {
         let planned: Vec<_> = local.plan.nodes(&local.cluster.dir).collect();

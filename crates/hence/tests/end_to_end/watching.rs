@@ -24,6 +24,7 @@ fn a_node_has_metrics_and_health_for_all_and_a_console_for_its_operator() {
     });
     assert_eq!([get("/health/live", "").0, get("/health/ready", "").0], [200, 200]);
     assert_eq!(["", &client.key, key].map(|key| get("/api/status", key).0), [401, 401, 200]);
+    assert_eq!(cluster.nodes("gateway").len(), 1, "serving the console leaves a node in its cluster");
 
     cluster.nodes("controller").iter().for_each(|controller| controller.kill());
     eventually("the gateway says that it has no lease", || (get("/health/ready", "").0 == 503).then_some(()));
