@@ -105,7 +105,7 @@ pub struct Verification {
     pub allowed: Micros,
     /// When the last run that failed began, and what it printed.
     pub last_failure: Option<(Micros, String)>,
-    /// When the run that passed began.
+    /// When the run that passed ended.
     pub passed: Option<Micros>,
 }
 

@@ -209,7 +209,7 @@ pub fn verify(recording: &Recording, allowed: Micros, run: impl Fn() -> Result<S
     while verification.passed.is_none() && recording.now() < verification.healed + allowed + OVERTIME {
         let began = recording.now();
         match run() {
-            Ok(_) => verification.passed = Some(began),
+            Ok(_) => verification.passed = Some(recording.now()),
             Err(error) => {
                 verification.last_failure = Some((began, format!("{error:#}")));
                 sleep(Duration::from_millis(200));
