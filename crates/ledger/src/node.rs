@@ -125,6 +125,7 @@ impl LedgerNode {
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
         match message {
             Publish::Follow { ledger, stream, after, spans } => {
+                self.clock.hear(io.now(), after.unwrap_or_default());
                 let taken = self.with_seat(ledger, io, |seat, _| {
                     Ok(seat
                         .leader()

@@ -181,7 +181,8 @@ impl Recovery {
     }
 
     fn choose(&self, cx: &Context) -> Option<Trio> {
-        let available: Vec<NodeId> = self.answers.keys().copied().collect();
+        let available: Vec<NodeId> =
+            self.answers.keys().copied().filter(|&node| cx.peer(node).is_some()).collect();
         let slow =
             placement::slow(self.answers.iter().map(|(&node, answer)| (node, answer.standing.health.sync)));
         placement::choose(cx.map, cx.ledger, &available, |node| {

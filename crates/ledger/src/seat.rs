@@ -166,7 +166,7 @@ impl Seat {
             }
             Step::Probe => {
                 if !self.is_at_work() {
-                    cx.files.write_label()?;
+                    cx.files.write_label(cx.io)?;
                 }
                 cx.reply(peer, Step::Standing(self.standing(cx)));
             }
@@ -210,7 +210,7 @@ impl Seat {
         let released = standing.all_whole && self.is_in(standing.epoch);
         match &mut self.duty {
             Duty::Sealed(recovery) => recovery.answered(node, standing, cx.now()),
-            Duty::Leading(leader) => leader.balancer.answered(node, cx.now()),
+            Duty::Leading(leader) => leader.balancer.answered(node, standing.health, cx.now()),
             Duty::Aside { .. } if released && cx.now().since(self.since) >= cx.tuning.linger => {
                 self.replica.discard(cx.files);
             }

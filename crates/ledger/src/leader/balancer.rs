@@ -27,7 +27,8 @@ struct Trial {
     trio: Trio,
     newcomer: NodeId,
     deadline: Moment,
-    passed: bool,
+    /// How quickly it says that it syncs, if it answered in time.
+    sync: Option<Duration>,
 }
 
 impl Balancer {
@@ -35,9 +36,11 @@ impl Balancer {
         Balancer { next_look: cx.now() + cx.tuning.calm, trial: None, shunned: BTreeMap::new() }
     }
 
-    pub fn answered(&mut self, node: NodeId, now: Moment) {
-        if let Some(trial) = &mut self.trial {
-            trial.passed |= node == trial.newcomer && now <= trial.deadline;
+    pub fn answered(&mut self, node: NodeId, health: Health, now: Moment) {
+        if let Some(trial) =
+            self.trial.as_mut().filter(|trial| node == trial.newcomer && now <= trial.deadline)
+        {
+            trial.sync = Some(health.sync);
         }
     }
 
@@ -50,8 +53,12 @@ impl Balancer {
         cx: &mut Context,
     ) -> Option<Trio> {
         let now = cx.now();
-        if let Some(trial) = self.trial.take_if(|trial| trial.passed || now > trial.deadline) {
-            if trial.passed {
+        let syncs = health.iter().map(|(&node, health)| (node, health.sync));
+        if let Some(trial) = self.trial.take_if(|trial| trial.sync.is_some() || now > trial.deadline) {
+            let is_slow = |sync| {
+                placement::slow(syncs.clone().chain([(trial.newcomer, sync)])).contains(&trial.newcomer)
+            };
+            if trial.sync.is_some_and(|sync| !is_slow(sync)) {
                 return Some(trial.trio);
             }
             self.shunned.insert(trial.newcomer, now + SHUN);
@@ -62,7 +69,7 @@ impl Balancer {
         self.next_look = now + TURN / 2;
         self.shunned.retain(|_, until| now < *until);
 
-        let slow = placement::slow(health.iter().map(|(&node, health)| (node, health.sync)));
+        let slow = placement::slow(syncs);
         let turn = cx.time().as_millis() / TURN.as_millis() as u64 % cx.map.ledgers.len() as u64;
         let its_turn = turn == u64::from(cx.ledger) && health.values().all(|health| health.whole);
         if slow.is_empty() && !its_turn {
@@ -76,7 +83,7 @@ impl Balancer {
         cx.send(newcomer, Step::Probe);
         // Where a member is slow so are commits, and they say nothing of what to expect.
         let allowance = placement::SLOW_SYNC * 3 + if slow.is_empty() { 3 * round } else { Duration::ZERO };
-        self.trial = Some(Trial { trio, newcomer, deadline: now + allowance, passed: false });
+        self.trial = Some(Trial { trio, newcomer, deadline: now + allowance, sync: None });
         None
     }
 }

@@ -1,9 +1,10 @@
 //! The leader's end of each follower's stream.
 //!
 //! A stream is only a position in the log. A follower that is slow or far behind costs no memory
-//! here: it is served from disk, a message a turn, as it makes room in its window.
+//! here: it is served from disk as it makes room in its window. Streams queue for their turns, and
+//! only so much is done between commits, however many followers want however much.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -19,28 +20,37 @@ use crate::replica::Replica;
 #[derive(Default)]
 pub struct Publisher {
     streams: BTreeMap<Peer, Stream>,
-    /// The closed time when every stream was last sent something.
-    published: Time,
+    /// The streams that are owed a message, each once.
+    queue: VecDeque<Peer>,
+    closed: Time,
     /// When to tell followers that this leader is alive, should closing have stalled.
     next_reassurance: Moment,
-    /// Some stream may have more to be sent without waiting for the next tick.
-    catching_up: bool,
 }
 
+#[derive(Default)]
 struct Stream {
     id: u64,
     spans: Vec<Span>,
     sent: Time,
+    queued: bool,
     /// Each message that the follower has not taken yet: its `through` and its weight.
     untaken: VecDeque<(Time, usize)>,
     untaken_bytes: usize,
 }
 
+/// What was last read from the log. Most streams are at the same place, and share it.
+#[derive(Default)]
+struct Reading {
+    stretch: Stretch,
+    entries: Vec<Arc<Entry>>,
+    bytes: usize,
+}
+
 impl Publisher {
     pub fn follow(&mut self, peer: Peer, id: u64, after: Time, spans: Vec<Span>) {
-        self.streams
-            .insert(peer, Stream { id, spans, sent: after, untaken: VecDeque::new(), untaken_bytes: 0 });
-        self.catching_up = true;
+        let stream = self.streams.entry(peer).or_default();
+        *stream = Stream { id, spans, sent: after, queued: stream.queued, ..Stream::default() };
+        stream.enqueue(peer, &mut self.queue);
     }
 
     pub fn taken(&mut self, peer: Peer, id: u64, through: Time) {
@@ -48,7 +58,9 @@ impl Publisher {
         while let Some((_, bytes)) = stream.untaken.pop_front_if(|(sent, _)| *sent <= through) {
             stream.untaken_bytes -= bytes;
         }
-        self.catching_up |= stream.sent < self.published;
+        if stream.sent < self.closed {
+            stream.enqueue(peer, &mut self.queue);
+        }
     }
 
     pub fn lost(&mut self, peer: Peer) {
@@ -60,30 +72,18 @@ impl Publisher {
     }
 
     pub fn poll(&mut self, closed: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<Moment> {
-        let now = cx.now();
-        let tick = closed > self.published || now >= self.next_reassurance;
-        if tick {
-            (self.published, self.next_reassurance) = (closed, now + 2 * cx.map.settings.tick);
+        let (now, ledger) = (cx.now(), cx.ledger);
+        if closed > self.closed || now >= self.next_reassurance {
+            (self.closed, self.next_reassurance) = (closed, now + 2 * cx.map.settings.tick);
+            self.streams.iter_mut().for_each(|(&peer, stream)| stream.enqueue(peer, &mut self.queue));
         }
-        if tick || self.catching_up {
-            self.catching_up = self.publish(closed, tick, replica, cx)?;
-        }
-        Ok(if self.catching_up { now } else { self.next_reassurance })
-    }
 
-    /// Sends each stream what it has room for; on a tick, even if that is nothing. Returns whether
-    /// any could be sent more at once.
-    fn publish(
-        &mut self,
-        closed: Time,
-        tick: bool,
-        replica: &mut Replica,
-        cx: &mut Context,
-    ) -> io::Result<bool> {
-        let (ledger, mut more, mut trimmed) = (cx.ledger, false, Vec::new());
-        // Most streams are at the same place, and share one read.
-        let mut reads = BTreeMap::new();
-        for (&peer, stream) in &mut self.streams {
+        let (mut reading, mut work) = (Reading::default(), 0);
+        while work < cx.tuning.batch_bytes
+            && let Some(peer) = self.queue.pop_front()
+        {
+            let Some(stream) = self.streams.get_mut(&peer) else { continue };
+            stream.queued = false;
             if cx.io.backlog(peer) > WINDOW_BYTES {
                 continue;
             }
@@ -91,30 +91,25 @@ impl Publisher {
             if stream.spans.is_empty() {
                 stream.sent = after.max(closed);
             } else if after < closed && stream.untaken_bytes < WINDOW_BYTES {
-                let (entries, through) = match reads.entry(after) {
-                    btree_map::Entry::Occupied(read) => read.into_mut(),
-                    btree_map::Entry::Vacant(read) => {
-                        let stretch = Stretch { after, through: closed };
-                        read.insert(replica.log.read(stretch, cx.tuning.batch_bytes, cx.files)?)
-                    }
-                };
+                if reading.stretch.is_empty() || reading.stretch.after != after {
+                    reading = Reading::of(Stretch { after, through: closed }, replica, cx)?;
+                }
                 // A gap above the horizon is still being copied, and is worth waiting for.
-                if *through == after && after < replica.marks().horizon.trimmed {
+                if reading.stretch.is_empty() && after < replica.marks().horizon.trimmed {
                     cx.io.send(peer, Publish::Trimmed { ledger, stream: stream.id }.into());
-                    trimmed.push(peer);
+                    self.lost(peer);
                     continue;
                 }
-                records = stream.take(entries, *through);
-                more |= after < *through && *through < closed;
+                (records, work) = (stream.take(&reading), work + reading.bytes);
+                if after < stream.sent && stream.sent < closed {
+                    stream.enqueue(peer, &mut self.queue);
+                }
             }
-            if tick || stream.sent > after {
-                let message =
-                    Publish::Records { ledger, stream: stream.id, after, through: stream.sent, records };
-                cx.io.send(peer, message.into());
-            }
+            let message =
+                Publish::Records { ledger, stream: stream.id, after, through: stream.sent, records };
+            cx.io.send(peer, message.into());
         }
-        trimmed.into_iter().for_each(|peer| self.lost(peer));
-        Ok(more)
+        Ok(if self.queue.is_empty() { self.next_reassurance } else { now })
     }
 
     pub fn resign(self, cx: &mut Context) {
@@ -124,27 +119,45 @@ impl Publisher {
     }
 }
 
+impl Reading {
+    fn of(wanted: Stretch, replica: &mut Replica, cx: &mut Context) -> io::Result<Reading> {
+        let (entries, through) = replica.log.read(wanted, cx.tuning.batch_bytes, cx.files)?;
+        let bytes = entries.iter().map(|entry| entry.weight()).sum();
+        Ok(Reading { stretch: Stretch { through, ..wanted }, entries, bytes })
+    }
+}
+
 impl Stream {
-    /// Moves past `entries`, and returns the parts that the follower wants.
-    fn take(&mut self, entries: &[Arc<Entry>], through: Time) -> Vec<Arc<Record>> {
-        let records: Vec<_> = entries.iter().filter_map(|entry| self.part_of(&entry.record)).collect();
+    fn enqueue(&mut self, peer: Peer, queue: &mut VecDeque<Peer>) {
+        if !std::mem::replace(&mut self.queued, true) {
+            queue.push_back(peer);
+        }
+    }
+
+    /// Moves past what was read, and returns the parts that the follower wants.
+    fn take(&mut self, reading: &Reading) -> Vec<Arc<Record>> {
+        let records: Vec<_> =
+            reading.entries.iter().filter_map(|entry| self.part_of(&entry.record)).collect();
+        self.sent = reading.stretch.through;
         let bytes = records.iter().map(|record| record.weight()).sum();
         if bytes > 0 {
-            self.untaken.push_back((through, bytes));
+            self.untaken.push_back((self.sent, bytes));
             self.untaken_bytes += bytes;
         }
-        self.sent = through;
         records
     }
 
     fn part_of(&self, record: &Arc<Record>) -> Option<Arc<Record>> {
-        if self.spans == [Span::ALL] {
-            return (!record.writes.is_empty()).then(|| record.clone());
-        }
-        let wanted = |place: Place| {
+        let wanted = |id: &str| {
+            let place = Place::of(id);
             let index = self.spans.partition_point(|span| span.last < place);
             self.spans.get(index).is_some_and(|span| span.contains(place))
         };
-        record.filtered(|_, id| wanted(Place::of(id))).map(Arc::new)
+        // Most records touch one id, and are wanted whole or not at all: those need no copy.
+        if self.spans == [Span::ALL] || record.writes.iter().flat_map(|write| &write.ids).all(|id| wanted(id))
+        {
+            return (!record.writes.is_empty()).then(|| record.clone());
+        }
+        record.filtered(|_, id| wanted(id)).map(Arc::new)
     }
 }

@@ -119,11 +119,9 @@ impl Client {
             Verdict::Earlier { token, .. } => *token.references().last().expect("its own record"),
             Verdict::Behind(token) => {
                 self.token.join(&token);
-                return drop(self.pending.entry(key).and_modify(|due| *due = io.now()));
+                return self.send_again(key, io.now());
             }
-            Verdict::NotNow => {
-                return drop(self.pending.entry(key).and_modify(|due| *due = io.now() + millis(10)));
-            }
+            Verdict::NotNow => return self.send_again(key, io.now() + millis(10)),
             other => panic!("request {key} got {other:?}"),
         };
         self.history.borrow_mut().acknowledge(key, stamp);
@@ -137,6 +135,10 @@ impl Client {
         self.fetching.insert(stamp, key);
         let (_, address) = nodes[io.random() as usize % nodes.len()];
         io.send(Peer::At(address), Append::Fetch(stamp).into());
+    }
+
+    fn send_again(&mut self, key: u64, when: Moment) {
+        self.pending.entry(key).and_modify(|due| *due = when);
     }
 
     fn begin_request(&mut self, io: &mut dyn Io) {

@@ -91,10 +91,8 @@ fn even_the_median_wall_clock_may_jump() {
         script.world.set_wall_error(controller, error);
         script.wait(seconds(2));
         (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
-        if error > 0 {
-            let now = script.wall();
-            stamp_of(dated(&mut script, 50, now));
-        }
+        let now = script.wall();
+        stamp_of(dated(&mut script, 50, now));
         assert_eq!(script.epoch().number, 1);
     }
 }
