@@ -36,7 +36,7 @@ pub enum Chore {
         bytes: Arc<Vec<u8>>,
     },
     /// Makes a file whose blocks have all been written before, out of `reuse` if there is one.
-    /// Syncing a write to such a file touches no metadata, and takes a sixth of the CPU.
+    /// Syncing a write to such a file need not wait for the file system to record new blocks.
     Prepare {
         name: String,
         length: u64,

@@ -29,8 +29,9 @@ pub struct Log {
     /// By the end of their stretch. They never overlap.
     extents: BTreeMap<Time, Extent>,
     segments: Segments,
-    /// Every entry after `recent_after`. That is all the unsaved ones, and some more.
-    recent: VecDeque<Arc<Entry>>,
+    /// Every entry after `recent_after`. That is all the unsaved ones, and some more. Their times
+    /// are kept beside them, as searching through the pointers was the top cost outside the kernel.
+    recent: VecDeque<(Time, Arc<Entry>)>,
     recent_after: Time,
     recent_bytes: usize,
     /// Known to have no gap above the horizon.
@@ -103,11 +104,11 @@ impl Log {
         }
 
         self.recent_bytes += batch.entries.iter().map(|entry| entry.weight()).sum::<usize>();
-        self.recent.extend(batch.entries.iter().cloned());
+        self.recent.extend(batch.entries.iter().map(|entry| (entry.time(), entry.clone())));
         while self.recent_bytes > recent_limit
-            && let Some(oldest) = self.recent.pop_front_if(|entry| entry.time() <= self.marks.saved)
+            && let Some((time, oldest)) = self.recent.pop_front_if(|(time, _)| *time <= self.marks.saved)
         {
-            (self.recent_after, self.recent_bytes) = (oldest.time(), self.recent_bytes - oldest.weight());
+            (self.recent_after, self.recent_bytes) = (time, self.recent_bytes - oldest.weight());
         }
     }
 
@@ -117,7 +118,7 @@ impl Log {
             extent.stretch.through = last;
             self.extents.insert(last, extent);
         }
-        while let Some(void) = self.recent.pop_back_if(|entry| entry.time() > last) {
+        while let Some((_, void)) = self.recent.pop_back_if(|(time, _)| *time > last) {
             self.recent_bytes -= void.weight();
         }
         self.recent_after = self.recent_after.min(last);
@@ -167,7 +168,7 @@ impl Log {
     }
 
     fn recent_from(&self, after: Time) -> impl Iterator<Item = &Arc<Entry>> {
-        self.recent.range(self.recent.partition_point(|entry| entry.time() <= after)..)
+        self.recent.range(self.recent.partition_point(|(time, _)| *time <= after)..).map(|(_, entry)| entry)
     }
 
     /// Reads the start of `stretch`, as far as a gap or about `limit` bytes. Returns the entries
