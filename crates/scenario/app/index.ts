@@ -11,14 +11,15 @@ const LINKS = 10;
 /** Made on the first call, so it tells one executor process from all others. */
 let executor: string | undefined;
 
-export const touch = mutation(async (ctx, { id, member }: { id: string; member: string }) => {
-  text.put(ctx, id, "x".repeat(198));
-  total.add(ctx, id, 1);
-  members.add(ctx, id, member);
+export const touch = mutation(async (ctx, { id }: { id: string }) => {
+  text.put(ctx, `${id}/register`, "x".repeat(198));
+  total.add(ctx, `${id}/counter`, 1);
+  members.add(ctx, `${id}/set`, ctx.uuid());
+  members.add(ctx, `${id}/contested`, "m");
   return (executor ??= ctx.uuid());
 });
 
-export const touches = query(async (ctx, { id }: { id: string }) => total.get(ctx, id));
+export const touches = query(async (ctx, { id }: { id: string }) => total.get(ctx, `${id}/counter`));
 
 // A chain is ten counters, each visited by a function on another executor. `raise` adds one to all
 // of them, so in any whole snapshot they are equal.

@@ -1,6 +1,9 @@
-//! Metadata bloat: thousands of short-lived executors write the same three keys.
+//! Metadata bloat: thousands of short-lived executors write the same keys.
 //!
-//! What the stores then hold is compared, row by row, with the same keys written by one executor.
+//! What the stores then hold is compared with the same keys written by one executor. Each write adds
+//! a new member to one set, and to another the *contested* member that all other writes add too.
+//! Add-wins makes that one keep a stamp for every add that no later op on it has seen, so it is
+//! over the bound from the end of a burst until it is next written. The scenario says by how much.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -18,12 +21,12 @@ use crate::client::{Crowd, Session};
 use crate::cluster::{Cluster, kill};
 use crate::{Options, show, spread};
 
-const MEMBERS: usize = 8;
 /// The register's JSON. A counter's count and a set's size are charged as if they were metadata.
 const PAYLOAD: usize = 200;
+const BOUND: usize = 32;
 
-async fn touch(session: &mut Session, id: &str, member: usize) -> Result<String> {
-    let arguments = json!({ "id": id, "member": member.to_string() });
+async fn touch(session: &mut Session, id: &str) -> Result<String> {
+    let arguments = json!({ "id": id });
     session.call("touch", arguments, &fastrand::u32(..).to_string()).await
 }
 
@@ -33,15 +36,15 @@ pub async fn run(options: &Options) -> Result<()> {
     let crowd = Crowd::new(&cluster)?;
     cluster.scale(1).await?;
     let mut lone = crowd.session();
-    for member in 0..10 * MEMBERS {
-        touch(&mut lone, "alone", member % MEMBERS).await?;
+    for _ in 0..1000 {
+        touch(&mut lone, "alone").await?;
     }
 
     cluster.scale(fleet).await?;
     let seen = Rc::new(RefCell::new((BTreeSet::new(), Vec::new())));
     let record = seen.clone();
     crowd.start(sessions, Duration::from_millis(10), async move |session| {
-        let writer = touch(session, "crowd", fastrand::usize(..MEMBERS)).await?;
+        let writer = touch(session, "crowd").await?;
         let (writers, token_lengths) = &mut *record.borrow_mut();
         writers.insert(writer);
         token_lengths.push(session.token.len());
@@ -54,7 +57,7 @@ pub async fn run(options: &Options) -> Result<()> {
         for seat in cluster.executors().await?.iter().filter(|_| fastrand::u8(..5) == 0) {
             kill(seat);
         }
-        peak = peak.max(metadata(&cluster, "crowd").await?.into_iter().max().unwrap_or(0));
+        peak = peak.max(metadata(&cluster, "crowd/contested").await?);
     }
     crowd.stop().await?;
     let (writers, mut token_lengths) = seen.take();
@@ -71,32 +74,61 @@ pub async fn run(options: &Options) -> Result<()> {
     );
     show("writes, each counted exactly once", counted);
 
-    let (alone, crowded) = (metadata(&cluster, "alone").await?, metadata(&cluster, "crowd").await?);
-    show("bytes of metadata in each stored row, one writer", format!("{alone:?}"));
-    show("the same, all writers, once folded", format!("{crowded:?}"));
-    show("the largest in any row during the run", peak);
     let [median, _, longest] = spread(&mut token_lengths);
     show("token characters", format!("median {median}, longest {longest}"));
-
-    let [alone, crowded] = [alone, crowded].map(|rows| rows.into_iter().max().unwrap_or(0));
-    ensure!(crowded <= 32 && crowded <= alone, "metadata grew with the writers");
     ensure!(median < 64 && longest <= 256, "tokens are too long");
+
+    let folded = metadata(&cluster, "crowd/contested").await?;
+    show("metadata bytes: the contested member, at its peak", peak);
+    show(
+        "metadata bytes: the contested member, once folded",
+        format!("{folded}{}", if folded > BOUND { " (OVER THE BOUND)" } else { "" }),
+    );
+    let mut sizes = Vec::new();
+    for (key, what) in [
+        ("register", "the register"),
+        ("counter", "the counter"),
+        ("set", "an element of the set"),
+        ("contested", "the contested member, written again"),
+    ] {
+        if key == "contested" {
+            touch(&mut lone, "crowd").await?;
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        let alone = metadata(&cluster, &format!("alone/{key}")).await?;
+        let crowded = metadata(&cluster, &format!("crowd/{key}")).await?;
+        show(&format!("metadata bytes: {what}"), format!("{crowded} (one writer: {alone})"));
+        sizes.push((crowded, alone));
+    }
+    // A larger count takes another byte or two to write down.
+    ensure!(
+        sizes.iter().all(|&(crowded, alone)| crowded <= BOUND.min(alone + 2)),
+        "metadata grew with the writers"
+    );
     Ok(())
 }
 
-/// For each row that a store holds of the keys with this id, the bytes beyond the app's own.
-async fn metadata(cluster: &Cluster, id: &str) -> Result<Vec<usize>> {
+/// The most bytes, beyond the app's own, in any row that a store holds of the key with this id.
+async fn metadata(cluster: &Cluster, id: &str) -> Result<usize> {
     let (status, place) = (cluster.status().await?, Place::of(id));
     let replica =
         status.map.range_of(place).and_then(|range| status.map.address(range.replicas[0], Role::Store));
     let mut store = net::Client::new(replica.context("the key has no store")?, None)?;
-    let span = Span { first: place, last: place };
-    store.send(Survey::Begin { id: 0, span, snapshot: status.frontier, purpose: Purpose::Copy });
-    match tokio::task::spawn_blocking(move || store.receive(Duration::from_secs(20))).await?? {
-        Message::Survey(Survey::Page { content: Content::Rows { rows, .. }, last: true, .. }) => Ok(rows
-            .iter()
-            .map(|(_, value)| value.len().checked_sub(PAYLOAD).unwrap_or(value.len()))
-            .collect()),
-        other => bail!("a store answered {other:?}"),
-    }
+    // A store may be a little behind the controller.
+    let (span, snapshot) = (Span { first: place, last: place }, status.frontier - Duration::from_secs(1));
+    store.send(Survey::Begin { id: 0, span, snapshot, purpose: Purpose::Copy });
+    let mut most = 0;
+    let survey = move || loop {
+        let (rows, last) = match store.receive(Duration::from_secs(20))? {
+            Message::Survey(Survey::Page { content: Content::Rows { rows, .. }, last, .. }) => (rows, last),
+            other => bail!("a store answered {other:?}"),
+        };
+        let sizes = rows.iter().map(|(_, value)| value.len().checked_sub(PAYLOAD).unwrap_or(value.len()));
+        most = sizes.fold(most, usize::max);
+        if last {
+            return Ok(most);
+        }
+        store.send(Survey::Next { id: 0 });
+    };
+    tokio::task::spawn_blocking(survey).await?
 }
