@@ -25,8 +25,9 @@ everyday use. The price is that every start replays logs.
 ## Finding a cluster on many machines
 
 The folder names etcd, not the controllers, since controllers are replaced. But `status` matters most when
-etcd is down, so each copy of the folder remembers where the controllers last were and asks them first; and a
-node remembers its own id, so that it can restart without etcd.
+etcd is down, so each copy of the folder remembers where the controllers last were and asks them first. The first
+version noted them only when a node joined. The end-to-end test then failed to restart the founding machine
+without etcd: when it joined it had been the only controller. Nodes now look again, less and less often.
 
 The first controller to find no map makes one, so that machines can start in any order with one script. That
 would be dangerous if etcd lost its data: an empty map over full disks. So a controller whose folder shows that

@@ -90,6 +90,9 @@ impl Executor {
 
     fn finish_job(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get(&id) else { return };
+        if let (true, Outcome::Threw(message)) = (job.is_request(), &outcome) {
+            (self.work.log)(&job.root.function, "error", message);
+        }
         let declared =
             job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(&job.root.function));
         if job.is_request() && declared.is_some_and(|function| function.mutation) {

@@ -97,6 +97,8 @@ impl From<&admin::Status> for Report {
                 ..Process::from(node)
             });
         }
+        // Nodes are numbered as they happen to join. This puts storage-9 before storage-10.
+        nodes.sort_by_key(|node| (node.roles.clone(), node.id.len(), node.id.clone()));
         for executor in status.executors.iter().filter(|executor| executor.seat.pid.is_some()) {
             let agent_is_up =
                 |its: &admin::RoleStatus| (its.node, its.role, its.up) == (executor.agent, Role::Agent, true);

@@ -6,78 +6,84 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use follow::Identity;
 use serde::{Deserialize, Serialize};
-use wire::Address;
-use wire::map::{Map, Node, NodeId, Role};
+use wire::map::{Map, Node, Role};
 use wire::message::admin::{Declined, Edit};
 
 use crate::cluster::{Cluster, controllers_in, node_named, read_json, write_json};
 
-/// Kept in a node's folder, so that it can start again while the registry is down.
-#[derive(Serialize, Deserialize)]
-struct Enrolment {
-    cluster: String,
-    id: NodeId,
-    node: Node,
-    controllers: Vec<Address>,
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const RAREST_REFRESH: Duration = Duration::from_secs(600);
+
+/// Says whose data a folder holds.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Owner {
+    name: String,
+    checksum: String,
+}
+
+impl Owner {
+    fn of(node: &Node, map: &Map) -> Owner {
+        let cluster = blake3::Hash::from(blake3::derive_key("hence cluster fingerprint", &map.secret));
+        Owner::named(format!("{} of {cluster}", node.name))
+    }
+
+    fn named(name: String) -> Owner {
+        Owner { checksum: blake3::hash(name.as_bytes()).to_string(), name }
+    }
 }
 
 /// Waits for as long as it takes: machines may be started in any order.
 pub fn enrol(cluster: &Cluster, node: &Node) -> Result<Identity> {
-    let (path, pid) = (Path::new(&node.dir).join("node.json"), std::process::id());
-    // One that is damaged costs only the shortcut.
-    let before = read_json::<Enrolment>(&path).ok().flatten();
-    if let Some(before) = &before {
-        let advice = "give it its own folder";
-        ensure!(
-            before.cluster == cluster.description.name,
-            "{} holds another cluster's data; {advice}",
-            node.dir
-        );
-        ensure!(
-            before.node.name == node.name,
-            "{} holds the data of {}; {advice}",
-            node.dir,
-            before.node.name
-        );
-    }
-
+    let path = Path::new(&node.dir).join("owner.json");
+    // If it is damaged, the roles still check their own disks.
+    let owner =
+        read_json::<Owner>(&path).ok().flatten().filter(|owner| *owner == Owner::named(owner.name.clone()));
     let mut pause = Duration::from_millis(50);
-    loop {
-        // A cluster that once had a map and now has none must not be given a new one.
-        match enter(cluster, node, before.is_none() && cluster.controllers().is_empty()) {
-            Ok(map) => {
-                let (id, controllers) = (node_named(&map, &node.name)?, controllers_in(&map));
-                let identity = Identity { node: id, pid, controllers: controllers.clone() };
-                let name = cluster.description.name.clone();
-                write_json(&path, &Enrolment { cluster: name, id, node: node.clone(), controllers })?;
-                cluster.remember_controllers(&map);
-                return Ok(identity);
-            }
+    let map = loop {
+        match enter(cluster, node, owner.as_ref()) {
+            Ok(map) => break map,
             Err(error) if matches!(error.downcast_ref(), Some(Declined::Invalid(_))) => return Err(error),
-            Err(error) => match &before {
-                Some(before) if before.node == *node => {
-                    tracing::warn!("starting as before, without the registry: {error:#}");
-                    return Ok(Identity { node: before.id, pid, controllers: before.controllers.clone() });
-                }
-                _ => tracing::warn!("waiting to join: {error:#}"),
-            },
+            Err(error) => tracing::warn!("waiting to join: {error:#}"),
         }
         std::thread::sleep(pause.mul_f32(0.5 + f32::from(crate::random::<1>()[0]) / 256.0));
-        pause = (2 * pause).min(Duration::from_secs(1));
+        pause = (2 * pause).min(LONGEST_PAUSE);
+    };
+    write_json(&path, &Owner::of(node, &map))?;
+    if cluster.description.local.is_none() {
+        cluster.remember_controllers(&map);
+        let cluster = Cluster::open(&cluster.dir)?;
+        std::thread::spawn(move || keep_track_of_controllers(&cluster));
     }
+    Ok(Identity {
+        node: node_named(&map, &node.name)?,
+        pid: std::process::id(),
+        controllers: controllers_in(&map),
+    })
 }
 
 /// A map that has the node as it now is.
-fn enter(cluster: &Cluster, node: &Node, may_found: bool) -> Result<Map> {
-    let registry = cluster.registry()?;
-    let is_controller = node.roles.contains_key(&Role::Controller);
-    let Some(mut map) = registry.read().context("the registry does not answer")? else {
-        ensure!(is_controller, "the registry has no map; start a controller, which makes it");
-        ensure!(may_found, "the registry has lost this cluster's map; restore etcd from a snapshot");
-        let map = cluster.first_map(vec![node.clone()])?;
-        ensure!(registry.create(&map)?, "another controller made the map first");
-        return Ok(map);
+fn enter(cluster: &Cluster, node: &Node, owner: Option<&Owner>) -> Result<Map> {
+    let (registry, is_controller) = (cluster.registry()?, node.roles.contains_key(&Role::Controller));
+    let mut map = match registry.read() {
+        Ok(Some(map)) => map,
+        Ok(None) => {
+            ensure!(
+                owner.is_none(),
+                "the registry has lost this cluster's map; restore etcd from a snapshot"
+            );
+            ensure!(is_controller, "the registry has no map; start a controller, which makes it");
+            let map = cluster.first_map(vec![node.clone()])?;
+            ensure!(registry.create(&map)?, "another controller made the map first");
+            return Ok(map);
+        }
+        Err(error) => Map::clone(&cluster.status().ok().context(error)?.map),
     };
+    if owner.is_some_and(|owner| *owner != Owner::of(node, &map)) {
+        let why =
+            format!("{} holds the data of another node or cluster; give this one its own folder", node.dir);
+        return Err(Declined::Invalid(why).into());
+    }
+
     // Whether it is drained is the cluster's to say, and outlasts a restart.
     let listed = map.nodes.values().find(|listed| listed.name == node.name);
     let Node { draining, spare, .. } = *listed.unwrap_or(node);
@@ -92,4 +98,17 @@ fn enter(cluster: &Cluster, node: &Node, may_found: bool) -> Result<Map> {
         return Ok(map);
     }
     Ok(Map::clone(&*cluster.edit(Edit::Join(node))?))
+}
+
+/// So that the node can start again while the registry is down. Controllers mostly join while a
+/// cluster is new, so it looks less and less often.
+fn keep_track_of_controllers(cluster: &Cluster) -> ! {
+    let mut pause = LONGEST_PAUSE;
+    loop {
+        std::thread::sleep(pause);
+        if let Ok(Ok(Some(map))) = cluster.registry().map(|registry| registry.read()) {
+            cluster.remember_controllers(&map);
+            pause = (2 * pause).min(RAREST_REFRESH);
+        }
+    }
 }

@@ -81,9 +81,15 @@ impl Executor {
     }
 }
 
+/// Drops the line rather than wait: a frozen agent must not freeze its executors.
 fn tell_agent(line: &str) {
-    // An agent that has gone is noticed by the closing of standard input.
-    let _ = writeln!(std::io::stdout(), "{line}");
+    let mut output = libc::pollfd { fd: libc::STDOUT_FILENO, events: libc::POLLOUT, revents: 0 };
+    // SAFETY: `output` is one valid entry.
+    if unsafe { libc::poll(&mut output, 1, 0) } == 1 {
+        let line = format!("{}\n", &line[..line.floor_char_boundary(libc::PIPE_BUF - 1)]);
+        // An agent that has gone is noticed by the closing of standard input.
+        let _ = std::io::stdout().write_all(line.as_bytes());
+    }
 }
 
 /// An executor that drains once it is dismissed, and then stops its driver.

@@ -130,10 +130,7 @@ fn the_tutorial_is_true() {
             } else {
                 succeeds(&mut command)
             };
-            assert!(
-                printed.starts_with(expected.trim_end().trim_end_matches(" ...")),
-                "{line} printed {printed}"
-            );
+            assert!(printed == expected.trim_end(), "{line} printed {printed}");
         }
     }
 }

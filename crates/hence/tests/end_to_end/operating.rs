@@ -132,14 +132,12 @@ fn executors_follow_their_bounds() {
 
 #[test]
 fn storage_grows_and_shrinks() {
-    let (cluster, mut client) = Cluster::serving();
+    // A store that gives up a range outstays the history.
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --request-limit-s 4 --history-s 5");
     add_everywhere(&mut client);
-    let first_three = cluster.nodes("store");
     cluster.run("storage add 3");
     add_everywhere(&mut client);
-    for node in &first_three {
-        cluster.run(&format!("storage drain {}", node.id));
-    }
+    cluster.run("storage drain storage-1 storage-2 storage-3");
     assert_eq!(cluster.nodes("store").len(), 3);
     assert_everywhere(&mut client, 2);
     cluster.wait_until_whole();
