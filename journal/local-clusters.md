@@ -43,3 +43,20 @@ narrows the window to a freeze in between; it does not close it.
 A certificate for each node would need a signing service or a manual step for each machine, and would buy
 nothing yet: every member may say anything to every other. The cost is that one machine cannot be expelled
 without new credentials for all.
+
+## Huge pages and idle executors
+
+An idle executor may take 15 MB (proportional set size). Thirty of them, after a few seconds of light load:
+
+| | Least | Median | Most |
+|---|---|---|---|
+| mimalloc's default, which asks for huge pages | 12.6 MB | 15.2 MB | 17.6 MB |
+| No huge pages | 6.0 MB | 7.9 MB | 10.9 MB |
+| Switched off at the top of `main` | 8.9 MB | 11.3 MB | 16.6 MB |
+
+The last row still held one huge page each, taken before `main`. So an agent that has a process to itself switches
+them off, and its executors inherit that.
+
+They do seem to help a busy executor. Two executors under the same 3,000 requests a second used 5.74 and 5.84 s
+of CPU with them, and 5.96 and 6.52 s without. The machine was heavily overloaded by other work, so that is a hint
+and no more. An executor now turns them on after its first 10,000 calls.

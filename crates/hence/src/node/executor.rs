@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use net::{Driver, Listener, Waker};
+use wire::message::invoke::Invoke;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::cluster::Cluster;
@@ -19,6 +20,9 @@ const LONGEST_DRAIN: Duration = Duration::from_secs(60);
 const SLICE: Duration = Duration::from_millis(20);
 /// How long it serves on after its agent has died, while controllers fill its slot elsewhere.
 const ORPHAN_LIFE: Duration = Duration::from_secs(2);
+/// Huge pages make a busy executor quicker, but double the size of an idle one, of which a machine
+/// may have thousands. So an executor earns them by running this many calls.
+const CALLS_BEFORE_HUGE_PAGES: u64 = 10_000;
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input gives a line or closes. Agents do this; so could another scheduler.
@@ -36,6 +40,7 @@ pub struct Executor {
 
 impl Executor {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
+        super::allow_huge_pages(false);
         super::prepare_process(1024);
         if cluster.description.local.is_some() {
             Presence::open(&cluster.dir)?.take(Slot::Executor(std::process::id()))?;
@@ -97,11 +102,12 @@ struct UntilDismissed {
     executor: executor::Executor,
     dismissed: Arc<AtomicBool>,
     waker: Waker,
+    calls: u64,
 }
 
 impl UntilDismissed {
     fn new(executor: executor::Executor, waker: Waker) -> UntilDismissed {
-        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone() };
+        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0 };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
             if std::io::stdin().read_line(&mut String::new()).unwrap_or(0) == 0 {
@@ -118,6 +124,12 @@ impl UntilDismissed {
 
 impl Machine for UntilDismissed {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        if let Message::Invoke(Invoke::Request(_) | Invoke::Call(_)) = message {
+            self.calls += 1;
+            if self.calls == CALLS_BEFORE_HUGE_PAGES {
+                super::allow_huge_pages(true);
+            }
+        }
         self.executor.receive(from, message, io);
     }
 

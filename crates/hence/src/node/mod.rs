@@ -57,6 +57,10 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     prepare_process(16_384);
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
+    if config.node.roles.keys().all(|role| matches!(role, Role::Agent | Role::Controller)) {
+        // For its executors, whose allocator takes a huge page before they can say no.
+        allow_huge_pages(false);
+    }
     let _folder = lock_folder(Path::new(&config.node.dir))?;
     let locally = |address: Address| {
         let everywhere = if address.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
@@ -179,6 +183,12 @@ fn lock_folder(dir: &Path) -> Result<File> {
         Ok(folder.try_lock().err().map(|_| format!("another node is using {}", dir.display())))
     })?;
     Ok(folder)
+}
+
+/// Children inherit the choice.
+fn allow_huge_pages(allowed: bool) {
+    // SAFETY: this `prctl` takes no pointers.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(!allowed), 0, 0, 0) };
 }
 
 /// To be called before there is a second thread.

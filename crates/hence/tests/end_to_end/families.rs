@@ -136,3 +136,30 @@ fn concurrent_writes_merge() {
     assert_eq!(last[0], last[1][0], "one order for all families");
     cluster.run("verify");
 }
+
+#[test]
+fn a_write_overrides_only_what_it_saw() {
+    // With a long tick, a stranger mostly has not seen a write that was just made.
+    let (_cluster, mut client) = Cluster::serving_with("--storage 3 --tick-ms 100");
+    let mut id = 0;
+    eventually("a write that is concurrent with the one before it", || {
+        id += 1;
+        let (id, mut first, mut second) = (id.to_string(), client.stranger(), client.stranger());
+        first.write(json!([["set.add", id, "x"], ["versions.put", id, 1]]));
+        let saw =
+            second.write(json!([["set.has", id, "x"], ["set.remove", id, "x"], ["versions.put", id, 2]]));
+        client.join(&first);
+        client.join(&second);
+        let concurrent = saw == json!([false]);
+        let expected = if concurrent { json!([true, [1, 2]]) } else { json!([false, [2]]) };
+        let reads = json!([["set.has", id, "x"], ["versions.get", id]]);
+        check(&mut client, json!([]), reads.clone(), expected);
+        check(
+            &mut client,
+            json!([["set.remove", id, "x"], ["versions.put", id, 3]]),
+            reads,
+            json!([false, [3]]),
+        );
+        concurrent.then_some(())
+    });
+}

@@ -166,3 +166,13 @@ fn an_operator_decides_when_a_member_never_returns_from_a_power_failure() {
     add_everywhere(&mut client);
     cluster.wait_until_whole();
 }
+
+#[test]
+fn murmurline_gives_the_bench_no_wrong_answer() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--cache-mb 1");
+    cluster.deploy(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/murmurline").as_ref());
+    cluster.run("scale murmurline --min 3");
+    cluster.run("bench --users 200 --rate 200 --seconds 3 --no-limits");
+    cluster.wait_until_whole();
+}

@@ -126,3 +126,15 @@ fn no_request_misses_a_barrier() {
         }
     }
 }
+
+#[test]
+fn running_out_of_time_is_not_an_outcome() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --request-limit-s 2");
+    let storage = cluster.nodes("store");
+    storage.iter().for_each(|node| node.signal(libc::SIGSTOP));
+    let answer = client.post("gamble", Some("once"), br#"{"id":"a"}"#).unwrap();
+    assert!(matches!(answer.status, 503 | 504), "{answer:?}");
+    storage.iter().for_each(|node| node.signal(libc::SIGCONT));
+    let drawn = client.send("gamble", "once", json!({"id": "a"})).ok()["drawn"].clone();
+    assert_eq!(client.read(json!([["counter.get", "a"], ["set.members", "a"]])), json!([1, [drawn]]));
+}
