@@ -103,6 +103,11 @@ impl Executor {
             }
             Invoke::Call(call) => self.called(from, call, io),
             Invoke::Return { id, returned } => self.returned(from, id, returned, io),
+            Invoke::Cancel(ticket) => {
+                for id in self.jobs_where(|job| (job.from, job.ticket) == (from, ticket)) {
+                    self.remove_job(id);
+                }
+            }
             Invoke::Ping => io.send(from, Invoke::Pong.into()),
             Invoke::Pong => self.remote.heard(from, io.now()),
             Invoke::AskCode(code) => io.send(from, Invoke::Code(code, self.programs.bundle(code)).into()),
@@ -164,6 +169,7 @@ impl Machine for Executor {
         self.admit_waiting(io);
         self.run_ready(io);
         self.send_misses(io);
+        self.remote.send_cancellations(io);
 
         if !self.work.ready.is_empty() {
             io.now()

@@ -3,6 +3,10 @@
 //! A call carries the request's view and the writes so far, and brings back an outcome and more
 //! writes. The callee holds nothing else, so if it dies or freezes the call simply goes to the next
 //! executor, or in the end runs here. Only one answer is taken.
+//!
+//! On a starved machine live callees look frozen, at every depth of a request at once. So a call that
+//! is given up is cancelled all the way down, and each further attempt is given longer. Otherwise the
+//! work would multiply with each level, and keep the machine starved.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +47,7 @@ pub struct Remote {
     /// Calls that wait for the roster.
     unplaced: Vec<CallId>,
     sent: Table<CallId, Sent>,
+    cancelled: Vec<(Address, CallId)>,
     /// Executors that owe an answer.
     callees: Table<Address, Callee>,
     shunned: Table<Address, Moment>,
@@ -58,6 +63,7 @@ impl Remote {
             roster_asked: None,
             unplaced: Vec::new(),
             sent: Table::default(),
+            cancelled: Vec::new(),
             callees: Table::default(),
             shunned: Table::default(),
             start_slow_lane,
@@ -69,8 +75,14 @@ impl Remote {
         self.sent.contains_key(&call)
     }
 
-    pub fn forget(&mut self, call: CallId) {
-        self.sent.remove(&call);
+    pub fn cancel(&mut self, call: CallId) {
+        self.cancelled.extend(self.sent.remove(&call).map(|sent| (sent.to, call)));
+    }
+
+    pub fn send_cancellations(&mut self, io: &mut dyn Io) {
+        for (callee, call) in self.cancelled.drain(..) {
+            io.send(Peer::At(callee), Invoke::Cancel(call).into());
+        }
     }
 
     pub fn heard(&mut self, from: Peer, now: Moment) {
@@ -180,7 +192,7 @@ impl Executor {
             self.remote.shunned.insert(to, io.now() + SHUN_DEAD);
             return self.send_again(id, io);
         };
-        self.remote.forget(id);
+        self.remote.sent.remove(&id);
         let Some(job) = self.work.calls.get(&id).and_then(|call| self.work.jobs.get_mut(&call.job)) else {
             return;
         };
@@ -235,17 +247,17 @@ impl Executor {
 
         let mut owing = Table::default();
         for sent in remote.sent.values() {
-            owing
-                .entry(sent.to)
-                .and_modify(|since: &mut Moment| *since = sent.at.min(*since))
-                .or_insert(sent.at);
+            let (since, attempts) = owing.entry(sent.to).or_insert((sent.at, sent.attempts));
+            (*since, *attempts) = (sent.at.min(*since), sent.attempts.min(*attempts));
         }
         remote.callees.retain(|address, _| owing.contains_key(address));
         let mut frozen = Vec::new();
         for (&address, callee) in &mut remote.callees {
+            let (since, attempts) = owing[&address];
+            let patience = FROZEN_AFTER * u32::from(attempts).pow(3);
             match callee.pinged {
-                Some(pinged) if now.since(pinged) > FROZEN_AFTER => frozen.push(address),
-                None if now.since(callee.heard.max(owing[&address])) > PING_AFTER => {
+                Some(pinged) if now.since(pinged) > patience => frozen.push(address),
+                None if now.since(callee.heard.max(since)) > PING_AFTER => {
                     callee.pinged = Some(now);
                     io.send(Peer::At(address), Invoke::Ping.into());
                 }

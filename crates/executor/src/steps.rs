@@ -137,7 +137,7 @@ impl Executor {
     fn drop_call(&mut self, id: CallId) {
         self.drop_callees(id);
         let Some(call) = self.work.calls.remove(&id) else { return };
-        self.remote.forget(id);
+        self.remote.cancel(id);
         if let Some(runtime) =
             self.work.jobs.get(&call.job).and_then(|job| self.programs.runtime(job.scope.code))
         {

@@ -2,8 +2,6 @@
 //!
 //! What the stores then hold is compared with the same keys written by one executor. Each write adds
 //! a new member to one set, and to another the *contested* member that all other writes add too.
-//! Add-wins makes that one keep a stamp for every add that no later op on it has seen, so it is
-//! over the bound from the end of a burst until it is next written. The scenario says by how much.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -78,33 +76,19 @@ pub async fn run(options: &Options) -> Result<()> {
     show("token characters", format!("median {median}, longest {longest}"));
     ensure!(median < 64 && longest <= 256, "tokens are too long");
 
-    let folded = metadata(&cluster, "crowd/contested").await?;
-    show("metadata bytes: the contested member, at its peak", peak);
-    show(
-        "metadata bytes: the contested member, once folded",
-        format!("{folded}{}", if folded > BOUND { " (OVER THE BOUND)" } else { "" }),
-    );
-    let mut sizes = Vec::new();
-    for (key, what) in [
-        ("register", "the register"),
-        ("counter", "the counter"),
-        ("set", "an element of the set"),
-        ("contested", "the contested member, written again"),
-    ] {
-        if key == "contested" {
-            touch(&mut lone, "crowd").await?;
-            tokio::time::sleep(Duration::from_secs(2)).await;
-        }
+    let mut most = [0, 0];
+    for key in ["register", "counter", "set", "contested"] {
         let alone = metadata(&cluster, &format!("alone/{key}")).await?;
         let crowded = metadata(&cluster, &format!("crowd/{key}")).await?;
-        show(&format!("metadata bytes: {what}"), format!("{crowded} (one writer: {alone})"));
-        sizes.push((crowded, alone));
+        show(
+            &format!("bytes of metadata a value or element: {key}"),
+            format!("{crowded} (one writer: {alone})"),
+        );
+        most = [most[0].max(alone), most[1].max(crowded)];
     }
-    // A larger count takes another byte or two to write down.
-    ensure!(
-        sizes.iter().all(|&(crowded, alone)| crowded <= BOUND.min(alone + 2)),
-        "metadata grew with the writers"
-    );
+    show("the contested member at its peak, before folding", peak);
+    let [alone, crowded] = most;
+    ensure!(crowded <= BOUND && crowded <= alone, "metadata grew with the writers");
     Ok(())
 }
 

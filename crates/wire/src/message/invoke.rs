@@ -25,6 +25,9 @@ pub enum Invoke {
         returned: Option<Returned>,
     },
 
+    /// Nobody waits for the call with this id any more.
+    Cancel(u64),
+
     /// Asked of an executor that owes an answer and has been silent. A frozen one says nothing.
     Ping,
     Pong,
