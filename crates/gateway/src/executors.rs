@@ -22,7 +22,7 @@ const CANDIDATES: usize = 24;
 
 const PING_AFTER: Duration = Duration::from_millis(30);
 const DOUBT_AFTER: Duration = Duration::from_millis(25);
-const FROZEN_AFTER: Duration = Duration::from_millis(100);
+pub const FROZEN_AFTER: Duration = Duration::from_millis(100);
 /// Only sending shows that the other end has dropped a connection.
 const PING_AGAIN: Duration = Duration::from_millis(500);
 const DOUBT_LASTS: Duration = Duration::from_millis(100);
@@ -193,15 +193,16 @@ impl Executors {
         executor.owed > 0
     }
 
-    /// Pings those that owe an answer and are silent. Returns those that seem to be frozen.
-    pub fn watch(&mut self, now: Moment, io: &mut dyn Io) -> Vec<Address> {
-        let mut frozen = Vec::new();
+    /// Pings those that owe an answer and are silent. Returns those that seem to be frozen, and
+    /// how long each has left its ping unanswered.
+    pub fn watch(&mut self, now: Moment, io: &mut dyn Io) -> Table<Address, Duration> {
+        let mut frozen = Table::default();
         self.0.retain(|&address, executor| {
             let silence = now.since(executor.silent_since);
             if executor.owed > 0 && silence >= PING_AFTER {
                 executor.ping(address, now, io);
                 if executor.unanswered_for(now) >= FROZEN_AFTER {
-                    frozen.push(address);
+                    frozen.insert(address, executor.unanswered_for(now));
                 }
             }
             executor.owed > 0 || executor.pinged.is_some() || silence < FORGET_AFTER

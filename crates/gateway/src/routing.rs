@@ -15,7 +15,7 @@ use wire::message::span::Span;
 use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::backlog::Backlog;
-use crate::executors::{Executors, Word};
+use crate::executors::{Executors, FROZEN_AFTER, Word};
 use crate::trace::Parent;
 use crate::{Problem, Ticket};
 
@@ -53,6 +53,9 @@ struct Pending {
     failed_on: Option<Address>,
     attempts: u8,
     losses: u32,
+    /// How long its executor may ignore a ping. It doubles with each move, in case the executors are
+    /// only starved of CPU, and running everything twice is what keeps them so.
+    patience: Duration,
     pause: Duration,
     abandoned: bool,
 }
@@ -150,6 +153,7 @@ impl Router {
             failed_on: None,
             attempts: 0,
             losses: 0,
+            patience: FROZEN_AFTER,
             pause: Duration::ZERO,
             abandoned: false,
         };
@@ -305,13 +309,15 @@ impl Router {
             return;
         }
         for (&ticket, pending) in &mut self.pending {
-            if pending.on.is_some_and(|executor| frozen.contains(&executor)) {
+            let silence = pending.on.and_then(|executor| frozen.get(&executor));
+            if silence.is_some_and(|&silence| silence >= pending.patience) {
                 let roster = &self.apps[&pending.job.request.app].roster;
                 // When a whole host stalls, sending its requests round and round would only add to that.
                 if let Some(other) = pending.choose(roster, &mut self.executors, now, io)
                     && !self.executors.is_silent(other, now)
                 {
                     pending.send(ticket, other, roster, &mut self.executors, now, io);
+                    pending.patience *= 2;
                     self.resent += 1;
                 }
             }

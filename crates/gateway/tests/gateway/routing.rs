@@ -81,6 +81,19 @@ fn a_stall_of_every_executor_is_ridden_out_without_a_storm() {
 }
 
 #[test]
+fn executors_that_stall_by_turns_do_not_pass_a_request_back_and_forth() {
+    let mut rig = Rig::new(2, COST);
+    rig.send(call("stall", None));
+    for turn in 0..40 {
+        let host = rig.world.host_of(rig.executors[turn % 2]);
+        rig.world.pause(host);
+        rig.run(300);
+        rig.world.resume(host);
+    }
+    assert!(rig.seen(0).len() + rig.seen(1).len() <= 3);
+}
+
+#[test]
 fn long_requests_are_sent_once_hold_up_nobody_and_time_out() {
     let mut rig = Rig::new(2, COST);
     (0..1000).for_each(|_| _ = rig.send(call("stall", None)));
