@@ -84,6 +84,8 @@ impl Etcd {
         ]);
         // A member that returns from a partition must not unseat the leader, and old maps are of no use.
         command.args(["--pre-vote", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]);
+        // Otherwise it warns, at every request, that it ignores the name in our certificate.
+        command.args(["--logger=zap", "--log-level=error"]);
         if etcd.tls {
             let registry::Tls { ca, certificate, key } = cluster.credentials().paths();
             for side in ["", "peer-"] {

@@ -164,7 +164,7 @@ fn each_role_runs_alone_and_strangers_are_kept_out() {
         .arg(&other);
     let _stranger = Foreground::start(&mut join, &other.join("log"));
     eventually("it is refused", || {
-        std::fs::read_to_string(other.join("log")).unwrap().contains("waiting to join").then_some(())
+        std::fs::read_to_string(other.join("log")).unwrap().contains("etcd does not answer").then_some(())
     });
     assert_eq!(fleet.cluster.nodes("controller").len(), 1);
 }
