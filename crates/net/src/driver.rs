@@ -3,10 +3,12 @@ use std::io::{self, Write};
 use std::os::fd::FromRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use wire::{Io, Machine, Message, Moment};
 
 use crate::links::{Links, count};
+use crate::pace::Pace;
 use crate::poller::{EDGE, READ, check};
 use crate::{Counters, Event, Listener, Poller, Scratch, Tls, now};
 
@@ -65,6 +67,7 @@ pub struct Driver {
     listener: Option<Listener>,
     pub(crate) links: Links,
     waker: Waker,
+    pace: Pace,
     scratch: Scratch,
     events: Vec<Event>,
     messages: Vec<Message>,
@@ -86,10 +89,16 @@ impl Driver {
             poller,
             listener,
             waker: Waker(Arc::new(Signals { event, woken: false.into(), stopped: false.into() })),
+            pace: Pace::default(),
             scratch: Scratch::default(),
             events: Vec::new(),
             messages: Vec::new(),
         })
+    }
+
+    /// While its sockets keep it busy, has the machine take at most one turn in each `period`.
+    pub fn pace(&mut self, period: Duration) {
+        self.pace.period = period;
     }
 
     pub fn waker(&self) -> Waker {
@@ -137,8 +146,10 @@ impl Driver {
     ) -> io::Result<Moment> {
         let Driver { poller, listener, links, scratch, events, messages, .. } = self;
         let rested = listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now()));
+        self.pace.nap(deadline);
         poller.wait(deadline.min(links.deadline()).min(rested), events)?;
         count(&links.counters.turns, 1);
+        self.pace.turn_began(now(), events.len());
 
         for event in events.drain(..) {
             match event.token {

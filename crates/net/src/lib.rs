@@ -15,6 +15,7 @@ mod clock;
 mod driver;
 mod links;
 mod listener;
+mod pace;
 mod poller;
 mod stream;
 pub mod tls;
