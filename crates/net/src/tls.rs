@@ -53,7 +53,9 @@ impl Authority {
     /// Admits a member. `hosts` (names or IP addresses) matter only to HTTPS clients and to etcd.
     pub fn issue(&self, name: &str, hosts: &[String]) -> Result<Credentials, BadCredentials> {
         let mut parameters = CertificateParams::new([&[MEMBER.to_owned()], hosts].concat())?;
-        parameters.distinguished_name.push(DnType::CommonName, name);
+        // etcd complains of each request whose certificate has a common name.
+        parameters.distinguished_name.remove(DnType::CommonName);
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, name);
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
