@@ -14,6 +14,8 @@ pub const IDS: u8 = 8;
 pub const ELEMENTS: u8 = 6;
 /// How many entries a short feed must keep.
 pub const SHORT_KEEP: usize = 8;
+/// Every third write leaves the crowd again, this many of its writer's writes later.
+pub const STAY: u32 = 40;
 /// In the message of a 422 that the plan asked for.
 pub const REFUSAL: &str = "refused on purpose";
 
@@ -137,6 +139,8 @@ pub enum Look {
         id: u8,
         short: bool,
     },
+    /// A set and a map with an element for most of the room's writes, at or after this write's.
+    Crowd { part: Part, writer: usize, number: u32, limit: usize },
     /// Every write leaves a note under a key of its own. Few caches hold one, so these reach the stores.
     Notes {
         writer: usize,
@@ -147,6 +151,16 @@ pub enum Look {
     Edge {
         writer: usize,
     },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Part {
+    Size,
+    Has,
+    Members,
+    Field,
+    Entries,
 }
 
 /// A stored value: the writer, the write's number, and the random draw of the attempt that made it.

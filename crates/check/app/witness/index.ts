@@ -43,6 +43,13 @@ const sets = set("sets");
 const maps = map<Mark>("maps");
 const longFeeds = feed<Mark>("longFeeds", { keep: 1_000_000 });
 const shortFeeds = feed<Mark>("shortFeeds", { keep: 8 });
+const crowds = set("crowds");
+const rolls = map<Mark>("rolls");
+
+/** Every write joins its room's crowd and roll. Every third leaves them this many writes later. */
+const STAY = 40;
+const seat = (writer: number, number: number) => `${writer}/${`${number}`.padStart(9, "0")}`;
+const unseat = (name: string) => name.split("/").map(Number);
 
 const padding = (number: number) => "x".repeat(number % 128 === 0 ? 42_000 : 0);
 
@@ -68,6 +75,16 @@ async function answer(ctx: any, room: string, look: Look) {
     case "entries": return (await maps.entries(ctx, id, page())).map(([field, mark]) => [Number(field), mark]);
     case "newest": return feeds.newest(ctx, id, look.limit);
     case "length": return feeds.size(ctx, id);
+    case "crowd": {
+      const after = seat(look.writer, look.number);
+      switch (look.part) {
+        case "size": return crowds.size(ctx, room);
+        case "has": return crowds.has(ctx, room, after);
+        case "members": return (await crowds.members(ctx, room, { after, limit: look.limit })).map(unseat);
+        case "field": return (await rolls.get(ctx, room, after)) ?? null;
+        default: return (await rolls.entries(ctx, room, { after, limit: look.limit })).map(([, mark]) => mark);
+      }
+    }
     case "notes": return readNotes(ctx, room, look.writer, look.first, look.count);
     case "edge": {
       const clock = await clocks.get(ctx, `${room}/${look.writer}`);
@@ -139,6 +156,12 @@ async function carryOut(ctx: any, plan: Plan) {
   clocks.put(ctx, `${plan.room}/${writer}`, mark);
   await ctx.call(change, { plan, hop: 0, mark });
   notes.put(ctx, `${plan.room}/${writer}/${number}`, { mark, padding: padding(number) });
+  crowds.add(ctx, plan.room, seat(writer, number));
+  rolls.put(ctx, plan.room, seat(writer, number), mark);
+  if (number > STAY && (number - STAY) % 3 === 0) {
+    crowds.remove(ctx, plan.room, seat(writer, number - STAY));
+    rolls.delete(ctx, plan.room, seat(writer, number - STAY));
+  }
   if (decoys) {
     await ctx.call(stumble, { plan, mark: decoy }, { affinity: `${draw}` }).catch((error: Error) => {
       if (!`${error?.message}`.includes("stumbled")) throw error;

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::{Graph, findings};
 use crate::history::{Attempt, Fault, History, Id, Operation, Purpose, SECOND, Verification};
-use crate::plan::{Cell, Change, Family, Look, Mark, Plan, REFUSAL, WRITERS, WritePlan};
+use crate::plan::{Cell, Change, Family, Look, Mark, Part, Plan, REFUSAL, WRITERS, WritePlan};
 use crate::promises::PROMISES;
 
 const DRAW: i64 = 7;
@@ -308,6 +308,14 @@ fn sets() {
     assert_eq!(merged(put(cell, 0), remove(cell), has, &[false.into()]), ["set"]);
     assert_eq!(in_turn(put(cell, 0), remove(cell), has, true.into()), ["set"]);
     assert_eq!(merged(put(cell, 0), put(cell, 0), Look::Size { id: 0 }, &[2.into()]), ["set"]);
+}
+
+#[test]
+fn large_sets() {
+    let change = put(Family::Counter.key(0), 0);
+    let look = Look::Crowd { part: Part::Members, writer: ANN, number: 0, limit: 5 };
+    assert_eq!(merged(change, change, look, &[json!([[ANN, 1], [BOB, 1]])]), NONE);
+    assert_eq!(merged(change, change, look, &[json!([[ANN, 1]])]), ["large values"]);
 }
 
 #[test]

@@ -43,6 +43,7 @@ pub const PROMISES: &[Promise] = &[
     promise("counter", merge::numbers::counters, "A counter is the sum of its adds."),
     promise("max", merge::numbers::maxima, "A maximum is the highest value raised."),
     promise("set", merge::set::check, "An add wins over any remove that did not see it."),
+    promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
     promise("statuses", statuses::check, "Every answer is one that the contract allows, and no fault is a 422."),

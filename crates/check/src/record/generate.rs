@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use crate::plan::{Cell, Change, ELEMENTS, Family, IDS, Look, Plan, SHORT_KEEP, WRITERS, WritePlan};
+use crate::plan::{Cell, Change, ELEMENTS, Family, IDS, Look, Part, Plan, SHORT_KEEP, STAY, WRITERS, WritePlan};
 
 const FAMILIES: [Family; 7] = [
     Family::Register,
@@ -13,6 +13,7 @@ const FAMILIES: [Family; 7] = [
     Family::Map,
     Family::Feed,
 ];
+const PARTS: [Part; 5] = [Part::Size, Part::Has, Part::Members, Part::Field, Part::Entries];
 const NOTES_A_REQUEST: u32 = 400;
 
 /// `written` is how many writes each writer has made.
@@ -26,6 +27,12 @@ pub fn read(rng: &mut Rng, room: &str, written: [u32; WRITERS]) -> Plan {
         true => Look::Edge { writer },
         false => Look::Notes { writer, first: rng.u32(1..=written[writer] + 1), count: 2 },
     });
+    if rng.bool() {
+        // Mostly where members are coming and going.
+        let back = if rng.u8(..4) == 0 { rng.u32(..=written[writer]) } else { rng.u32(..STAY + 10) };
+        let (part, number) = (PARTS[rng.usize(..PARTS.len())], (written[writer] + 2).saturating_sub(back));
+        looks.push(Look::Crowd { part, writer, number, limit: 1 + (rng.f64().powi(6) * 100.0) as usize });
+    }
     rng.shuffle(&mut looks);
     Plan { room: room.to_owned(), route, parallel: rng.bool(), looks, write: None, guard: None }
 }
@@ -86,7 +93,10 @@ pub fn audit(room: &str, written: [u32; WRITERS]) -> Vec<Plan> {
     });
     let notes = (0..WRITERS).flat_map(|writer| {
         let firsts = (1..=written[writer] + 1).step_by(NOTES_A_REQUEST as usize);
-        firsts.map(move |first| vec![Look::Notes { writer, first, count: NOTES_A_REQUEST }])
+        firsts.map(move |first| {
+            let crowd = PARTS.map(|part| Look::Crowd { part, writer, number: first - 1, limit: NOTES_A_REQUEST as usize });
+            crowd.into_iter().chain([Look::Notes { writer, first, count: NOTES_A_REQUEST }]).collect()
+        })
     });
     keys.chain(notes).map(|looks| Plan { room: room.to_owned(), looks, ..Plan::default() }).collect()
 }
@@ -113,6 +123,7 @@ fn look_at(rng: &mut Rng, Cell { family, id, element }: Cell) -> Look {
         (Family::Map, 0) => Look::Field { id, field: element },
         (Family::Map, _) => Look::Entries { id, after, limit },
         (Family::Feed, 0) => Look::Length { id, short },
+        (Family::Feed, _) if rng.u8(..20) == 0 => Look::Newest { id, limit: rng.usize(1..150), short: false },
         (Family::Feed, _) => Look::Newest { id, limit, short },
     }
 }

@@ -1,5 +1,5 @@
 //! The clients of one room: writers and readers with sessions, who pass tokens to each other, and a
-//! stranger who never has one.
+//! stranger who has none, or only stale ones.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -50,7 +50,12 @@ impl Room {
         let (room, mut rng) = (self.clone(), rng.fork());
         tasks.spawn_local(async move {
             while room.rest(&mut rng).await {
-                room.caller.call(&room.stranger(&mut rng)).await;
+                let mut call = room.stranger(&mut rng);
+                // Someone who has been away, with a token that may be older than any history.
+                if let Some((_, old)) = room.archive.borrow().get(rng.usize(..ARCHIVE * 4)) {
+                    call.tokens.clone_from(&old.tokens);
+                }
+                room.caller.call(&call).await;
             }
         });
     }
