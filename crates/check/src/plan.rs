@@ -140,7 +140,12 @@ pub enum Look {
         short: bool,
     },
     /// A set and a map with an element for most of the room's writes, at or after this write's.
-    Crowd { part: Part, writer: usize, number: u32, limit: usize },
+    Crowd {
+        part: Part,
+        writer: usize,
+        number: u32,
+        limit: usize,
+    },
     /// Every write leaves a note under a key of its own. Few caches hold one, so these reach the stores.
     Notes {
         writer: usize,

@@ -2,7 +2,9 @@
 
 use fastrand::Rng;
 
-use crate::plan::{Cell, Change, ELEMENTS, Family, IDS, Look, Part, Plan, SHORT_KEEP, STAY, WRITERS, WritePlan};
+use crate::plan::{
+    Cell, Change, ELEMENTS, Family, IDS, Look, Part, Plan, SHORT_KEEP, STAY, WRITERS, WritePlan,
+};
 
 const FAMILIES: [Family; 7] = [
     Family::Register,
@@ -94,7 +96,12 @@ pub fn audit(room: &str, written: [u32; WRITERS]) -> Vec<Plan> {
     let notes = (0..WRITERS).flat_map(|writer| {
         let firsts = (1..=written[writer] + 1).step_by(NOTES_A_REQUEST as usize);
         firsts.map(move |first| {
-            let crowd = PARTS.map(|part| Look::Crowd { part, writer, number: first - 1, limit: NOTES_A_REQUEST as usize });
+            let crowd = PARTS.map(|part| Look::Crowd {
+                part,
+                writer,
+                number: first - 1,
+                limit: NOTES_A_REQUEST as usize,
+            });
             crowd.into_iter().chain([Look::Notes { writer, first, count: NOTES_A_REQUEST }]).collect()
         })
     });

@@ -13,12 +13,16 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
             let has_left = number.is_multiple_of(3) && number + STAY <= written[writer];
             (1..=written[writer]).contains(&number) && !has_left
         };
-        let after = |next| (if next == writer { number + 1 } else { 1 }..=written[next]).map(move |n| (next, n));
+        let after =
+            |next| (if next == writer { number + 1 } else { 1 }..=written[next]).map(move |n| (next, n));
         let page = (writer..WRITERS).flat_map(after).filter(is_in).take(limit);
         let mark = |(writer, number)| reading.room.write(writer, number)?.mark();
         match part {
             Part::Size => {
-                reading.must_be(findings, written.iter().map(|all| all - all.saturating_sub(STAY) / 3).sum::<u32>());
+                reading.must_be(
+                    findings,
+                    written.iter().map(|all| all - all.saturating_sub(STAY) / 3).sum::<u32>(),
+                );
             }
             Part::Has => reading.must_be(findings, is_in(&(writer, number))),
             Part::Members => reading.must_be(findings, page.collect::<Vec<_>>()),
