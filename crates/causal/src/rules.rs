@@ -1,7 +1,8 @@
 //! A way to take out one of the design's numbered rules, to show that a test notices.
 //!
 //! Code that keeps a rule asks [`holds`]. In every ordinary build that is the constant `true`. Only
-//! a build made with `RUSTFLAGS="--cfg break_rules"` reads `HENCE_BROKEN_RULE`.
+//! a build made with `RUSTFLAGS="--cfg break_rules"` reads `HENCE_BROKEN_RULE`, and `HENCE_BROKEN_AT`,
+//! which as `file:line` narrows that to one of the places where the rule is kept.
 
 #[cfg(not(break_rules))]
 #[inline(always)]
@@ -10,8 +11,17 @@ pub const fn holds(_rule: u8) -> bool {
 }
 
 #[cfg(break_rules)]
+#[track_caller]
 pub fn holds(rule: u8) -> bool {
-    static BROKEN: std::sync::LazyLock<Option<u8>> =
-        std::sync::LazyLock::new(|| std::env::var("HENCE_BROKEN_RULE").ok()?.parse().ok());
+    use std::env::var;
+    use std::sync::LazyLock;
+    static BROKEN: LazyLock<Option<u8>> = LazyLock::new(|| var("HENCE_BROKEN_RULE").ok()?.parse().ok());
+    static ONLY_AT: LazyLock<Option<(String, u32)>> = LazyLock::new(|| {
+        let place = var("HENCE_BROKEN_AT").ok()?;
+        let (file, line) = place.split_once(':')?;
+        Some((file.into(), line.parse().ok()?))
+    });
+    let here = std::panic::Location::caller();
     *BROKEN != Some(rule)
+        || ONLY_AT.as_ref().is_some_and(|(file, line)| *line != here.line() || file != here.file())
 }

@@ -40,7 +40,9 @@ impl Signer {
     /// The join of the comma-separated tokens in a header.
     pub fn read(&self, header: &[u8]) -> Result<View, BadToken> {
         let mut view = View::default();
-        for token in header.split(|&byte| byte == b',').map(<[u8]>::trim_ascii) {
+        // Rule 13: of parallel requests, the last to be answered need not have seen the most.
+        let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
+        for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
                 view.join(&self.read_one(token)?);
             }

@@ -89,7 +89,8 @@ impl Executor {
             }
             Verdict::Earlier { outcome, mut token, barrier } => {
                 token.join(&job.scope.view);
-                (outcome, token, barrier)
+                // Rule 14: the first attempt's gateway may have died before the barrier held.
+                (outcome, token, barrier.filter(|_| causal::rules::holds(14)))
             }
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
             Verdict::NotNow => return *again = io.now() + SOON,

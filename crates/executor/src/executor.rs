@@ -83,6 +83,12 @@ impl Executor {
 
     /// Ends a job without an outcome. Its sender may try it elsewhere.
     pub(crate) fn refuse(&mut self, id: JobId, refusal: Refusal, io: &mut dyn Io) {
+        // Rule 8: were this saved as the outcome, every retry would get it too.
+        if !causal::rules::holds(8)
+            && self.work.jobs.get(&id).is_some_and(|job| matches!(job.stage, Stage::Running))
+        {
+            return self.fail_run(id, wire::message::invoke::Outcome::Threw(format!("{refusal:?}")), io);
+        }
         let Some(job) = self.remove_job(id) else { return };
         let message = match job.is_request() {
             true => Invoke::Reply { id: job.ticket, reply: Err(refusal) },
