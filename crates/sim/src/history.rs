@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use lattice::{Op, Record, Text};
+use causal::{LedgerId, Stamp, Time, View};
+use lattice::{Op, Record, Span, Text};
 use serde::Deserialize;
 use serde_json::Value;
 use wire::Message;
 use wire::map::NodeId;
 use wire::message::append::Append;
-use wire::message::invoke::Outcome;
+use wire::message::invoke::{Invoke, Outcome};
 use wire::message::publish::Publish;
 
 use crate::workload::program::{Family, Program};
@@ -28,6 +28,10 @@ pub struct History {
     pub runs: BTreeMap<RunId, Run>,
     /// Every record that a ledger has shown to anyone.
     pub records: BTreeMap<Stamp, RunId>,
+    /// Each time that a gateway sent a request to an executor, and with what token.
+    pub placements: Vec<(usize, View)>,
+    /// By the id of a stream that is of all keys.
+    pub stretches: BTreeMap<u64, Stretch>,
     pub inspections: Vec<Inspection>,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
@@ -71,6 +75,14 @@ pub struct Run {
     pub outcome: Outcome,
 }
 
+/// All that a ledger sent on one stream: by its word, every record in `after < time <= through`.
+pub struct Stretch {
+    pub ledger: LedgerId,
+    pub after: Time,
+    pub through: Time,
+    pub stamps: Vec<Stamp>,
+}
+
 /// What one replica held for a key.
 pub struct Inspection {
     pub store: NodeId,
@@ -103,6 +115,8 @@ impl History {
             answers: Vec::new(),
             runs: BTreeMap::new(),
             records: BTreeMap::new(),
+            placements: Vec::new(),
+            stretches: BTreeMap::new(),
             inspections: Vec::new(),
             complaints: Vec::new(),
             marks: Family::Marks.stored(),
@@ -127,8 +141,22 @@ impl History {
                 }
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
-            Message::Publish(Publish::Records { records, .. }) => {
+            Message::Invoke(Invoke::Request(request)) => {
+                let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
+                self.placements
+                    .push((number.expect("a program begins with its request"), request.token.clone()));
+            }
+            &Message::Publish(Publish::Follow { ledger, stream, ref spans, .. }) if *spans == [Span::ALL] => {
+                let (after, through) = (Time::MAX, Time::ZERO);
+                self.stretches.insert(stream, Stretch { ledger, after, through, stamps: Vec::new() });
+            }
+            Message::Publish(Publish::Records { stream, after, through, records, .. }) => {
                 records.iter().for_each(|record| self.note_record(record));
+                if let Some(stretch) = self.stretches.get_mut(stream) {
+                    (stretch.after, stretch.through) =
+                        (stretch.after.min(*after), stretch.through.max(*through));
+                    stretch.stamps.extend(records.iter().map(|record| record.stamp()));
+                }
             }
             _ => {}
         }

@@ -45,7 +45,7 @@ impl Plan {
             cache_bytes: random.pick(&[1 << 10, 16 << 10, 16 << 20]),
             relay_cache_bytes: random.pick(&[1 << 10, 16 << 20]),
             push_limit: random.pick(&[0, 1, 4, 200]),
-            store_memory_bytes: random.pick(&[64 << 10, 1 << 20, 1 << 30]),
+            store_memory_bytes: random.pick(&[16 << 10, 64 << 10, 1 << 20, 1 << 30]),
             store_operations: random.pick(&[100, 400_000, 400_000, 400_000]),
             range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
             ..Settings::default()

@@ -17,6 +17,8 @@ const TO_CONVERGE: Duration = Duration::from_secs(10);
 const TO_REPAIR: Duration = Duration::from_secs(30);
 /// Clients go on for this long after healing, so that recovery is under load.
 const AFTERMATH: Duration = Duration::from_millis(500);
+/// By then a ledger that needs an operator has said so.
+const OPERATOR_ARRIVES: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Simulation {
@@ -62,15 +64,23 @@ impl Simulation {
         self.workload.start(self.now());
         self.nemesis = Some(Nemesis::new(self.random.fork(), &self.cluster));
         self.pass(length);
-        self.faults += self.nemesis.take().map_or(0, |nemesis| nemesis.strikes);
+        let nemesis = self.nemesis.take().expect("it has just been at work");
+        self.faults += nemesis.strikes;
         self.cluster.heal();
-        let healed = self.now();
+        let mut healed = self.now();
         self.pass(AFTERMATH);
         self.workload.stop();
+        if nemesis.may_need_operator() {
+            self.pass(OPERATOR_ARRIVES);
+            self.cluster.recover_ledgers();
+            healed = self.now();
+        }
 
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
+        self.cluster.start_auditor();
+        self.await_until(self.now() + TO_REPAIR, Self::is_verified)?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
@@ -105,6 +115,12 @@ impl Simulation {
     fn inspect(&mut self) -> Result<(), String> {
         let snapshot = self.audit()?;
         self.cluster.inspect_replicas(&self.plan.habits.mix.keys(), snapshot)
+    }
+
+    fn is_verified(&mut self) -> Result<(), String> {
+        let findings = self.cluster.auditors_findings().ok_or("the ledgers' auditor has not finished")?;
+        self.cluster.history.borrow_mut().complaints.extend(findings);
+        Ok(())
     }
 
     /// Lets time pass until `condition` holds.

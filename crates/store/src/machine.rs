@@ -81,6 +81,7 @@ impl Store {
                         history,
                         memory,
                         &mut self.workers,
+                        io.now(),
                     ))
                 };
                 (id, replica.as_mut().and_then(begin).unwrap_or(Err(Unable::NotHere)))

@@ -20,6 +20,8 @@ use crate::workers::{Done, Lane, Workers};
 const MOST_SURVEYS: usize = 32;
 /// A survey holds old tables on the disk, so one whose asker has gone quiet is ended.
 const ABANDONED: Duration = Duration::from_secs(30);
+/// A copy that begins again says nothing of its last survey, so one this quiet makes way for a new one.
+const IDLE: Duration = Duration::from_secs(2);
 /// How much one job reads. A copy sends all of it, in the way of the frontier on a slow network.
 const COPIED_PAGE_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 8 << 20;
@@ -58,10 +60,14 @@ impl Surveys {
         history: &mut History,
         memory: usize,
         workers: &mut Workers,
+        now: Moment,
     ) -> Result<(), Unable> {
         let generation = history.at(snapshot, span)?;
         if self.paused.len() + self.running >= MOST_SURVEYS {
-            return Err(Unable::Behind);
+            let idlest = self.paused.iter().min_by_key(|(_, (_, since))| *since);
+            let (&idle, _) =
+                idlest.filter(|(_, (_, since))| now.since(*since) > IDLE).ok_or(Unable::Behind)?;
+            workers.discard(self.paused.remove(&idle));
         }
         let (from, to) = layout::bounds(span);
         let records = generation.records(generation.base, snapshot).to_vec();

@@ -70,8 +70,10 @@ impl World {
 
     /// Sets the host's wall clock ahead of true time, or behind it.
     pub fn set_wall_error(&mut self, host: Host, seconds: i64) {
-        self.note(format_args!("{}'s wall clock is off by {seconds} s", self.name(host)));
-        self.hosts[host.index()].wall_error = seconds * 1_000_000;
+        let error = seconds * 1_000_000;
+        if std::mem::replace(&mut self.hosts[host.index()].wall_error, error) != error {
+            self.note(format_args!("{}'s wall clock is off by {seconds} s", self.name(host)));
+        }
     }
 
     /// Gives one direction of a link a delay of its own.
@@ -79,9 +81,15 @@ impl World {
         self.network.delays.insert((from, to), delay);
     }
 
+    /// One write in so many must be sent again, and holds up its connection for at most `longest`.
+    pub fn lose_packets(&mut self, one_in: usize, longest: Duration) {
+        self.note(format_args!("one write in {one_in} is held up"));
+        self.network.loss = Some((one_in, longest));
+    }
+
     /// Nothing passes from the first hosts to the second. Open connections still work the other way.
     pub fn cut_one_way(&mut self, from: &[Host], to: &[Host]) {
-        self.note(format_args!("cut from {:?} to {:?}", self.names(from), self.names(to)));
+        self.note(format_args!("cut from {} to {}", self.names(from), self.names(to)));
         let links = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
         self.network.cuts.extend(links.filter(|(from, to)| from != to));
     }
@@ -97,11 +105,12 @@ impl World {
         self.partition(side, &rest);
     }
 
-    /// Ends every partition and every link's own delay.
+    /// Ends every partition, all loss, and every link's own delay.
     pub fn heal(&mut self) {
         self.note(format_args!("the network heals"));
         self.network.cuts.clear();
         self.network.delays.clear();
+        self.network.loss = None;
         self.retry_stalled(RETRANSMISSION);
     }
 
@@ -156,7 +165,10 @@ impl World {
         }
     }
 
-    fn names(&self, hosts: &[Host]) -> Vec<&str> {
-        hosts.iter().map(|&host| self.name(host)).collect()
+    /// Of those that are up.
+    fn names(&self, hosts: &[Host]) -> String {
+        let up: Vec<&str> =
+            hosts.iter().filter(|&&host| self.is_up(host)).map(|&host| self.name(host)).collect();
+        format!("[{}]", up.join(" "))
     }
 }

@@ -64,6 +64,8 @@ pub struct PipeState {
     parcels: VecDeque<(u64, Parcel)>,
     /// Bytes sent into it that the other end has not read.
     pub backlog: usize,
+    /// Its end is on the way, and nothing sent after that arrives.
+    broken: bool,
     /// When the sender will give up, if the pipe is stalled.
     gives_up: Option<u64>,
 }
@@ -84,6 +86,8 @@ pub struct Network {
     stalled: BTreeSet<Pipe>,
     pub cuts: TableSet<(Host, Host)>,
     pub delays: Table<(Host, Host), Range<Duration>>,
+    /// One write in so many is held up, for at most so long.
+    pub loss: Option<(usize, Duration)>,
     pub filter: Option<Filter>,
     frame: Vec<u8>,
 }
@@ -106,7 +110,15 @@ impl World {
         let pipe = Pipe(self.network.pipes.len() as u32);
         for (address, sender) in [(self.ports[port].address, Sender::Open), (to, Sender::Unaware)] {
             let (port, parcels) = (self.port_at.get(&address).copied(), VecDeque::new());
-            self.network.pipes.push(PipeState { address, port, sender, parcels, backlog: 0, gives_up: None });
+            self.network.pipes.push(PipeState {
+                address,
+                port,
+                sender,
+                parcels,
+                backlog: 0,
+                broken: false,
+                gives_up: None,
+            });
         }
         self.ports[port].dialled.insert(to, pipe);
         self.ports[port].pipes.insert(pipe);
@@ -129,6 +141,7 @@ impl World {
     /// Everything queued for one peer leaves in one write, and so arrives together.
     pub(crate) fn send_outbox(&mut self, port: usize) {
         let mut outbox = std::mem::take(&mut self.ports[port].outbox);
+        outbox.retain(|(pipe, _)| !self.network[*pipe].broken);
         outbox.sort_by_key(|(pipe, _)| *pipe);
         let mut write = None;
         for (pipe, parcel) in outbox.drain(..) {
@@ -151,6 +164,9 @@ impl World {
         if self.network[pipe.reverse()].sender == Sender::Unaware {
             delay *= 3; // The handshake.
         }
+        if let Some((_, longest)) = self.network.loss.filter(|&(one_in, _)| self.random.one_in(one_in)) {
+            delay += self.random.span(&(Duration::ZERO..longest));
+        }
         let ahead = self.network[pipe].parcels.back().map_or(0, |(arrival, _)| *arrival);
         let arrival = self.schedule.after(delay).max(ahead);
         self.schedule.add(arrival, Event::Arrival(pipe));
@@ -158,7 +174,7 @@ impl World {
     }
 
     pub(crate) fn send_end(&mut self, pipe: Pipe) {
-        self.network[pipe].backlog = 0;
+        (self.network[pipe].backlog, self.network[pipe].broken) = (0, true);
         let arrival = self.begin_write(pipe);
         self.network[pipe].parcels.push_back((arrival, Parcel::End));
     }

@@ -1,4 +1,7 @@
 //! No request that begins after a barrier's 200 misses it, in any session, token or no token.
+//!
+//! Executors are seldom far enough behind to miss one even if they may. So it is also checked that
+//! they may not: the token with which a gateway places a request must hold the barrier.
 
 use super::records::Records;
 use super::{Model, Verdict};
@@ -24,6 +27,15 @@ pub fn check(model: &Model) -> Verdict {
                 "{:?}, sent at {:?}, missed the barrier {}",
                 answer.run,
                 send.at,
+                model.describe(barrier)
+            ));
+        }
+    }
+    for (request, token) in &history.placements {
+        let send = &history.sends[history.requests[*request].first_send];
+        if let Some(barrier) = model.in_view(token).lacks(&acknowledged[send.answers_before]) {
+            return Err(format!(
+                "a gateway let request {request} start below the barrier {}",
                 model.describe(barrier)
             ));
         }

@@ -12,13 +12,15 @@ use crate::workload::program::{Family, Step};
 pub fn check(model: &Model) -> Verdict {
     let history = model.history;
     let mut acknowledged = Records::default();
-    for answer in history.answers.iter().filter(|answer| matches!(answer.outcome, Outcome::Returned(_))) {
+    let audit = history.audit().ok_or("there was no audit")?;
+    // An attempt that its client gave up on may be answered later still.
+    let earlier = &history.answers[..history.sends[audit.send].answers_before];
+    for answer in earlier.iter().filter(|answer| matches!(answer.outcome, Outcome::Returned(_))) {
         if let Some(Step::Write { family: Family::Marks, .. }) = history.program(answer.run).steps.last() {
             let lost = || format!("{:?} was acknowledged at {:?} and never published", answer.run, answer.at);
             acknowledged.insert(*model.record_of.get(&answer.run).ok_or_else(lost)?);
         }
     }
-    let audit = history.audit().ok_or("there was no audit")?;
     match model.seen_by(audit.run)?.lacks(&acknowledged) {
         Some(record) => Err(format!("the last audit missed {}", model.describe(record))),
         None => Ok(()),

@@ -5,6 +5,7 @@
 
 mod barriers;
 mod causality;
+mod closed_times;
 mod convergence;
 mod durability;
 mod exactly_once;
@@ -22,7 +23,7 @@ type Verdict = Result<(), String>;
 type Checker = fn(&Model) -> Verdict;
 
 /// Causes come before their symptoms, so that a failure is named for the promise that broke first.
-const CHECKERS: [(&str, Checker); 8] = [
+const CHECKERS: [(&str, Checker); 9] = [
     ("exactly once", exactly_once::check),
     ("durability", durability::check),
     ("causality", causality::check),
@@ -31,6 +32,7 @@ const CHECKERS: [(&str, Checker); 8] = [
     ("barriers", barriers::check),
     ("values", values::check),
     ("convergence", convergence::check),
+    ("closed times", closed_times::check),
 ];
 
 /// The history must be of a cluster that has healed, and has published all that it saved.

@@ -175,7 +175,7 @@ impl Edit<'_> {
     fn value(&self) -> Option<String> {
         let RunId { request, nonce } = self.run;
         matches!(self.change, Change::Put | Change::PutField { .. } | Change::Append)
-            .then(|| format!("{request}.{nonce}.{}", self.tag))
+            .then(|| format!("{request}.{nonce}.{}{}", self.tag, "-".repeat(self.tag as usize % 1000)))
     }
 
     fn amount(&self) -> Option<i64> {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use causal::Time;
 use lattice::{Json, Key, Place, Selector, Span, Text, Value};
+use ledger::Auditor;
 use serde_json::json;
 use wire::map::{Map, NodeId, Role};
-use wire::message::control::Detail;
+use wire::message::control::{Detail, Heartbeat};
 use wire::message::read::{Read, Want};
 use wire::{Message, Peer};
 
@@ -56,7 +57,7 @@ impl Cluster {
             return Err("lacks three copies in two zones".into());
         }
         for &holder in holders {
-            let node = &self.nodes[self.node_with_id(holder).expect("the map has no strangers")];
+            let node = &self.nodes[self.node_with_id(holder).ok_or("is on a node that has not started")?];
             let mailbox = self.mailbox.borrow();
             let beat = mailbox.heartbeats.get(&(holder, role));
             let beat = beat.filter(|beat| beat.pid == node.pid && self.world.is_up(node.host));
@@ -70,8 +71,25 @@ impl Cluster {
     /// What the storage nodes say that they are waiting for.
     pub fn excuses(&self) -> Vec<String> {
         let mailbox = self.mailbox.borrow();
-        let excuses = mailbox.heartbeats.values().filter(|beat| !beat.report.waiting_for.is_empty());
+        let alive = |beat: &&Heartbeat| {
+            self.nodes.iter().any(|node| node.pid == beat.pid && self.world.is_up(node.host))
+        };
+        let excuses =
+            mailbox.heartbeats.values().filter(alive).filter(|beat| !beat.report.waiting_for.is_empty());
         excuses.map(|beat| format!("{:?} {}: {:?}", beat.role, beat.node, beat.report.waiting_for)).collect()
+    }
+
+    /// Runs the ledgers' half of `hence verify`, which compares their copies of records and receipts.
+    pub fn start_auditor(&mut self) {
+        let host = self.world.add_host("auditor");
+        self.auditor = Some(host.address(1));
+        self.world.start(host, host.address(1), Auditor::new(self.map().into()));
+    }
+
+    pub fn auditors_findings(&mut self) -> Option<Vec<String>> {
+        let findings = self.world.drive(self.auditor?, |auditor: &mut Auditor, _| auditor.outcome())??;
+        self.world.kill(self.world.host_of(self.auditor.take()?));
+        Some(findings)
     }
 
     /// Asks every replica for the whole of each key. It fails unless all of them answer.

@@ -7,6 +7,7 @@ mod disks;
 mod executors;
 mod front;
 mod health;
+mod lag;
 mod operations;
 mod operator;
 
@@ -27,13 +28,14 @@ use crate::workload::Response;
 pub use disks::{Disks, DisksImage};
 use executors::Executors;
 use front::Front;
+use lag::Lag;
 use operator::Operator;
 
 pub const ZONES: usize = 3;
 pub const SECRET: [u8; 32] = [7; 32];
 
-/// Storage nodes that are not in the cluster at first.
-const UNJOINED: usize = 2;
+/// The last nodes are not in the cluster at first: two for storage, and a controller.
+const UNJOINED: usize = 3;
 
 pub struct Node {
     pub name: String,
@@ -44,8 +46,7 @@ pub struct Node {
     pub host: Host,
     pub roles: BTreeMap<Role, Address>,
     pub disks: Option<Disks>,
-    /// Its disks have been harmed, which is the only good reason to stop.
-    pub may_halt: bool,
+    pub registry_lag: Lag,
     destroyed: bool,
     pid: u32,
 }
@@ -71,9 +72,10 @@ pub struct Cluster {
     registry: registry::Memory,
     executors: Executors,
     mailbox: Rc<RefCell<Mailbox>>,
-    /// These two are outside the cluster, and no fault touches them.
+    /// These three are outside the cluster, and no fault touches them.
     operator: Address,
     inspector: Address,
+    auditor: Option<Address>,
     deploys: u32,
     last_pid: u32,
 }
@@ -109,6 +111,7 @@ impl Cluster {
             mailbox,
             operator,
             inspector,
+            auditor: None,
             deploys: 0,
             last_pid: 0,
         };
@@ -149,7 +152,8 @@ impl Cluster {
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
         self.last_pid += 1;
         node.pid = self.last_pid;
-        let (node, controllers) = (&self.nodes[index], addresses(&self.nodes, Role::Controller));
+        let founders = &self.nodes[..self.nodes.len() - UNJOINED];
+        let (node, controllers) = (&self.nodes[index], addresses(founders, Role::Controller));
         node.disks.iter().for_each(|disks| disks.reopen(self.world.random().bits()));
         for (&role, &address) in &node.roles {
             let identity = Identity { node: id, pid: node.pid, controllers: controllers.clone() };
@@ -167,9 +171,11 @@ impl Cluster {
                 Role::Store => world.start(host, address, store::Store::simulated(identity, disks().store)),
                 Role::Relay => world.start(host, address, relay::Relay::new(identity, seed)),
                 Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),
-                Role::Controller => {
-                    world.start(host, address, control::Controller::new(identity, self.registry.client()))
-                }
+                Role::Controller => world.start(
+                    host,
+                    address,
+                    control::Controller::new(identity, node.registry_lag.before(self.registry.client())),
+                ),
                 Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
             }
         }
@@ -200,15 +206,20 @@ impl Cluster {
         }
     }
 
-    pub fn set_registry_down(&mut self, down: bool) {
-        self.world.note(format_args!("the registry is {}", if down { "down" } else { "up" }));
-        self.registry.set_down(down);
+    pub fn stop_registry(&mut self) {
+        self.registry.set_down(true);
+    }
+
+    pub fn restore_registry(&mut self) {
+        self.world.note(format_args!("the registry is well"));
+        self.registry.set_down(false);
+        self.nodes.iter().for_each(|node| node.registry_lag.set(Duration::ZERO));
     }
 
     /// Ends every fault but destruction and wrong wall clocks.
     pub fn heal(&mut self) {
         self.world.heal();
-        self.set_registry_down(false);
+        self.restore_registry();
         self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));
         for node in 0..self.nodes.len() {
             if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) {
@@ -244,6 +255,10 @@ impl Cluster {
         BTreeSet::from_iter(self.nodes.iter().map(|node| node.computer)).into_iter().collect()
     }
 
+    pub fn nodes_with(&self, role: Role) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].roles.contains_key(&role)).collect()
+    }
+
     pub fn nodes_on(&self, computers: &[usize]) -> Vec<usize> {
         (0..self.nodes.len()).filter(|&node| computers.contains(&self.nodes[node].computer)).collect()
     }
@@ -258,9 +273,10 @@ impl Cluster {
         self.hosts_on(&self.computers()).into_iter().filter(|host| !these.contains(host)).collect()
     }
 
+    /// A node's only good reason to stop is a disk that returns errors.
     fn halted(&mut self, host: Host, reason: String) {
         match self.nodes.iter().position(|node| node.host == host) {
-            Some(node) if self.nodes[node].may_halt => self.kill(node),
+            Some(node) if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) => self.kill(node),
             None if reason == executors::DRAINED => self.kill_executor(host),
             _ => {
                 let complaint =
@@ -288,12 +304,14 @@ impl Node {
 /// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
     const STORAGE: &[Role] = &[Role::Relay, Role::Ledger, Role::Store];
+    const CONTROL: &[Role] = &[Role::Controller, Role::Agent];
     let first_controller = if plan.shared_computers { 0 } else { 10 * ZONES };
     let groups = [
         ("storage", STORAGE, 0, plan.storage_nodes),
-        ("control", &[Role::Controller, Role::Agent], first_controller, plan.controllers),
+        ("control", CONTROL, first_controller, plan.controllers),
         ("gateway", &[Role::Gateway], 20 * ZONES, plan.gateways),
-        ("storage", STORAGE, plan.storage_nodes, UNJOINED),
+        ("storage", STORAGE, plan.storage_nodes, 2),
+        ("control", CONTROL, 30 * ZONES + 1, 1),
     ];
     let mut nodes = Vec::new();
     for (kind, roles, first, count) in groups {
@@ -302,17 +320,17 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
             let host = world.add_host(&name);
             let disks = roles.contains(&Role::Store).then(Disks::default);
             let roles = roles.iter().map(|&role| (role, host.address(role as u16 + 1))).collect();
-            let (may_halt, destroyed, invited) = (false, false, false);
+            let (id, invited, destroyed, registry_lag) = (None, false, false, Lag::default());
             nodes.push(Node {
                 name,
-                id: None,
+                invited,
+                id,
                 computer,
                 host,
                 roles,
                 disks,
-                may_halt,
+                registry_lag,
                 destroyed,
-                invited,
                 pid: 0,
             });
         }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use wire::map::{self, AppKey, Manifest, NodeId};
+use wire::Peer;
+use wire::map::{self, AppKey, Manifest, NodeId, Role};
 use wire::message::admin::Edit;
+use wire::message::oversee::Oversee;
 use world::{GENESIS, Random};
 
 use super::executors::LIMITS;
-use super::{Cluster, Operator};
+use super::{Cluster, Operator, UNJOINED};
 use crate::workload::{self, APP};
 
 pub const BEARER: &str = "a key for the simulation";
@@ -22,35 +24,59 @@ impl Cluster {
         self.scale(random);
     }
 
-    pub fn deploy(&mut self) {
+    pub fn deploy(&mut self) -> Option<()> {
         static MANIFEST: OnceLock<Manifest> = OnceLock::new();
         self.deploys += 1;
         let bundle = Arc::new(workload::bundle(self.deploys));
         let load = || runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
         let manifest = MANIFEST.get_or_init(load).clone();
-        self.edit(Edit::Deploy { app: APP.into(), bundle, manifest });
+        self.edit(Edit::Deploy { app: APP.into(), bundle, manifest })
     }
 
     /// From a minimum of zero, the last executor goes within a pause between requests.
-    pub fn scale(&mut self, random: &mut Random) {
+    pub fn scale(&mut self, random: &mut Random) -> Option<()> {
         let min = random.pick(&[0, 1, 2, 3, 3, 5]);
         let (max, idle) = (min.max(1) + random.pick(&[0, 2]), random.millis(20..500));
-        self.edit(Edit::Scale { app: APP.into(), min: Some(min), max: Some(max), idle: Some(idle) });
+        self.edit(Edit::Scale { app: APP.into(), min: Some(min), max: Some(max), idle: Some(idle) })
     }
 
-    /// Returns the node, which can be started once the controllers have let it in. A spare takes
-    /// ranges only when they find that the load calls for it.
-    pub fn join_storage(&mut self, spare: bool) -> Option<usize> {
-        let node = self.nodes.iter().position(|node| !node.invited)?;
+    pub fn unjoined(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| !self.nodes[node].invited).collect()
+    }
+
+    /// The node can be started once the controllers have let it in. A spare store takes ranges only
+    /// when they find that the load calls for it.
+    pub fn join(&mut self, node: usize, spare: bool) {
+        let spare = spare && self.nodes[node].disks.is_some();
         self.nodes[node].invited = true;
         self.edit(Edit::Join(map::Node { spare, draining: spare, ..self.nodes[node].entry() }));
-        Some(node)
     }
 
     pub fn toggle_draining(&mut self, index: usize) -> Option<()> {
         let node = self.nodes[index].id.filter(|_| self.nodes[index].disks.is_some())?;
-        self.edit(Edit::Drain { node, draining: !self.map().nodes[&node].draining });
-        Some(())
+        self.edit(Edit::Drain { node, draining: !self.map().nodes.get(&node)?.draining })
+    }
+
+    /// Takes a founder out of the map, and leaves it running, as a careless operator would.
+    pub fn remove(&mut self, index: usize) -> Option<()> {
+        let node = self.nodes[index].id.filter(|_| index < self.nodes.len() - UNJOINED)?;
+        self.edit(Edit::Remove { node })
+    }
+
+    /// Does what `hence status` advises, for each ledger that says that it cannot be sure.
+    pub fn recover_ledgers(&mut self) {
+        let (map, excuses) = (self.map(), self.excuses().concat());
+        for (ledger, epoch) in (0..).zip(&map.ledgers) {
+            if excuses.contains(&format!("`hence ledger recover {ledger}` goes on")) {
+                for (_, node) in map.with_role(Role::Ledger) {
+                    self.world.send(
+                        self.inspector,
+                        Peer::At(node),
+                        Oversee::Recover { ledger, epoch: epoch.number },
+                    );
+                }
+            }
+        }
     }
 
     /// Calls off all draining if, with nodes destroyed, it leaves no three in two zones.
@@ -60,12 +86,15 @@ impl Cluster {
         }
         let map = self.map();
         let stores = self.nodes.iter().filter(|node| node.disks.is_some() && !node.destroyed);
-        let (draining, serving): (Vec<NodeId>, _) =
-            stores.filter_map(|node| node.id).partition(|node| map.nodes[node].draining);
+        let (draining, serving): (Vec<NodeId>, _) = stores
+            .filter_map(|node| node.id.filter(|id| map.nodes.contains_key(id)))
+            .partition(|node| map.nodes[node].draining);
         if serving.len() < 3
             || BTreeSet::from_iter(serving.iter().map(|node| &map.nodes[node].zone)).len() < 2
         {
-            draining.into_iter().for_each(|node| self.edit(Edit::Drain { node, draining: false }));
+            for node in draining {
+                self.edit(Edit::Drain { node, draining: false });
+            }
         }
     }
 
@@ -73,7 +102,7 @@ impl Cluster {
         self.world.inspect::<Operator>(self.operator)?.edits.front()
     }
 
-    fn edit(&mut self, edit: Edit) {
-        self.world.drive(self.operator, |operator: &mut Operator, _| operator.edits.push_back(edit));
+    fn edit(&mut self, edit: Edit) -> Option<()> {
+        self.world.drive(self.operator, |operator: &mut Operator, _| operator.edits.push_back(edit))
     }
 }

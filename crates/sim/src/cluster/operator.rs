@@ -27,9 +27,9 @@ impl Machine for Operator {
         match message {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
                 Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
-                // A drain is rightly refused if it would leave too few nodes.
+                // These two are rightly refused if the node is needed, or is gone already.
                 Err(Declined::Invalid(reason))
-                    if !matches!(self.edits[0], Edit::Drain { draining: true, .. }) =>
+                    if !matches!(self.edits[0], Edit::Drain { .. } | Edit::Remove { .. }) =>
                 {
                     io.halt(reason)
                 }

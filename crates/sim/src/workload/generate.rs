@@ -15,6 +15,8 @@ pub struct Mix {
     pub functions: Vec<Function>,
     /// One step in this many is a call.
     pub calls_one_in: usize,
+    /// Values are up to this much longer than they need be.
+    pub padding: usize,
 }
 
 impl Mix {
@@ -32,7 +34,14 @@ impl Mix {
             functions.extend(std::iter::repeat_n(function, random.pick(&weights)));
         }
         let (ids, names) = (random.pick(&[1, 2, 4, 8, 24]), random.pick(&[2, 5, 20, 200]));
-        Mix { families, ids, names, functions, calls_one_in: random.pick(&[3, 8, 40]) }
+        Mix {
+            families,
+            ids,
+            names,
+            functions,
+            calls_one_in: random.pick(&[3, 8, 40]),
+            padding: random.pick(&[0, 0, 0, 0, 60, 1000]),
+        }
     }
 
     pub fn keys(&self) -> Vec<(Family, Text)> {
@@ -47,7 +56,7 @@ impl Mix {
         let guard = (function == Function::Guarded).then(|| random.within(0..2));
         // Now and then a mutation writes nothing.
         let writes = function != Function::Query && (function != Function::Mutation || !random.one_in(20));
-        let mut steps = Generator { mix: self, random, tag: 0 }.steps(0, writes);
+        let mut steps = Generator { mix: self, random, writes: 0 }.steps(0, writes);
         if writes {
             let ids = vec![request.to_string().into()];
             steps.push(Step::Write { family: Family::Marks, ids, change: Change::Put, tag: 0 });
@@ -71,7 +80,7 @@ fn id(number: usize) -> Text {
 struct Generator<'a> {
     mix: &'a Mix,
     random: &'a mut Random,
-    tag: u32,
+    writes: u32,
 }
 
 impl Generator<'_> {
@@ -148,8 +157,13 @@ impl Generator<'_> {
             (Family::Map, false) => Change::PutField { name: self.name() },
             (Family::Feed, _) => Change::Append,
         };
-        self.tag += 1;
-        Step::Write { family, ids, change, tag: self.tag }
+        self.writes += 1;
+        Step::Write {
+            family,
+            ids,
+            change,
+            tag: 1000 * self.writes + self.random.below(self.mix.padding) as u32,
+        }
     }
 
     fn family(&mut self) -> Family {

@@ -1,0 +1,105 @@
+//! Faults of which only so many can be borne, and who may have them in a round.
+
+use std::collections::BTreeSet;
+
+use wire::map::Role;
+use world::Random;
+
+use super::{Action, Nemesis};
+use crate::cluster::{Cluster, Disks, ZONES};
+
+/// One zone or any two computers, so long as the others are enough to serve on.
+pub fn choose(random: &mut Random, cluster: &Cluster) -> Vec<usize> {
+    let draws = std::iter::repeat_with(|| draw(random, cluster));
+    draws.take(100).find(|victims| can_do_without(victims, cluster)).unwrap_or_default()
+}
+
+fn draw(random: &mut Random, cluster: &Cluster) -> Vec<usize> {
+    let mut computers = cluster.computers();
+    if random.one_in(4) {
+        let zone = random.below(ZONES);
+        computers.retain(|computer| computer % ZONES == zone);
+        return computers;
+    }
+    // Two members of one ledger are the hardest pair to lose.
+    if !random.one_in(3) {
+        let members = random.pick(&cluster.map().ledgers).members;
+        let nodes = members.iter().filter_map(|member| cluster.node_with_id(member.node));
+        computers = nodes.map(|node| cluster.nodes[node].computer).collect();
+    }
+    random.shuffle(&mut computers);
+    computers.truncate(2);
+    computers
+}
+
+/// A node that has yet to join counts if it is a victim, and otherwise not.
+fn can_do_without(victims: &[usize], cluster: &Cluster) -> bool {
+    let (map, lost) = (cluster.map(), cluster.nodes_on(victims));
+    let left = |role| {
+        let members = map.with_role(role).filter_map(|(id, _)| cluster.node_with_id(id));
+        members.filter(|node| !lost.contains(node)).collect::<Vec<usize>>()
+    };
+    let controllers_lost =
+        cluster.nodes_with(Role::Controller).iter().filter(|node| lost.contains(node)).count();
+    let zones =
+        BTreeSet::from_iter(left(Role::Store).iter().map(|&node| cluster.nodes[node].computer % ZONES));
+    left(Role::Controller).len() > controllers_lost
+        && !left(Role::Gateway).is_empty()
+        && left(Role::Store).len() >= 3
+        && zones.len() >= 2
+}
+
+impl Nemesis {
+    pub(super) fn victim(&mut self, cluster: &Cluster) -> Option<usize> {
+        self.choose(cluster.nodes_on(&self.victims))
+    }
+
+    pub(super) fn wipe_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let node = self.victim(cluster)?;
+        self.tamper(node, cluster, Disks::wipe)
+    }
+
+    pub(super) fn corrupt_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let (node, draw) = (self.victim(cluster)?, self.random.bits());
+        self.tamper(node, cluster, |disks| disks.corrupt(draw))
+    }
+
+    pub(super) fn roll_back_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let (node, image) = self.choose(self.images.clone())?;
+        self.tamper(node, cluster, |disks| disks.restore(image))
+    }
+
+    pub(super) fn take_images(&mut self, cluster: &Cluster) {
+        for node in cluster.nodes_on(&self.victims) {
+            self.images.extend(cluster.nodes[node].disks.as_ref().map(|disks| (node, disks.image())));
+        }
+    }
+
+    pub(super) fn destroy(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let one = self.choose(self.victims.clone())?;
+        let doomed = if self.random.one_in(2) { vec![one] } else { self.victims.clone() };
+        cluster.nodes_on(&doomed).into_iter().for_each(|node| cluster.destroy(node));
+        Some(())
+    }
+
+    pub(super) fn remove(&mut self, cluster: &mut Cluster) -> Option<()> {
+        cluster.remove(self.victim(cluster)?)
+    }
+
+    /// Cluster time goes by the median of the wall clocks, so most of them must be right.
+    pub(super) fn jump_clocks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let (computer, hours) = (self.choose(self.victims.clone())?, self.random.pick(&[-30, -2, 0, 2, 30]));
+        cluster
+            .hosts_on(&[computer])
+            .into_iter()
+            .for_each(|host| cluster.world.set_wall_error(host, hours * 3600));
+        Some(())
+    }
+
+    fn tamper(&mut self, node: usize, cluster: &mut Cluster, harm: impl FnOnce(&Disks)) -> Option<()> {
+        let disks = cluster.nodes[node].disks.clone()?;
+        cluster.kill(node);
+        harm(&disks);
+        self.undo(cluster, Action::Start(node))
+    }
+}
