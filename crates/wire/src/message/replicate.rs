@@ -31,6 +31,7 @@ pub enum Step {
     Batch(Batch),
     Synced {
         epoch: u64,
+        batches: usize,
         health: Health,
     },
 
