@@ -107,11 +107,11 @@ impl Audit {
 
     fn poll(&mut self, ledger: LedgerId, map: &Map, io: &mut dyn Io) {
         let now = io.now();
-        if self.digests.len() == 4 {
+        if self.digests.len() == 3 {
             let agree = self.digests.values().min() == self.digests.values().max();
             self.finding =
                 Some(if agree { Ok(()) } else { Err(format!("the members of ledger {ledger} differ")) });
-        } else if self.descriptions.len() == 4 && self.through.is_none() {
+        } else if self.descriptions.len() == 3 && self.through.is_none() {
             let mut horizon = Horizon::default();
             self.descriptions.values().for_each(|description| horizon.join(description.horizon));
             let through =

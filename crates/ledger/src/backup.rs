@@ -18,37 +18,23 @@ pub struct Backup {
     /// The connection that batches come on.
     pub leader: Option<Peer>,
     heard: Moment,
-    waiting: Option<(Batch, usize)>,
 }
 
 impl Backup {
     pub fn new(now: Moment) -> Backup {
-        Backup { leader: None, heard: now, waiting: None }
+        Backup { leader: None, heard: now }
     }
 
-    /// Returns false if the batch does not follow the last.
-    pub fn take(&mut self, from: Peer, batch: Batch, mut last: causal::Time) -> bool {
-        self.leader = Some(from);
-        let Some((waiting, count)) = &mut self.waiting else {
-            self.waiting = Some((batch, 1)).filter(|(batch, _)| batch.after == last);
-            return self.waiting.is_some();
-        };
-        last = waiting.entries.last().map_or(last, |entry| entry.time());
-        if batch.after == last {
-            waiting.entries.extend(batch.entries);
-            (waiting.marks, *count) = (batch.marks, *count + 1);
-        }
-        batch.after == last
-    }
-
-    /// A backup that has fallen behind syncs all that is waiting at once.
-    pub fn sync(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
-        let (Some((batch, batches)), Some(leader)) = (self.waiting.take(), self.leader) else {
-            return Ok(());
-        };
-        replica.append(&batch, cx)?;
-        cx.reply(leader, Step::Synced { epoch: batch.epoch, batches, health: replica.health(cx.files) });
-        self.heard = cx.now();
+    pub fn sync(
+        &mut self,
+        from: Peer,
+        batch: &Batch,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<()> {
+        replica.append(batch, cx)?;
+        cx.reply(from, Step::Synced { epoch: batch.epoch, health: replica.health(cx.files) });
+        (self.leader, self.heard) = (Some(from), cx.now());
         Ok(())
     }
 

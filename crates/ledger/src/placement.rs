@@ -8,8 +8,8 @@ use causal::LedgerId;
 use wire::map::{Map, NodeId, Role};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Four members, the leader first.
-pub type Trio = [NodeId; 4];
+/// Three members, the leader first.
+pub type Trio = [NodeId; 3];
 
 /// A disk that syncs in less than this is never called slow.
 pub const SLOW_SYNC: Duration = Duration::from_millis(15);
@@ -57,13 +57,6 @@ impl<'a> Nodes<'a> {
         (0..nodes.len()).filter(|&index| is_first(index)).count()
     }
 
-    /// Whether any three of them span two zones.
-    fn spread(&self, nodes: &[NodeId]) -> bool {
-        nodes
-            .iter()
-            .all(|&node| nodes.iter().filter(|&&other| self.zone(other) == self.zone(node)).count() <= 2)
-    }
-
     fn draining(&self, node: NodeId) -> bool {
         self.map.nodes.get(&node).is_none_or(|node| node.draining)
     }
@@ -88,7 +81,7 @@ pub fn founders(map: &Map, ledger: LedgerId) -> Option<Trio> {
     let ledger = usize::from(ledger);
     (!zones.is_empty()).then(|| {
         std::array::from_fn(|place| {
-            let card = 4 * ledger + (ledger + place) % 4;
+            let card = 3 * ledger + (ledger + place) % 3;
             let zone = &zones[card % zones.len()];
             zone[card / zones.len() % zone.len()]
         })
@@ -117,13 +110,12 @@ pub fn choose<K: Ord>(
 ) -> Option<Trio> {
     let nodes = Nodes::new(map, ledger);
     let mut chosen = Vec::new();
-    for _ in 0..4 {
+    for _ in 0..3 {
         let zones_with = |node| nodes.zones(&[&chosen[..], &[node]].concat());
         let others = available.iter().copied().filter(|node| !chosen.contains(node));
-        let best =
-            others.filter(|&node| nodes.spread(&[&chosen[..], &[node]].concat())).min_by_key(|&node| {
-                (preference(node), nodes.draining(node), Reverse(zones_with(node)), nodes.rank(node))
-            })?;
+        let best = others.filter(|&node| chosen.len() < 2 || zones_with(node) >= 2).min_by_key(|&node| {
+            (preference(node), nodes.draining(node), Reverse(zones_with(node)), nodes.rank(node))
+        })?;
         chosen.push(best);
     }
     chosen.try_into().ok()
@@ -144,16 +136,10 @@ pub fn improve(
         (trio.iter().filter(|&&node| unfit(node)).count(), Reverse(nodes.zones(trio)), load)
     };
     let newcomers = nodes.all().filter(|&node| !members.contains(&node) && !unfit(node) && usable(node));
-    let [leader, second, third, fourth] = members;
-    let swaps = newcomers.flat_map(|new| {
-        [
-            [leader, second, third, new],
-            [leader, second, fourth, new],
-            [leader, third, fourth, new],
-            [second, third, fourth, new],
-        ]
-    });
-    let best = swaps.filter(|trio| nodes.spread(trio)).min_by_key(|trio| (cost(trio), nodes.rank(trio[3])));
+    let [leader, second, third] = members;
+    let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
+    let best =
+        swaps.filter(|trio| nodes.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
     if let Some(trio) = best.filter(|trio| cost(trio) < cost(&members)) {
         return Some(trio);
     }
@@ -164,6 +150,6 @@ pub fn improve(
             .filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
         led.filter(|&(other, _): &(LedgerId, _)| other != ledger).count()
     };
-    let turns = [0, 1, 2, 3].map(|turn| -> Trio { std::array::from_fn(|place| members[(turn + place) % 4]) });
+    let turns = [members, [second, third, leader], [third, leader, second]];
     turns.into_iter().min_by_key(|trio| (unfit(trio[0]), leads(trio[0]))).filter(|trio| *trio != members)
 }

@@ -151,10 +151,8 @@ impl Recovery {
     fn holds_all_that_was_saved(&self, last: Time, now: Moment) -> bool {
         let heard =
             || self.epoch.members.iter().filter_map(|was| Some((was, self.answers.get(&was.node)?.standing)));
-        let steady =
-            || heard().filter(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
-        // A backup may have been the one left out, so it takes two of them, or the leader.
-        let never_stopped = steady().count() >= 2 || steady().any(|(was, _)| *was == self.epoch.members[0]);
+        let never_stopped =
+            heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
         // Failing that, the longest of all three is wrong only if all three disks are.
         let longest_of_all = heard().filter(|(_, is)| is.last <= last).count() == self.epoch.members.len()
             && heard().any(|(was, is)| is.member.disk == was.disk);

@@ -6,6 +6,7 @@
 use std::io;
 use std::time::Duration;
 
+use causal::rules;
 use wire::map::{Epoch, NodeId};
 use wire::message::control::{LedgerReport, Report};
 use wire::message::oversee::Description;
@@ -157,10 +158,10 @@ impl Seat {
             {
                 self.epoch.iter().for_each(|epoch| cx.reply(peer, Step::Epoch(epoch.clone())));
             }
-            Step::Batch(batch) => self.back(peer, batch, cx),
-            Step::Synced { epoch, batches, health } => {
+            Step::Batch(batch) => self.back(peer, &batch, cx)?,
+            Step::Synced { epoch, health } => {
                 if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
-                    leader.synced(node, batches, health, &mut self.replica, cx)?;
+                    leader.synced(node, health, &mut self.replica, cx)?;
                 }
             }
             Step::Probe => {
@@ -192,12 +193,17 @@ impl Seat {
         Ok(())
     }
 
-    fn back(&mut self, leader: Peer, batch: Batch, cx: &mut Context) {
-        if let Duty::Backing(backup) = &mut self.duty
-            && !backup.take(leader, batch, self.replica.log.last)
-        {
-            self.suspect("a batch went missing", Vec::new(), cx);
+    fn back(&mut self, leader: Peer, batch: &Batch, cx: &mut Context) -> io::Result<()> {
+        let follows = batch.after == self.replica.log.last;
+        match &mut self.duty {
+            Duty::Backing(backup) if follows => return backup.sync(leader, batch, &mut self.replica, cx),
+            Duty::Backing(_) => self.suspect("a batch went missing", Vec::new(), cx),
+            Duty::Sealed(_) if follows && !rules::holds(5) => {
+                return Backup::new(cx.now()).sync(leader, batch, &mut self.replica, cx);
+            }
+            _ => {}
         }
+        Ok(())
     }
 
     fn hear_standing(&mut self, node: NodeId, standing: Standing, cx: &mut Context) {
@@ -263,9 +269,6 @@ impl Seat {
     }
 
     fn work(&mut self, cx: &mut Context) -> io::Result<Moment> {
-        if let Duty::Backing(backup) = &mut self.duty {
-            backup.sync(&mut self.replica, cx)?;
-        }
         let patience = self.patience(cx);
         match &mut self.duty {
             Duty::Leading(leader) => match leader.poll(patience, &mut self.replica, cx)? {

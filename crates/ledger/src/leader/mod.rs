@@ -46,8 +46,6 @@ pub struct Leader {
     /// Attempts have been overlapping, so waiting a little is likely to gather more.
     crowded: bool,
     rounds: Timings,
-    /// For each backup, when each batch that it has not synced yet was sent.
-    owed: BTreeMap<NodeId, VecDeque<Moment>>,
     /// The reservation that is on three disks.
     reserved: Time,
     pub closed: Time,
@@ -110,7 +108,6 @@ impl Leader {
             last_began: cx.now(),
             crowded: false,
             rounds: Timings::default(),
-            owed: BTreeMap::new(),
             reserved: epoch.start,
             closed: epoch.start,
             health: epoch.members.iter().map(|member| (member.node, Health::default())).collect(),
@@ -141,18 +138,13 @@ impl Leader {
     pub fn synced(
         &mut self,
         backup: NodeId,
-        batches: usize,
         health: Health,
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<()> {
         self.health.insert(backup, health);
-        let owed = self.owed.entry(backup).or_default();
-        owed.drain(..batches);
-        if owed.is_empty() {
-            self.round.iter_mut().for_each(|round| round.awaited.retain(|&node| node != backup));
-        }
-        let Some(round) = self.round.take_if(|round| round.awaited.len() <= 1) else { return Ok(()) };
+        self.round.iter_mut().for_each(|round| round.awaited.retain(|&node| node != backup));
+        let Some(round) = self.round.take_if(|round| round.awaited.is_empty()) else { return Ok(()) };
         self.rounds.add(cx.now().since(self.last_began));
         self.reserved = replica.marks().reserved;
         round.verdicts.into_iter().for_each(|(asker, verdict)| asker.tell(verdict, cx.io));
@@ -166,10 +158,6 @@ impl Leader {
         self.close(time, tick);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
 
-        let late = |owed: &VecDeque<Moment>| owed.front().is_some_and(|&sent| cx.now() > sent + 4 * patience);
-        if let Some((&backup, _)) = self.owed.iter().find(|(_, owed)| late(owed)) {
-            return Ok(Turn::Suspect(vec![backup]));
-        }
         if let Some(round) = &self.round {
             if cx.now() >= self.deadline(round, patience) {
                 return Ok(Turn::Suspect(round.awaited.clone()));
@@ -230,7 +218,6 @@ impl Leader {
 
         let awaited: Vec<NodeId> = self.epoch.members[1..].iter().map(|backup| backup.node).collect();
         awaited.iter().for_each(|&backup| cx.send(backup, Step::Batch(batch.clone())));
-        awaited.iter().for_each(|&backup| self.owed.entry(backup).or_default().push_back(self.last_began));
         self.round = Some(Round { first, bytes: docket.bytes, awaited, verdicts });
         replica.append(&batch, cx)?;
         self.health.insert(cx.me.node, replica.health(cx.files));

@@ -54,7 +54,7 @@ impl Machine for Controller {
                 if epoch.number == map.ledgers[usize::from(ledger)].number + 1 =>
             {
                 let zones: BTreeSet<_> = epoch.members.iter().map(|it| &map.nodes[&it.node].zone).collect();
-                assert!(epoch.members.len() == 4 && zones.len() >= 2, "{epoch:?}");
+                assert!(epoch.members.len() == 3 && zones.len() >= 2, "{epoch:?}");
                 (map.ledgers[usize::from(ledger)], map.version) = (epoch, map.version + 1);
                 let map = Arc::new(map.clone());
                 self.listeners.iter().for_each(|&peer| io.send(peer, Control::Map(map.clone()).into()));

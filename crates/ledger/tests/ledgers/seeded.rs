@@ -29,7 +29,7 @@ struct Run {
 impl Run {
     fn new(seed: u64) -> Run {
         let mut random = Random::new(seed);
-        let (nodes, ledgers) = (random.within(4..8) as u32, 1 + random.below(3));
+        let (nodes, ledgers) = (random.within(3..8) as u32, 1 + random.below(3));
         let mut cluster = Cluster::new(seed, nodes, ledgers, Tuning::drawn(random.bits()));
         let history = Rc::default();
         let mut everyone = [&cluster.hosts[..], &[cluster.controller]].concat();

@@ -31,7 +31,6 @@ pub enum Step {
     Batch(Batch),
     Synced {
         epoch: u64,
-        batches: usize,
         health: Health,
     },
 
