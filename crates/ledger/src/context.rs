@@ -6,6 +6,7 @@ use wire::{Io, Moment, Peer};
 
 use crate::Tuning;
 use crate::clock::Clock;
+use crate::patience::Patience;
 use crate::replica::Files;
 
 /// What a node's ledgers share, lent to one of them for the length of an event.
@@ -15,6 +16,7 @@ pub struct Context<'a> {
     pub io: &'a mut dyn Io,
     pub files: &'a mut Files,
     pub clock: &'a mut Clock,
+    pub patience: &'a mut Patience,
     pub uplink: &'a Uplink,
     pub map: &'a Map,
     pub tuning: &'a Tuning,

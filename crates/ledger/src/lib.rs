@@ -26,6 +26,7 @@ mod context;
 mod disk;
 mod leader;
 mod node;
+mod patience;
 mod placement;
 mod recovery;
 mod refill;

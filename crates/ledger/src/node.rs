@@ -17,6 +17,7 @@ use crate::audit::Digest;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::leader::Asker;
+use crate::patience::Patience;
 use crate::replica::{Files, Replica};
 use crate::seat::Seat;
 use crate::{Disk, Tuning};
@@ -29,6 +30,7 @@ pub struct LedgerNode {
     uplink: Uplink,
     tuning: Tuning,
     clock: Clock,
+    patience: Patience,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
     state: State,
 }
@@ -50,6 +52,7 @@ impl LedgerNode {
             uplink: Uplink::new(identity, Role::Ledger),
             tuning,
             clock: Clock::default(),
+            patience: Patience::default(),
             digests: VecDeque::new(),
             state: State::AwaitingMap(Box::new(disk)),
         }
@@ -68,13 +71,17 @@ impl LedgerNode {
         io: &mut dyn Io,
         act: impl FnOnce(&mut Seat, &mut Context) -> io::Result<T>,
     ) -> Option<T> {
-        let LedgerNode { uplink, tuning, clock, state: State::Running { me, files, seats }, .. } = self
+        let LedgerNode {
+            uplink, tuning, clock, patience, state: State::Running { me, files, seats }, ..
+        } = self
         else {
             return None;
         };
         let seat = seats.get_mut(usize::from(ledger))?;
-        let result =
-            act(seat, &mut Context { ledger, me: *me, io, files, clock, uplink, map: uplink.map()?, tuning });
+        let result = act(
+            seat,
+            &mut Context { ledger, me: *me, io, files, clock, patience, uplink, map: uplink.map()?, tuning },
+        );
         result.map_err(|error| self.halt(error, io)).ok()
     }
 
@@ -94,8 +101,9 @@ impl LedgerNode {
         let mut seats = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let (uplink, tuning, clock) = (&self.uplink, &self.tuning, &mut self.clock);
-            let mut cx = Context { ledger, me, io, files: &mut files, clock, uplink, map, tuning };
+            let (uplink, tuning, clock, patience) =
+                (&self.uplink, &self.tuning, &mut self.clock, &mut self.patience);
+            let mut cx = Context { ledger, me, io, files: &mut files, clock, patience, uplink, map, tuning };
             seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
         }
         self.state = State::Running { me, files: Box::new(files), seats };
@@ -197,6 +205,7 @@ impl Machine for LedgerNode {
                 }
             }
             Message::Replicate(Replicate { ledger, from: node, step }) => {
+                self.patience.heard(node, io.now());
                 self.with_seat(ledger, io, |seat, cx| seat.receive(from, node, step, cx));
             }
             Message::Append(message) => self.append(from, message, io),

@@ -102,11 +102,13 @@ pub fn candidates(
 }
 
 /// Three of `available` in at least two zones, by `preference` (lower is better) before all else.
+/// Within a zone, a node that still `has_a_copy` comes before one with less to do.
 pub fn choose<K: Ord>(
     map: &Map,
     ledger: LedgerId,
     available: &[NodeId],
     preference: impl Fn(NodeId) -> K,
+    has_a_copy: impl Fn(NodeId) -> bool,
 ) -> Option<Trio> {
     let nodes = Nodes::new(map, ledger);
     let mut chosen = Vec::new();
@@ -114,7 +116,12 @@ pub fn choose<K: Ord>(
         let zones_with = |node| nodes.zones(&[&chosen[..], &[node]].concat());
         let others = available.iter().copied().filter(|node| !chosen.contains(node));
         let best = others.filter(|&node| chosen.len() < 2 || zones_with(node) >= 2).min_by_key(|&node| {
-            (preference(node), nodes.draining(node), Reverse(zones_with(node)), nodes.rank(node))
+            (
+                preference(node),
+                nodes.draining(node),
+                Reverse((zones_with(node), has_a_copy(node))),
+                nodes.rank(node),
+            )
         })?;
         chosen.push(best);
     }

@@ -185,10 +185,12 @@ impl Recovery {
             self.answers.keys().copied().filter(|&node| cx.peer(node).is_some()).collect();
         let slow =
             placement::slow(self.answers.iter().map(|(&node, answer)| (node, answer.standing.health.sync)));
-        placement::choose(cx.map, cx.ledger, &available, |node| {
+        let preference = |node| {
             let wished = self.wish.is_some_and(|wish| wish.contains(&node));
             (!wished, slow.contains(&node), self.epoch.members.iter().all(|member| member.node != node))
-        })
+        };
+        let has_a_copy = |node| self.answers[&node].standing.last > Time::ZERO;
+        placement::choose(cx.map, cx.ledger, &available, preference, has_a_copy)
     }
 
     /// Rule 6. Returns whether all three have the whole tail on their disks.

@@ -10,7 +10,7 @@ use causal::rules;
 use wire::map::{Epoch, NodeId};
 use wire::message::control::{LedgerReport, Report};
 use wire::message::oversee::Description;
-use wire::message::replicate::{Batch, Standing, Step};
+use wire::message::replicate::{Batch, Health, Standing, Step};
 use wire::{Moment, Peer};
 
 use crate::backup::Backup;
@@ -23,15 +23,15 @@ use crate::replica::Replica;
 
 /// How long a member that was sealed by another leaves the recovery to it.
 const DEFERENCE: Duration = Duration::from_millis(200);
+/// How long an apprentice goes on copying without word from the leader.
+const APPRENTICESHIP: Duration = Duration::from_secs(2);
 const ASK_TO_LEAVE: Duration = Duration::from_secs(1);
 
 pub struct Seat {
     /// The newest that this node knows the registry to have held. `None` while the disk is of a
     /// later one than any map so far.
     epoch: Option<Epoch>,
-    since: Moment,
-    /// How many epochs in a row have ended young.
-    strikes: u32,
+
     duty: Duty,
     pub replica: Replica,
     refill: Refill,
@@ -43,16 +43,28 @@ enum Duty {
     Sealed(Box<Recovery>),
     /// Not a member. It may still hold a copy, and will then ask whether that is needed.
     Aside {
+        keep_until: Moment,
         next_ask: Moment,
+    },
+    /// Not a member, but copying the history in order to become one.
+    Apprentice {
+        until: Moment,
     },
     /// Not a member, but it has told a recovery what it holds, and must keep that.
     Courted,
 }
 
+impl Duty {
+    fn aside(cx: &Context) -> Duty {
+        let keep_until = cx.now() + cx.tuning.linger;
+        Duty::Aside { keep_until, next_ask: keep_until }
+    }
+}
+
 impl Seat {
     pub fn new(replica: Replica) -> Seat {
-        let duty = Duty::Aside { next_ask: Moment::NEVER };
-        Seat { epoch: None, since: Moment(0), strikes: 0, duty, replica, refill: Refill::default() }
+        let duty = Duty::Aside { keep_until: Moment::NEVER, next_ask: Moment::NEVER };
+        Seat { epoch: None, duty, replica, refill: Refill::default() }
     }
 
     pub fn leader(&mut self) -> Option<&mut Leader> {
@@ -61,6 +73,10 @@ impl Seat {
 
     fn is_at_work(&self) -> bool {
         matches!(self.duty, Duty::Leading(_) | Duty::Backing(_))
+    }
+
+    fn is_refilling(&self) -> bool {
+        self.is_at_work() || matches!(self.duty, Duty::Apprentice { .. })
     }
 
     fn is_in(&self, number: u64) -> bool {
@@ -79,27 +95,19 @@ impl Seat {
         }
         self.replica.enter(epoch, cx)?;
         let now = cx.now();
-        let ended_young = self.epoch.is_some() && now.since(self.since) < cx.tuning.calm;
-        self.strikes = if ended_young { self.strikes + 1 } else { 0 };
-        (self.epoch, self.since, self.refill) = (Some(epoch.clone()), now, Refill::default());
+        (self.epoch, self.refill) = (Some(epoch.clone()), Refill::default());
 
         let place = epoch.members.iter().position(|member| member.node == cx.me.node);
         let inherited = epoch.ends.first() == Some(&self.replica.log.last);
         let duty = match place.map(|place| (place, epoch.members[place] == cx.me)) {
             Some((0, true)) if inherited => Duty::Leading(Box::new(Leader::new(epoch, cx))),
             Some((1.., true)) => Duty::Backing(Backup::new(now)),
-            None if epoch.number > 0 => Duty::Aside { next_ask: now + cx.tuning.linger },
+            None if epoch.number > 0 => Duty::aside(cx),
             _ => Duty::Sealed(Box::new(Recovery::new(epoch, now, Vec::new(), None))),
         };
-        if let Some(place) = place {
+        if let Duty::Leading(_) = duty {
             let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
-            tracing::info!(
-                ledger = cx.ledger,
-                epoch = epoch.number,
-                ?members,
-                leads = place == 0,
-                "new epoch"
-            );
+            tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, "leading");
         }
         self.take_up(duty, cx);
         Ok(())
@@ -119,9 +127,14 @@ impl Seat {
             tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?suspects, "sealed: {why}");
             let recovery = Recovery::new(epoch, cx.now() + delay, suspects, wish);
             self.take_up(Duty::Sealed(Box::new(recovery)), cx);
-        } else if let Duty::Aside { .. } = self.duty {
+        } else if !matches!(self.duty, Duty::Sealed(_)) {
             self.duty = Duty::Courted;
         }
+    }
+
+    fn suspect_silence(&mut self, silent: Vec<NodeId>, cx: &mut Context) {
+        cx.patience.suspect(&silent, cx.now());
+        self.seal("a member is silent", Duration::ZERO, silent, None, cx);
     }
 
     fn suspect(&mut self, why: &str, suspects: Vec<NodeId>, cx: &mut Context) {
@@ -152,6 +165,7 @@ impl Seat {
             Step::Epoch(_) => {}
             Step::Clock(time) => cx.hear(time),
             Step::Batch(Batch { epoch, .. })
+            | Step::CatchUp(Batch { epoch, .. })
             | Step::Tail(Batch { epoch, .. })
             | Step::Seal { epoch: Epoch { number: epoch, .. }, .. }
                 if !self.is_in(epoch) =>
@@ -164,12 +178,8 @@ impl Seat {
                     leader.synced(node, health, &mut self.replica, cx)?;
                 }
             }
-            Step::Probe => {
-                if !self.is_at_work() {
-                    cx.files.write_label(cx.io)?;
-                }
-                cx.reply(peer, Step::Standing(self.standing(cx)));
-            }
+            Step::Probe => cx.reply(peer, Step::Standing(self.standing(cx))),
+            Step::CatchUp(saved) => self.catch_up(peer, saved, cx)?,
             Step::Seal { sure, .. } => {
                 let delay = if sure { DEFERENCE } else { Duration::ZERO };
                 self.seal("another member asked", delay, Vec::new(), None, cx);
@@ -185,7 +195,7 @@ impl Seat {
                 let piece = self.replica.piece(part, gap, cx)?;
                 cx.reply(peer, Step::Copy(piece, self.replica.marks().horizon));
             }
-            Step::Copy(piece, horizon) if self.is_at_work() => {
+            Step::Copy(piece, horizon) if self.is_refilling() => {
                 self.refill.copied(node, piece, horizon, &mut self.replica, cx);
             }
             Step::Copy(..) => {}
@@ -206,13 +216,26 @@ impl Seat {
         Ok(())
     }
 
+    fn catch_up(&mut self, leader: Peer, saved: Batch, cx: &mut Context) -> io::Result<()> {
+        if let Duty::Aside { .. } | Duty::Apprentice { .. } = self.duty {
+            self.duty = Duty::Apprentice { until: cx.now() + APPRENTICESHIP };
+            let before = self.standing(cx);
+            // While it is still copying, a sync in the same place is enough to time the disk.
+            self.replica
+                .extend(if before.health.whole { saved } else { self.replica.tail(before.last) }, cx)?;
+            let health = Health { sync: cx.files.syncs.quickest(), ..before.health };
+            cx.reply(leader, Step::Standing(Standing { health, ..before }));
+        }
+        Ok(())
+    }
+
     fn hear_standing(&mut self, node: NodeId, standing: Standing, cx: &mut Context) {
         let released = standing.all_whole && self.is_in(standing.epoch);
         match &mut self.duty {
             Duty::Sealed(recovery) => recovery.answered(node, standing, cx.now()),
-            Duty::Leading(leader) => leader.balancer.answered(node, standing.health, cx.now()),
-            Duty::Aside { .. } if released && cx.now().since(self.since) >= cx.tuning.linger => {
-                self.replica.discard(cx.files);
+            Duty::Leading(leader) => leader.balancer.answered(node, standing, cx.now()),
+            Duty::Aside { keep_until, .. } if released && cx.now() >= *keep_until => {
+                self.replica.discard(cx.files)
             }
             _ => {}
         }
@@ -237,17 +260,12 @@ impl Seat {
         }
     }
 
-    /// How long another member may be silent. Where this node's own disk is slow, theirs may be;
-    /// and when epochs keep ending young, the trouble may be impatience.
-    fn patience(&self, cx: &Context) -> Duration {
-        let young = cx.now().since(self.since) < cx.tuning.calm;
-        let halves = 2 + if young { self.strikes.min(6) } else { 0 };
-        cx.map.settings.suspect_after * halves / 2 + 2 * cx.files.syncs.slowest()
-    }
-
     pub fn poll(&mut self, cx: &mut Context) -> io::Result<Moment> {
+        if matches!(self.duty, Duty::Apprentice { until } if cx.now() >= until) {
+            self.duty = Duty::aside(cx);
+        }
         let mut next = Moment::NEVER;
-        if let Some(epoch) = self.epoch.as_ref().filter(|_| self.is_at_work()) {
+        if let Some(epoch) = self.epoch.as_ref().filter(|_| self.is_refilling()) {
             next = self.refill.poll(epoch, &mut self.replica, cx);
             next = next.min(self.work(cx)?);
         }
@@ -256,29 +274,31 @@ impl Seat {
             if let Duty::Sealed(recovery) = &mut self.duty {
                 next = recovery.poll(mine, &self.replica, cx);
             }
-        } else if let Duty::Aside { mut next_ask } = self.duty
+        } else if let Duty::Aside { next_ask, .. } = &mut self.duty
             && !self.replica.log.is_empty()
+            && let Some(leader) = self.epoch.as_ref().and_then(|epoch| epoch.members.first())
         {
-            if cx.now() >= next_ask {
-                self.leading_node().into_iter().for_each(|leader| cx.send(leader, Step::Probe));
-                next_ask = cx.now() + ASK_TO_LEAVE;
+            if cx.now() >= *next_ask {
+                cx.send(leader.node, Step::Probe);
+                *next_ask = cx.now() + ASK_TO_LEAVE;
             }
-            (self.duty, next) = (Duty::Aside { next_ask }, next_ask);
+            next = next.min(*next_ask);
         }
         Ok(next)
     }
 
     fn work(&mut self, cx: &mut Context) -> io::Result<Moment> {
-        let patience = self.patience(cx);
+        // Where this node's own disk is slow, the others' may be too.
+        let patience = cx.patience.of(cx.map.settings.suspect_after, cx.now()) + 2 * cx.files.syncs.slowest();
         match &mut self.duty {
             Duty::Leading(leader) => match leader.poll(patience, &mut self.replica, cx)? {
                 Turn::Until(next) => return Ok(next),
-                Turn::Suspect(silent) => self.suspect("a backup is silent", silent, cx),
+                Turn::Suspect(silent) => self.suspect_silence(silent, cx),
                 Turn::Move(trio) => self.seal("moving", Duration::ZERO, Vec::new(), Some(trio), cx),
             },
             Duty::Backing(backup) => match backup.deadline(patience, cx) {
                 deadline if cx.now() < deadline => return Ok(deadline),
-                _ => self.suspect("the leader is silent", self.leading_node(), cx),
+                _ => self.suspect_silence(self.leading_node(), cx),
             },
             _ => {}
         }
@@ -292,7 +312,7 @@ impl Seat {
             .members
             .iter()
             .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
-        if all_gone && matches!(self.duty, Duty::Aside { .. } | Duty::Courted) {
+        if all_gone && !matches!(self.duty, Duty::Sealed(_)) && !self.is_at_work() {
             self.duty = Duty::Sealed(Box::new(Recovery::new(epoch, cx.now(), Vec::new(), None)));
         }
         match &mut self.duty {
@@ -326,7 +346,7 @@ impl Seat {
                  the registry restored from an old copy?",
                 self.replica.log.epoch
             )),
-            Duty::Aside { .. } | Duty::Courted => return None,
+            Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted => return None,
             Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
             Duty::Backing(_) => {}
             Duty::Leading(leader) => {

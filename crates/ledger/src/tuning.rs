@@ -4,7 +4,8 @@ use std::time::Duration;
 /// is rare in production happens all the time.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The least time between commits while requests overlap, so that they share the syncs.
+    /// The time between commits while requests overlap, so that they share the syncs. It is best a
+    /// whole fraction of the tick.
     pub pace: Duration,
     /// How far ahead of its clock a leader reserves. A failover moves time on by up to this much.
     pub reservation: Duration,
@@ -26,7 +27,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            pace: Duration::from_millis(3),
+            pace: Duration::from_millis(5),
             reservation: Duration::from_millis(400),
             batch_bytes: 1 << 20,
             segment_bytes: 8 << 20,

@@ -28,7 +28,7 @@ pub struct Up {
     /// [default: 2]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     gateways: Option<u16>,
-    /// Fixed for the cluster's life [default: one for three storage nodes]
+    /// Fixed for the cluster's life [default: one for six storage nodes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
     ledgers: Option<u16>,
     /// [default: embedded in the folder]
@@ -100,7 +100,7 @@ impl Up {
         let storage = self.storage.unwrap_or(6);
         ensure!((3..=999).contains(&storage), "everything is kept on three nodes; give --storage 3 to 999");
         let plan = Plan::new(self.port.unwrap_or(DEFAULT_PORT), self.gateways.unwrap_or(2), storage)?;
-        let ledgers = self.ledgers.unwrap_or(storage / 3);
+        let ledgers = self.ledgers.unwrap_or((storage / 6).max(1));
         if self.tls {
             crate::cluster::Credentials::of(dir).create(&[])?;
         }

@@ -1,89 +1,110 @@
 //! Moving members when nothing has failed: off slow or draining nodes, into a third zone, onto new
 //! nodes. A move is an ordinary change of epoch, which the leader begins by sealing itself.
+//!
+//! Before a sound epoch is given up, the newcomer serves as an **apprentice**: it copies the
+//! history, and so shows that it can be reached and can sync. There are three copies throughout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use causal::Time;
 use wire::Moment;
 use wire::map::{Epoch, NodeId};
-use wire::message::replicate::{Health, Step};
+use wire::message::replicate::{Batch, Health, Marks, Standing, Step};
 
 use crate::context::Context;
 use crate::placement::{self, Trio};
 
 /// Ledgers take turns of this length, or they would all rush to the same new node.
 const TURN: Duration = Duration::from_millis(250);
-/// How long a node that failed its trial is passed over.
+const LOOK: Duration = Duration::from_millis(100);
+/// How long a node that failed as an apprentice is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Balancer {
     next_look: Moment,
-    trial: Option<Trial>,
+    apprentice: Option<Apprentice>,
     shunned: BTreeMap<NodeId, Moment>,
 }
 
-/// The newcomer must show that it can be reached and can sync, before a sound epoch is given up.
-struct Trial {
-    trio: Trio,
-    newcomer: NodeId,
-    deadline: Moment,
-    /// How quickly it says that it syncs, if it answered in time.
-    sync: Option<Duration>,
+struct Apprentice {
+    node: NodeId,
+    /// It is ready if it is whole up to here: all that was saved when it was last told.
+    goal: Option<Time>,
+    told: Time,
+    heard: Moment,
+    standing: Option<Standing>,
 }
 
 impl Balancer {
     pub fn new(cx: &Context) -> Balancer {
-        Balancer { next_look: cx.now() + cx.tuning.calm, trial: None, shunned: BTreeMap::new() }
+        Balancer { next_look: cx.now() + cx.tuning.calm, apprentice: None, shunned: BTreeMap::new() }
     }
 
-    pub fn answered(&mut self, node: NodeId, health: Health, now: Moment) {
-        if let Some(trial) =
-            self.trial.as_mut().filter(|trial| node == trial.newcomer && now <= trial.deadline)
-        {
-            trial.sync = Some(health.sync);
+    pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
+        if let Some(apprentice) = self.apprentice.as_mut().filter(|it| it.node == node) {
+            (apprentice.standing, apprentice.heard) = (Some(standing), now);
         }
     }
 
-    /// The members to move to, if it is time to. `round` is how long a commit takes at best.
+    /// The members to move to, if it is time to.
     pub fn poll(
         &mut self,
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
-        round: Duration,
+        marks: Marks,
         cx: &mut Context,
     ) -> Option<Trio> {
         let now = cx.now();
+        if now < self.next_look {
+            return None;
+        }
+        self.next_look = now + LOOK;
         let syncs = health.iter().map(|(&node, health)| (node, health.sync));
-        if let Some(trial) = self.trial.take_if(|trial| trial.sync.is_some() || now > trial.deadline) {
-            let is_slow = |sync| {
-                placement::slow(syncs.clone().chain([(trial.newcomer, sync)])).contains(&trial.newcomer)
-            };
-            if trial.sync.is_some_and(|sync| !is_slow(sync)) {
-                return Some(trial.trio);
-            }
-            self.shunned.insert(trial.newcomer, now + SHUN);
+        let slow = placement::slow(syncs.clone());
+        let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
+
+        if self.apprentice.is_none() {
+            let trio = self.plan(members, &slow, health.values().all(|health| health.whole), cx)?;
+            let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
+            cx.send(node, Step::Epoch(epoch.clone()));
+            self.apprentice =
+                Some(Apprentice { node, goal: None, told: marks.saved, heard: now, standing: None });
         }
-        if now < self.next_look || self.trial.is_some() {
+
+        let apprentice = self.apprentice.as_mut()?;
+        let Apprentice { node, goal, told, heard, standing } = *apprentice;
+        let is_slow = |it: Standing| placement::slow(syncs.chain([(node, it.health.sync)])).contains(&node);
+        if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
+            self.shunned.insert(node, now + SHUN);
+            self.apprentice = None;
             return None;
         }
-        self.next_look = now + TURN / 2;
-        self.shunned.retain(|_, until| now < *until);
-
-        let slow = placement::slow(syncs);
-        let turn = cx.time().as_millis() / TURN.as_millis() as u64 % cx.map.ledgers.len() as u64;
-        let its_turn = turn == u64::from(cx.ledger) && health.values().all(|health| health.whole);
-        if slow.is_empty() && !its_turn {
-            return None;
+        // A slow member holds up every write, so its replacement copies the history afterwards.
+        if standing
+            .is_some_and(|it| !slow.is_empty() || it.health.whole && goal.is_some_and(|goal| it.last >= goal))
+        {
+            // Other ledgers may have moved meanwhile, and perhaps to the same node.
+            self.apprentice = None;
+            return placement::improve(cx.map, cx.ledger, members, &slow, |other| other == node);
         }
-        let members: Trio = std::array::from_fn(|index| epoch.members[index].node);
-        let usable = |node| !self.shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node);
-        let trio = placement::improve(cx.map, cx.ledger, members, &slow, usable)?;
-        let Some(newcomer) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
-
-        cx.send(newcomer, Step::Probe);
-        // Where a member is slow so are commits, and they say nothing of what to expect.
-        let allowance = placement::SLOW_SYNC * 3 + if slow.is_empty() { 3 * round } else { Duration::ZERO };
-        self.trial = Some(Trial { trio, newcomer, deadline: now + allowance, sync: None });
+        (apprentice.goal, apprentice.told) = (standing.and(Some(told)), marks.saved);
+        cx.send(
+            node,
+            Step::CatchUp(Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks }),
+        );
         None
+    }
+
+    fn plan(&mut self, members: Trio, slow: &[NodeId], all_whole: bool, cx: &Context) -> Option<Trio> {
+        let now = cx.now();
+        let turn = cx.time().as_millis() / TURN.as_millis() as u64 % cx.map.ledgers.len() as u64;
+        let calm = all_whole && !cx.patience.is_troubled(now);
+        if slow.is_empty() && !(calm && turn == u64::from(cx.ledger)) {
+            return None;
+        }
+        self.shunned.retain(|_, until| now < *until);
+        let usable = |node| !self.shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node);
+        placement::improve(cx.map, cx.ledger, members, slow, usable)
     }
 }

@@ -33,7 +33,11 @@ use crate::replica::Replica;
 /// Beyond this much waiting to be stamped, attempts are turned away.
 const QUEUE_BYTES: usize = 64 << 20;
 /// This many attempts share a sync well enough, and need not wait for more.
-const ENOUGH: usize = 32;
+const ENOUGH: usize = 64;
+/// Pacing stops after this many batches in a row with only one entry.
+const LONE_BATCHES: u32 = 3;
+/// Paced commits begin this long before a tick, so that their records are published with it.
+const BEFORE_TICK: Duration = Duration::from_micros(500);
 /// The slowest that a working network and disk are taken to be.
 const BYTES_PER_MILLISECOND: u64 = 10_000;
 
@@ -43,8 +47,11 @@ pub struct Leader {
     queued_bytes: usize,
     round: Option<Round>,
     last_began: Moment,
-    /// Attempts have been overlapping, so waiting a little is likely to gather more.
-    crowded: bool,
+    /// How many batches have had just one entry since one had more. Waiting to gather more would
+    /// only slow down a lone writer, or the writers of one guard, who must go one at a time.
+    lone_batches: u32,
+    /// When the next paced commit is due.
+    next_paced: Time,
     rounds: Timings,
     /// The reservation that is on three disks.
     reserved: Time,
@@ -106,7 +113,8 @@ impl Leader {
             queued_bytes: 0,
             round: None,
             last_began: cx.now(),
-            crowded: false,
+            lone_batches: LONE_BATCHES,
+            next_paced: Time::ZERO,
             rounds: Timings::default(),
             reserved: epoch.start,
             closed: epoch.start,
@@ -130,7 +138,7 @@ impl Leader {
         }
         cx.hear(attempt.view.ceiling());
         let bytes = 256 + attempt.outcome.weight() + attempt.writes.iter().map(Write::weight).sum::<usize>();
-        self.crowded |= self.round.as_ref().is_some_and(|round| round.first.is_some());
+
         self.queued_bytes += bytes;
         self.queue.push_back(Submission { asker, attempt: Arc::unwrap_or_clone(attempt), bytes });
     }
@@ -162,7 +170,7 @@ impl Leader {
             if cx.now() >= self.deadline(round, patience) {
                 return Ok(Turn::Suspect(round.awaited.clone()));
             }
-        } else if let Some(trio) = self.balancer.poll(&self.epoch, &self.health, self.rounds.quickest(), cx) {
+        } else if let Some(trio) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx) {
             return Ok(Turn::Move(trio));
         } else if cx.now() >= self.next_commit(cx) {
             self.commit(replica, cx)?;
@@ -170,7 +178,12 @@ impl Leader {
 
         let next =
             self.round.as_ref().map_or_else(|| self.next_commit(cx), |round| self.deadline(round, patience));
-        Ok(Turn::Until(next.min(next_publication).min(cx.clock.when(on_tick(time, tick) + tick))))
+        // A tick that must wait for the batch in flight needs no turn of its own.
+        let next_tick = on_tick(time, tick) + tick;
+        let held_up =
+            self.round.as_ref().and_then(|round| round.first).is_some_and(|first| first <= next_tick);
+        let next_close = if held_up { Moment::NEVER } else { cx.clock.when(next_tick) };
+        Ok(Turn::Until(next.min(next_publication).min(next_close)))
     }
 
     fn close(&mut self, mut time: Time, tick: Duration) {
@@ -192,8 +205,8 @@ impl Leader {
     fn next_commit(&self, cx: &Context) -> Moment {
         match self.queue.len() {
             0 => self.next_renewal(cx),
-            1..ENOUGH if self.crowded && self.queued_bytes < cx.tuning.batch_bytes => {
-                self.last_began + cx.tuning.pace
+            1..ENOUGH if self.lone_batches < LONE_BATCHES && self.queued_bytes < cx.tuning.batch_bytes => {
+                cx.clock.when(self.next_paced)
             }
             _ => Moment(0),
         }
@@ -206,12 +219,16 @@ impl Leader {
     }
 
     fn commit(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
-        self.crowded = self.queue.len() > 1;
         let (docket, verdicts) = self.gather(replica, cx)?;
         if docket.entries.is_empty() && cx.now() < self.next_renewal(cx) {
             return Ok(());
         }
         self.last_began = cx.now();
+        if !docket.entries.is_empty() {
+            self.lone_batches =
+                if docket.entries.len() > 1 { 0 } else { self.lone_batches.saturating_add(1) };
+            self.next_paced = on_tick(cx.time() + BEFORE_TICK, cx.tuning.pace) + cx.tuning.pace - BEFORE_TICK;
+        }
         let first = docket.entries.first().map(|entry| entry.time());
         let (after, marks) = (replica.log.last, self.marks(replica, cx));
         let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };

@@ -163,20 +163,15 @@ impl Files {
             unwritten: VecDeque::new(),
             syncs: Timings::default(),
         };
-        files.write_label(io)?;
+        let mut bytes = Vec::new();
+        frame(0, &files.label, &mut bytes);
+        files.disk.commit(LABEL, 0, &bytes)?;
         Ok((files, names))
     }
 
     /// Random, and new whenever the disk is found empty.
     pub fn disk_id(&self) -> u64 {
         self.label.disk
-    }
-
-    /// Doing this again changes nothing, so it also serves to show that the disk can sync.
-    pub fn write_label(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        frame(0, &self.label, &mut bytes);
-        self.timed_commit(LABEL, 0, &bytes, io)
     }
 
     pub fn new_name(&mut self, ledger: LedgerId, kind: Kind) -> Name {
@@ -187,12 +182,9 @@ impl Files {
     /// Writes and syncs. Whatever is waiting to be sent leaves first, so that others sync meanwhile.
     pub fn commit(&mut self, name: Name, offset: u64, bytes: &[u8], io: &mut dyn Io) -> io::Result<()> {
         io.flush();
-        self.timed_commit(&name.to_string(), offset, bytes, io)
-    }
 
-    fn timed_commit(&mut self, name: &str, offset: u64, bytes: &[u8], io: &dyn Io) -> io::Result<()> {
         let began = io.now();
-        self.disk.commit(name, offset, bytes)?;
+        self.disk.commit(&name.to_string(), offset, bytes)?;
         self.syncs.add(io.now().since(began));
         Ok(())
     }

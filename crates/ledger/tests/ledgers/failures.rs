@@ -165,6 +165,37 @@ fn members_spread_onto_new_nodes_and_leave_draining_ones() {
 }
 
 #[test]
+fn a_sound_epoch_lasts_until_the_newcomer_has_the_history() {
+    let mut script = Script::new(4, small());
+    for key in 0..50 {
+        script.write(key);
+    }
+    script.hold(|_, step| matches!(step, Step::Ask(..)));
+    script.edit(|map| map.nodes.get_mut(&0).expect("it is in the map").draining = true);
+    script.wait(seconds(10));
+    assert_eq!(script.epoch().number, 1);
+
+    script.release();
+    script.await_next_epoch();
+    script.hold(|_, step| matches!(step, Step::Ask(..)));
+    assert!(!script.members().contains(&0));
+    assert_eq!(script.audit(), NO_PROBLEMS);
+}
+
+#[test]
+fn a_member_that_only_stutters_is_soon_borne_with() {
+    let mut script = Script::new(3, Tuning::default());
+    let host = script.host(2);
+    for _ in 0..12 {
+        script.world.pause(host);
+        script.wait(millis(600));
+        script.world.resume(host);
+        script.wait(millis(500));
+    }
+    assert!(script.epoch().number <= 8, "{:?}", script.epoch());
+}
+
+#[test]
 fn a_ledger_outlives_a_zone_and_returns_to_it() {
     let mut script = Script::new(6, Tuning::default());
     let zones = |script: &Script| script.members().map(|node| node % 3).into_iter().collect::<BTreeSet<_>>();

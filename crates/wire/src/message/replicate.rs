@@ -36,6 +36,9 @@ pub enum Step {
 
     /// Asks for a `Standing`.
     Probe,
+    /// To a node that the leader means to move to: copy what has been saved, and say how that is
+    /// going with a `Standing`. The batch is empty, and follows the last saved entry.
+    CatchUp(Batch),
     /// Acknowledge nothing more in this epoch, and answer with a `Standing`. `sure` says that the
     /// sender can bring about the next epoch unaided.
     Seal {
