@@ -14,8 +14,8 @@ use support::App;
 use wire::message::invoke::Outcome;
 
 const FOLLOWS: usize = 50;
-const CALLS: u32 = 5000;
-const REPEATS: usize = 15;
+const CALLS: u32 = 1000;
+const REPEATS: usize = 75;
 
 fn cpu_time() -> Duration {
     let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };

@@ -12,6 +12,7 @@ use oxc::transformer::{TransformOptions, Transformer};
 use wire::message::invoke::{Mapping, Module};
 
 use crate::Error;
+use crate::literals::Literals;
 use crate::resolve::{NOTHING, Resolver};
 use crate::scan::{self, Links};
 
@@ -55,7 +56,7 @@ impl<'a> Source<'a> {
     }
 }
 
-pub fn compile(resolver: &Resolver, name: &str) -> Result<Compiled, Error> {
+pub fn compile(resolver: &Resolver, name: &str, literals: &mut Literals) -> Result<Compiled, Error> {
     let text = match name {
         NOTHING => "{}".into(),
         _ => std::fs::read_to_string(resolver.path(name))
@@ -69,7 +70,7 @@ pub fn compile(resolver: &Resolver, name: &str) -> Result<Compiled, Error> {
         Some("js" | "cjs") => SourceType::unambiguous(),
         _ => return Err(Error(format!("{name} is not TypeScript, JavaScript or JSON"))),
     };
-    script(resolver, &source, source_type)
+    script(resolver, &source, source_type, literals)
 }
 
 fn json(source: &Source) -> Result<Compiled, Error> {
@@ -80,7 +81,7 @@ fn json(source: &Source) -> Result<Compiled, Error> {
     Ok(Compiled { module, format: Format::CommonJs, links: Links::default() })
 }
 
-fn script(resolver: &Resolver, source: &Source, source_type: SourceType) -> Result<Compiled, Error> {
+fn script(resolver: &Resolver, source: &Source, source_type: SourceType, literals: &mut Literals) -> Result<Compiled, Error> {
     let allocator = Allocator::default();
     let options =
         ParseOptions { allow_return_outside_function: !source_type.is_module(), ..Default::default() };
@@ -98,6 +99,9 @@ fn script(resolver: &Resolver, source: &Source, source_type: SourceType) -> Resu
         source.check(&transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
     }
     let links = scan::scan(&allocator, &mut program, format, resolver, source)?;
+    // A package has many literals that never run, and each would add to the time that loading takes.
+    let is_own = format == Format::Module && !source.name.contains("node_modules/");
+    let prelude = if is_own { literals.rewrite(&allocator, &mut program) } else { String::new() };
 
     let options = CodegenOptions {
         comments: CommentOptions::disabled(),
@@ -105,16 +109,17 @@ fn script(resolver: &Resolver, source: &Source, source_type: SourceType) -> Resu
         ..CodegenOptions::default()
     };
     let printed = Codegen::new().with_options(options).build(&program);
-    let module = Module { name: source.name.into(), mappings: mappings(&printed), code: printed.code };
+    let mappings = mappings(&printed, prelude.lines().count() as u32);
+    let module = Module { name: source.name.into(), mappings, code: prelude + &printed.code };
     Ok(Compiled { module, format, links })
 }
 
 /// Only the places where the source line changes.
-fn mappings(printed: &CodegenReturn) -> Vec<Mapping> {
+fn mappings(printed: &CodegenReturn, lines_before: u32) -> Vec<Mapping> {
     let tokens = printed.map.iter().flat_map(|map| map.get_tokens());
     let mut mappings: Vec<_> = tokens
         .map(|token| Mapping {
-            line: token.get_dst_line() + 1,
+            line: lines_before + token.get_dst_line() + 1,
             column: token.get_dst_col() + 1,
             source_line: token.get_src_line() + 1,
         })

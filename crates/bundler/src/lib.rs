@@ -6,6 +6,7 @@
 
 mod commonjs;
 mod compile;
+mod literals;
 mod resolve;
 mod scan;
 
@@ -17,6 +18,7 @@ use wire::map::Manifest;
 use wire::message::invoke::Bundle;
 
 use compile::{Compiled, Format};
+use literals::Literals;
 use resolve::{HENCE, Resolver};
 
 /// The types of the `hence` module, for editors and `tsc`.
@@ -35,8 +37,10 @@ pub struct Error(String);
 pub fn bundle(folder: &Path) -> Result<(Bundle, Manifest), Error> {
     let resolver = Resolver::new(folder)?;
     let entry = resolver.entry()?;
-    let files = compile_all(&resolver, &entry)?;
-    let bundle = link(&files, &entry);
+    let mut literals = Literals::default();
+    let files = compile_all(&resolver, &entry, &mut literals)?;
+    let mut bundle = link(&files, &entry);
+    bundle.modules.push(literals.into_module());
 
     let runtime = Runtime::load("", &bundle, Limits::default()).map_err(|error| locate(error, &files))?;
     if runtime.manifest().functions.is_empty() {
@@ -45,13 +49,13 @@ pub fn bundle(folder: &Path) -> Result<(Bundle, Manifest), Error> {
     Ok((bundle, runtime.manifest().clone()))
 }
 
-fn compile_all(resolver: &Resolver, entry: &str) -> Result<BTreeMap<String, Compiled>, Error> {
+fn compile_all(resolver: &Resolver, entry: &str, literals: &mut Literals) -> Result<BTreeMap<String, Compiled>, Error> {
     let (mut files, mut wanted, mut bytes) = (BTreeMap::new(), vec![entry.to_owned()], 0);
     while let Some(name) = wanted.pop() {
         if name == HENCE || files.contains_key(&name) {
             continue;
         }
-        let file = compile::compile(resolver, &name)?;
+        let file = compile::compile(resolver, &name, literals)?;
         bytes += file.module.code.len();
         if bytes > MOST_BYTES {
             return Err(Error(format!("{name} takes the app past {} MiB of code", MOST_BYTES >> 20)));

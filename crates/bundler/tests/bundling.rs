@@ -81,6 +81,24 @@ fn packages_of_every_kind() {
 }
 
 #[test]
+fn object_literals_mean_what_they_always_did() {
+    let files = [
+        ("early.ts", "import { make } from './late'; export const early = make()"),
+        ("late.ts", "import './early'; export function make() { return { early: true } }"),
+    ];
+    let before = "import './late'; import { early } from './early'; let n = 0;
+                  const changed: any = { a: 1, b: 2 }; delete changed.a; changed.c = 3; changed.b++";
+    let result = "[early, changed, { a: n++, b: await n++ }, { a: 1, b: 2, a: 3 }, { __proto__: { a: 1 } }.a,
+                   { f: (() => {}) }.f.name, { get a() { return 1 } }, new ({ A: Array }).A(1), { é: 1 }.é,
+                   Object.getOwnPropertyDescriptor({ a: 1 }, 'a'), { toJSON: String }]";
+    assert_eq!(
+        run(before, result, &files),
+        r#"[{"early":true},{"b":3,"c":3},{"a":0,"b":1},{"a":3,"b":2},1,"f",{"a":1},[null],1,"#.to_owned()
+            + r#"{"value":1,"writable":true,"enumerable":true,"configurable":true},"10"]"#
+    );
+}
+
+#[test]
 fn the_entry_may_be_commonjs() {
     let index = "const { query } = require('hence'); module.exports = { main: query(() => 1) }";
     assert_eq!(bundle(&[("index.js", index)]).unwrap().call("main", "{}"), "1");

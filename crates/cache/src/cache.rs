@@ -1,7 +1,8 @@
 use std::sync::Arc;
 
 use causal::{Time, rules};
-use lattice::{Change, Family, Key, Tag, Value};
+use lattice::{Change, Family, Key, Kind, Tag, Value};
+use smallvec::SmallVec;
 use wire::Table;
 use wire::message::read::Fill;
 
@@ -71,6 +72,20 @@ impl<M: Memo> Cache<M> {
             return Some((self.retired.get(tag, family, id, snapshot)?, None));
         }
         Some((&entry.value, Some(&entry.memo)))
+    }
+
+    /// Says that these keys are about to be read. Their trips to main memory then overlap.
+    #[inline]
+    pub fn prefetch(&self, family: Family, ids: &[&str]) {
+        let tags: SmallVec<[Tag; 32]> = ids.iter().map(|id| Tag::of(family, id)).collect();
+        tags.iter().for_each(|tag| self.entries.prefetch(*tag));
+        if family.kind() == Kind::Register {
+            for entry in tags.iter().filter_map(|tag| self.entries.get(*tag)) {
+                if let Value::Register(Some(json)) = &entry.value {
+                    lattice::prefetch::<str>(json);
+                }
+            }
+        }
     }
 
     /// The key's value in `snapshot`, in the form that another cache can take.
@@ -158,7 +173,10 @@ impl<M: Memo> Cache<M> {
         }
         self.retired.begin_advance();
         self.advances = self.advances.wrapping_add(1);
-        for change in changes {
+        for (index, change) in changes.iter().enumerate() {
+            if let Some(later) = changes.get(index + 4) {
+                self.entries.prefetch(later.key.tag());
+            }
             let tag = change.key.tag();
             if let Some(expected) = self.expected.get_mut(&tag) {
                 expected.changes.push(change.clone());

@@ -45,6 +45,13 @@ impl<T> Shards<T> {
         self.tables[shard(hash)].find(hash, |held| held.0 == tag).map(|held| &held.1)
     }
 
+    /// Starts loading the entry that probably has this tag.
+    #[inline]
+    pub fn prefetch(&self, tag: Tag) {
+        let hash = scatter(self.seed, tag);
+        self.tables[shard(hash)].iter_hash(hash).take(1).for_each(lattice::prefetch);
+    }
+
     pub fn get_mut(&mut self, tag: Tag) -> Option<&mut T> {
         let hash = scatter(self.seed, tag);
         self.tables[shard(hash)].find_mut(hash, |held| held.0 == tag).map(|held| &mut held.1)

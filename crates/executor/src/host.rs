@@ -69,6 +69,10 @@ impl Host for Work {
         None
     }
 
+    fn read_ahead(&self, family: Family, ids: &[&str]) {
+        self.cache.prefetch(family, ids);
+    }
+
     fn mark(&self, call: CallId) -> u32 {
         self.calls.get(&call).map_or(0, |call| call.writes.mark())
     }

@@ -30,7 +30,7 @@ impl Feed {
     }
 
     /// Newest first.
-    pub fn newest(&self, limit: u32) -> impl ExactSizeIterator<Item = &Json> {
+    pub fn newest(&self, limit: u32) -> impl ExactSizeIterator<Item = &Json> + Clone {
         self.window.iter().take(limit as usize)
     }
 

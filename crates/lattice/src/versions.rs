@@ -13,7 +13,7 @@ impl Versions {
         self.0.push((origin.stamp, value.clone()));
     }
 
-    pub fn values(&self) -> impl ExactSizeIterator<Item = &Json> {
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &Json> + Clone {
         self.0.iter().map(|(_, value)| value)
     }
 }

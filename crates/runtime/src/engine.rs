@@ -59,7 +59,7 @@ impl Engine {
         let engine = Rc::new_cyclic(|this| Engine {
             this: this.clone(),
             app,
-            codec: Codec::default(),
+            codec: Codec::new(&vm),
             declarations: RefCell::default(),
             waits: RefCell::default(),
             ran_out_of_memory: Cell::new(false),

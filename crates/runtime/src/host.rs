@@ -25,6 +25,9 @@ pub trait Host {
         selector: &Selector,
     ) -> Option<(&Value, Option<&Memo>)>;
 
+    /// A hint that these keys will be read next.
+    fn read_ahead(&self, _family: Family, _ids: &[&str]) {}
+
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;
 

@@ -1,7 +1,8 @@
 //! Decoded values, kept beside the cached JSON that they came from.
 //!
-//! They are frozen, so every call can be handed the same objects. Strings, numbers and tiny objects
-//! are not kept: decoding one costs about as much as fetching its memo from memory would.
+//! They are frozen, so every call can be handed the same objects. Only large values are kept. The
+//! decoded form of a small one is scattered over memory, takes more room than its JSON, and costs as
+//! much to fetch as to make again.
 
 use std::cell::Cell;
 use std::fmt;
@@ -12,7 +13,8 @@ use lattice::{Json, Value};
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Frozen, Js};
 
-const SHORTEST_KEPT: usize = 32;
+/// In bytes of JSON.
+const SMALLEST_KEPT: usize = 1024;
 
 /// A slot for the JavaScript form of one [`Value`]. Its owner replaces it with an empty one whenever
 /// that value changes. It may outlive the runtime that filled it, or be shown to another.
@@ -35,12 +37,13 @@ impl Drop for Kept {
 impl Memo {
     /// Roughly the bytes that a full memo of `value` holds.
     pub fn weight(value: &Value) -> usize {
-        match value {
-            Value::Register(json) => list_weight(json.iter()),
-            Value::Versions(versions) => list_weight(versions.values()),
-            Value::Feed(feed) => list_weight(feed.newest(u32::MAX)),
-            _ => 0,
-        }
+        let (first, count) = match value {
+            Value::Register(json) => (json.as_ref(), 1),
+            Value::Versions(versions) => (versions.values().next(), versions.values().len()),
+            Value::Feed(feed) => (feed.newest(1).next(), feed.newest(u32::MAX).len()),
+            _ => (None, 0),
+        };
+        first.filter(|first| is_worth_keeping(first, count)).map_or(0, |first| count * decoded_size(first))
     }
 
     #[inline]
@@ -64,22 +67,24 @@ impl Engine {
     #[inline]
     pub fn decode_one(&self, json: &Json, memo: Option<&Memo>) -> Attempt<Js> {
         let decode = || self.codec.decode_frozen(&self.vm, json);
-        match memo.map(|memo| (memo, memo.recall(self))) {
-            Some((_, Some(kept))) => Ok(kept),
-            Some((memo, None)) if is_worth_keeping(json) => memo.fill(self, decode),
-            _ => decode(),
+        match memo.filter(|_| is_worth_keeping(json, 1)) {
+            Some(memo) => memo.recall(self).map_or_else(|| memo.fill(self, decode), Ok),
+            None => decode(),
         }
     }
 
     /// A new array, which its reader may sort, of the first of a value's entries.
     pub fn decode_list<'a>(
         &self,
-        entries: impl ExactSizeIterator<Item = &'a Json>,
+        entries: impl ExactSizeIterator<Item = &'a Json> + Clone,
         memo: Option<&Memo>,
     ) -> Attempt<Js> {
-        let (count, mut entries) = (entries.len(), entries.peekable());
-        let memo = memo.filter(|_| entries.peek().is_some_and(|first| is_worth_keeping(first)));
-        let decode = || self.vm.array_of(entries.map(|entry| self.codec.decode_frozen(&self.vm, entry)));
+        let count = entries.len();
+        let memo = memo.filter(|_| entries.clone().next().is_some_and(|first| is_worth_keeping(first, count)));
+        let decode = || {
+            entries.clone().take(64).for_each(|entry| lattice::prefetch::<str>(entry));
+            self.vm.array_of(entries.map(|entry| self.codec.decode_frozen(&self.vm, entry)))
+        };
         let Some(memo) = memo else { return decode() };
         let enough = |kept: &Js| kept.get().elements().is_some_and(|elements| elements.len() >= count);
         let kept = memo.recall(self).filter(enough).map_or_else(|| memo.fill(self, decode), Ok)?;
@@ -87,12 +92,13 @@ impl Engine {
     }
 }
 
+/// Of `count` values like `json`. A string is decoded by copying it, so keeping one saves little.
 #[inline]
-fn is_worth_keeping(json: &Json) -> bool {
-    json.len() >= SHORTEST_KEPT && json.starts_with(['{', '['])
+fn is_worth_keeping(json: &Json, count: usize) -> bool {
+    json.len() * count >= SMALLEST_KEPT && json.starts_with(['{', '['])
 }
 
-fn list_weight<'a>(entries: impl Iterator<Item = &'a Json>) -> usize {
+fn decoded_size(json: &Json) -> usize {
     // Punctuation inside strings is counted too, which errs on the safe side.
     let beyond_text = |byte| match byte {
         b'{' => 112,
@@ -101,9 +107,7 @@ fn list_weight<'a>(entries: impl Iterator<Item = &'a Json>) -> usize {
         b'"' => 8,
         _ => 0u32,
     };
-    let weight = |json: &Json| json.len() + json.bytes().map(beyond_text).sum::<u32>() as usize;
-    let mut entries = entries.peekable();
-    if entries.peek().is_some_and(|first| is_worth_keeping(first)) { entries.map(weight).sum() } else { 0 }
+    json.len() + json.bytes().map(beyond_text).sum::<u32>() as usize
 }
 
 /// A copy is empty: it goes with a copy of the value, which may then change.

@@ -105,7 +105,7 @@ proptest! {
     }
 }
 
-const STORE: &str = "const value = (n) => ({ list: [{ n }, [n]], padding: 'enough to be worth a memo' });
+const STORE: &str = "const value = (n) => ({ list: [{ n }, [n]], padding: 'worth a memo'.repeat(100) });
     export const put = mutation((ctx, n) => { registers.put(ctx, 'a', value(n)); feeds.append(ctx, 'a', value(n)) });
     export const get = query(async (ctx) => (await registers.get(ctx, 'a')).list);";
 
@@ -128,6 +128,30 @@ fn values_read_cannot_be_changed() {
         assert!(app.call("main", "{}").starts_with("threw: TypeError"), "{change}");
         assert_eq!(app.call("get", "{}"), r#"[{"n":1},[1]]"#);
     }
+}
+
+#[test]
+fn a_stored_array_is_like_any_frozen_array() {
+    let body = "const uses = [
+          Array.isArray, Object.isFrozen, Object.getOwnPropertyDescriptors, Reflect.ownKeys, String,
+          (a) => a.toString === [].toString, (a) => [...a, ...a.concat(a), ...a.slice(1), ...a.toReversed()],
+          (a) => [a.map((n) => n + 1), [a].flat(), a.includes(1), a.at(-1), Math.max(...a), a[a.length]],
+          (a) => a.push(1), (a) => a.pop(), (a) => a.sort((x, y) => y - x), (a) => a.fill(9), (a) => a.splice(0, 1),
+          (a) => (a.length = 0), (a) => (a.length = 500), (a) => (a[a.length] = 1), (a) => delete a[0],
+          (a) => Object.defineProperty(a, 'length', { value: a.length + 1 }), Object.freeze,
+          (a) => Reflect.defineProperty(a, a.length, { value: 1 }),
+          (a) => new (class extends (function () { return a }) { #mark = 1; mark = this.#mark })(),
+        ];
+        const outcome = (use, array) => { try { return JSON.stringify(use(array)) } catch (error) { return error.name } };
+        for (const length of [0, 1, 3, 128, 129, 2]) {
+          const array = () => Object.freeze(Array.from({ length }, (_, n) => n));
+          registers.put(ctx, 'a', array());
+          for (const use of uses) {
+            const [stored, plain] = [outcome(use, await registers.get(ctx, 'a')), outcome(use, array())];
+            if (stored !== plain) throw `${use} on ${length}: ${stored}, not ${plain}`;
+          }
+        }";
+    assert_eq!(evaluate(body), "null");
 }
 
 #[test]

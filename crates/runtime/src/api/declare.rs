@@ -46,9 +46,11 @@ impl Declarations {
         self.natives[usize::from(number)]
     }
 
-    pub(super) fn add_native(&mut self, native: Native) -> u16 {
+    /// `None` once all the numbers that natives can have are taken.
+    pub(super) fn add_native(&mut self, native: Native) -> Option<u16> {
+        let number = i16::try_from(self.natives.len()).ok()?;
         self.natives.push(native);
-        self.natives.len() as u16 - 1
+        Some(number as u16)
     }
 
     pub(super) fn built_ins(&self) -> &BuiltIns {
@@ -182,6 +184,19 @@ impl Engine {
             self.install(object.get(), method, native)?;
         }
         Ok(object)
+    }
+
+    /// A function that makes objects with these keys, from its arguments.
+    pub(super) fn declare_literal(&self, keys: &[Ref]) -> Attempt<Js> {
+        if self.declarations.borrow().complete {
+            return Err(self.throw("__literal is for the bundler"));
+        }
+        let mut mould = self.vm.empty_mould();
+        for key in keys {
+            let extended = self.vm.extend_mould(mould, &self.vm.atom(&self.name("a key", *key)?)?, true)?;
+            mould = extended.ok_or_else(|| self.must_be(ErrorKind::Type, "keys", "distinct"))?;
+        }
+        self.function("", Native::Literal(mould))
     }
 
     /// A misspelt `barrier` must not pass for no barrier.

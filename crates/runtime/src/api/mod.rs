@@ -15,7 +15,7 @@ pub use declare::Declarations;
 
 use crate::CallId;
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, ErrorKind, Js, Promise, Ref, Type};
+use crate::quickjs::{Attempt, ErrorKind, Js, Mould, Promise, Ref, Type};
 
 /// In bytes, of an id, a member or a field. Stores use them as keys.
 const LONGEST_NAME: usize = 1024;
@@ -33,6 +33,9 @@ enum Native {
     Random,
     Log(&'static str),
     PromiseAll,
+    /// For the bundler, which turns object literals into calls.
+    DeclareLiteral,
+    Literal(Mould),
 }
 
 /// What a call is waiting for.
@@ -64,6 +67,10 @@ impl Engine {
                 argument(1),
                 [argument(2), argument(3)],
             ),
+            Native::Literal(mould) => {
+                self.vm.cast(mould, (0..mould.len()).map(|index| self.vm.keep(argument(index))), true)
+            }
+            Native::DeclareLiteral => self.declare_literal(arguments),
             Native::PromiseAll => self.promise_all(this, argument(0)),
             Native::Query => self.declare_function(false, Ref::UNDEFINED, argument(0)),
             Native::Mutation if arguments.len() < 2 => {
@@ -106,7 +113,7 @@ impl Engine {
 
     pub fn hence_module(&self) -> Attempt<Js> {
         let families = Kind::ALL.map(|kind| (declare::name_of(kind), Native::Declare(kind)));
-        let exports = [&[("query", Native::Query), ("mutation", Native::Mutation)], &families[..]].concat();
+        let exports = [&[("query", Native::Query), ("mutation", Native::Mutation), ("__literal", Native::DeclareLiteral)], &families[..]].concat();
         let names: Vec<_> = exports.iter().map(|(name, _)| *name).collect();
         let module =
             self.vm.compile("hence", &format!("export const {{ {} }} = import.meta", names.join(",")))?;
@@ -116,8 +123,12 @@ impl Engine {
     }
 
     fn install(&self, object: Ref, name: &str, native: Native) -> Attempt<()> {
+        self.vm.install(object, name, self.function(name, native)?)
+    }
+
+    fn function(&self, name: &str, native: Native) -> Attempt<Js> {
         let number = self.declarations.borrow_mut().add_native(native);
-        self.vm.install(object, name, self.vm.native(name, number)?)
+        self.vm.native(name, number.ok_or_else(|| self.throw("the app declares too many families"))?)
     }
 
     /// Reads that hit are fulfilled from the start, and waiting on each in turn would cost far more

@@ -2,6 +2,7 @@
 //! put aside with what it has found so far, and the host is asked again when the call is resumed.
 
 use lattice::{Family, Kind, Selector, Text, Value};
+use smallvec::SmallVec;
 
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref};
@@ -9,6 +10,8 @@ use crate::{CallId, Host, Memo};
 
 /// Roughly what the host spends on a key that it is fetching.
 const BYTES_A_MISS: usize = 128;
+/// Of one read's ids.
+const READ_AHEAD: usize = 64;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -63,6 +66,7 @@ impl Engine {
         };
         let many = matches!(method, Method::GetMany | Method::ElementOfMany);
         let answer = if many {
+            self.read_ahead(family, ids)?;
             let mut answers = self.vm.array();
             self.for_each_id(ids, |id| ask(id).map(|answer| answers.push(answer)))?;
             answers.finish()?
@@ -77,6 +81,15 @@ impl Engine {
             Waiting { question, answers: many.then_some(answer), missing, resolve: resolvers.resolve };
         self.waits.borrow_mut().reads.push(waiting);
         Ok(promise)
+    }
+
+    fn read_ahead(&self, family: Family, ids: Ref) -> Attempt<()> {
+        let ids = ids.elements().unwrap_or_default().iter().take(READ_AHEAD);
+        let ids: SmallVec<[_; READ_AHEAD]> = ids.filter_map(|id| id.as_ascii()).collect();
+        self.with_host(|host| {
+            host.read_ahead(family, &ids);
+            Ok(())
+        })
     }
 
     pub fn retry_reads(&self) -> Attempt<()> {

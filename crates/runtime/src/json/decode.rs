@@ -3,8 +3,10 @@
 //! Freezing an object afterwards would give it a private copy of its shape, as large as the object.
 //! Built from read-only properties, frozen objects share their shapes as others do.
 
+use smallvec::SmallVec;
+
 use super::shapes::Shapes;
-use super::{Codec, DEEPEST, is_escaped, span_until};
+use super::{Codec, DEEPEST, plain_prefix};
 use crate::quickjs::{Attempt, ErrorKind, Js, Thrown, Vm};
 
 impl Codec {
@@ -24,6 +26,8 @@ struct Parser<'a> {
     rest: &'a str,
     frozen: bool,
 }
+
+type Members = SmallVec<[Js; 6]>;
 
 enum Quoted<'a> {
     Plain(&'a str),
@@ -87,7 +91,7 @@ impl<'a> Parser<'a> {
     fn quoted(&mut self) -> Attempt<Quoted<'a>> {
         let (bytes, mut at, mut escaped) = (self.rest.as_bytes(), 1, false);
         loop {
-            at += span_until(bytes.get(at..).unwrap_or_default(), is_escaped);
+            at += plain_prefix::<false>(bytes.get(at..).unwrap_or_default());
             match bytes.get(at) {
                 Some(b'"') if escaped => return Ok(Quoted::Escaped(self.take(at + 1))),
                 Some(b'"') => return Ok(Quoted::Plain(&self.take(at + 1)[1..at])),
@@ -111,54 +115,85 @@ impl<'a> Parser<'a> {
     }
 
     fn object(&mut self, depth: usize) -> Attempt<Js> {
-        let (vm, object) = (self.vm, self.vm.object()?);
-        self.members(b'}', |parser| {
-            if parser.peek() != Some(b'"') {
-                return Err(parser.malformed());
+        let (mut place, mut values) = (Shapes::root(self.frozen), Members::new());
+        let mut more = self.open(b'}');
+        while more {
+            if let Some((next, length)) = self.shapes.follow(place, self.rest) {
+                self.take(length);
+                place = next;
+            } else {
+                let before = self.rest;
+                let next = match self.key()? {
+                    Quoted::Plain(name) => self.shapes.grow(self.vm, place, name, self.frozen)?,
+                    Quoted::Escaped(_) => None,
+                };
+                let Some(next) = next else {
+                    self.rest = before;
+                    break;
+                };
+                place = next;
             }
-            let name = match parser.quoted()? {
+            values.push(self.value(depth)?);
+            more = self.more(b'}')?;
+        }
+        let object = self.vm.cast(self.shapes.mould(place), values.drain(..), more || !self.frozen)?;
+        if more { self.rest_of_object(object, depth) } else { Ok(object) }
+    }
+
+    /// Adds properties one at a time.
+    fn rest_of_object(&mut self, object: Js, depth: usize) -> Attempt<Js> {
+        let vm = self.vm;
+        loop {
+            let name = match self.key()? {
                 Quoted::Plain(text) => vm.atom(text)?,
                 Quoted::Escaped(json) => vm.atom_of(vm.parse(json)?.get())?,
             };
-            parser.expect(b':')?;
-            vm.define(object.get(), &name, parser.value(depth)?, !parser.frozen)
-        })?;
+            vm.define(object.get(), &name, self.value(depth)?, !self.frozen)?;
+            if !self.more(b'}')? {
+                break;
+            }
+        }
         if self.frozen {
             vm.prevent_extensions(object.get())?;
-        }
-        if let Some(fields) = vm.plain_fields(object.get()) {
-            self.shapes.notice(vm, fields)?;
         }
         Ok(object)
     }
 
+    fn key(&mut self) -> Attempt<Quoted<'a>> {
+        if self.peek() != Some(b'"') {
+            return Err(self.malformed());
+        }
+        let name = self.quoted()?;
+        self.expect(b':').map(|()| name)
+    }
+
     fn array(&mut self, depth: usize) -> Attempt<Js> {
-        let mut elements = Vec::new();
-        self.members(b']', |parser| parser.value(depth).map(|element| elements.push(element)))?;
-        self.finish_array(elements)
+        let mut elements = Members::new();
+        let mut more = self.open(b']');
+        while more {
+            elements.push(self.value(depth)?);
+            more = self.more(b']')?;
+        }
+        self.finish_array(&mut elements)
     }
 
     // An array's builder is large, and would otherwise be in the frame of every level of nesting.
     #[inline(never)]
-    fn finish_array(&self, elements: Vec<Js>) -> Attempt<Js> {
-        let array = self.vm.array_of(elements.into_iter().map(Ok))?;
-        if self.frozen {
-            self.vm.freeze(array.get())?;
-        }
-        Ok(array)
+    fn finish_array(&self, elements: &mut Members) -> Attempt<Js> {
+        let elements = elements.drain(..);
+        if self.frozen { self.vm.frozen_array(elements) } else { self.vm.array_of(elements.map(Ok)) }
     }
 
+    /// Steps into an object or an array, and says whether it has any members.
     #[inline]
-    fn members(&mut self, closer: u8, mut member: impl FnMut(&mut Self) -> Attempt<()>) -> Attempt<()> {
+    fn open(&mut self, closer: u8) -> bool {
         self.take(1);
-        if self.eat(closer) {
-            return Ok(());
-        }
-        loop {
-            member(self)?;
-            if !self.eat(b',') {
-                return self.expect(closer);
-            }
-        }
+        !self.eat(closer)
+    }
+
+    /// After a member, says whether there is another.
+    #[inline]
+    fn more(&mut self, closer: u8) -> Attempt<bool> {
+        if self.eat(b',') { Ok(true) } else { self.expect(closer).map(|()| false) }
     }
 }

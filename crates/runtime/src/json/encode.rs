@@ -6,7 +6,7 @@
 use lattice::Json;
 
 use super::shapes::Shapes;
-use super::{Codec, DEEPEST, is_escaped, span_until};
+use super::{Codec, DEEPEST, is_escaped, plain_prefix};
 use crate::quickjs::{Characters, Ref, Thrown, Type, Vm};
 
 /// Anything deeper may be a cycle.
@@ -147,7 +147,7 @@ impl Walk<'_> {
                 self.reserve(rest.len())?;
                 self.out.push(b'"');
                 loop {
-                    let plain = span_until(rest, |byte| is_escaped(byte) | !byte.is_ascii());
+                    let plain = plain_prefix::<true>(rest);
                     self.out.extend_from_slice(&rest[..plain]);
                     let Some((byte, after)) = rest[plain..].split_first() else { break };
                     character(&mut self.out, char::from(*byte));
@@ -180,7 +180,7 @@ impl Walk<'_> {
 pub fn quote(out: &mut Vec<u8>, mut rest: &[u8]) {
     out.push(b'"');
     loop {
-        let plain = span_until(rest, is_escaped);
+        let plain = plain_prefix::<false>(rest);
         out.extend_from_slice(&rest[..plain]);
         let Some((byte, after)) = rest[plain..].split_first() else { return out.push(b'"') };
         escape(out, (*byte).into());

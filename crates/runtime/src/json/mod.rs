@@ -6,17 +6,26 @@ mod shapes;
 
 use std::cell::{Cell, RefCell};
 
+use wide::u8x16;
+
 pub use encode::Unencodable;
+
+use crate::quickjs::Vm;
 
 /// How deeply arrays and objects may nest. Whatever is written can be read again.
 const DEEPEST: usize = 1000;
 
 /// One engine's encoder and decoder.
-#[derive(Default)]
 pub struct Codec {
     shapes: RefCell<shapes::Shapes>,
     /// Kept between encodings for its capacity.
     buffer: Cell<Vec<u8>>,
+}
+
+impl Codec {
+    pub fn new(vm: &Vm) -> Codec {
+        Codec { shapes: RefCell::new(shapes::Shapes::new(vm)), buffer: Cell::default() }
+    }
 }
 
 /// Whether JSON writes this byte of a string as an escape.
@@ -25,16 +34,22 @@ fn is_escaped(byte: u8) -> bool {
     (byte < 0x20) | (byte == b'"') | (byte == b'\\')
 }
 
-/// How many bytes come before the first that is `special`. It tests sixteen at a time without
-/// branching, which compiles to vector instructions.
+/// How many bytes at the start need no escape and, if `ASCII_ONLY`, are ASCII.
 #[inline]
-fn span_until(bytes: &[u8], special: impl Fn(u8) -> bool) -> usize {
-    let any = |chunk: &[u8; 16]| chunk.iter().fold(false, |found, byte| found | special(*byte));
-    let (chunks, _) = bytes.as_chunks();
-    let clear = chunks.iter().position(any);
-    if clear.is_none() && bytes.last_chunk().is_some_and(|last| !any(last)) {
-        return bytes.len();
+fn plain_prefix<const ASCII_ONLY: bool>(bytes: &[u8]) -> usize {
+    let Some(last) = bytes.len().checked_sub(16) else {
+        return bytes.iter().take_while(|byte| !is_escaped(**byte) && (!ASCII_ONLY || byte.is_ascii())).count();
+    };
+    let mut at = 0;
+    loop {
+        let chunk = u8x16::from_array(*bytes[at..].first_chunk().expect("`at` is at most `last`"));
+        let is = |byte| chunk.simd_eq(u8x16::splat(byte));
+        let escaped = is(b'"') | is(b'\\') | chunk.min(u8x16::splat(0x1f)).simd_eq(chunk);
+        let found = if ASCII_ONLY { escaped | chunk } else { escaped }.to_bitmask();
+        if found != 0 || at == last {
+            return at + found.trailing_zeros().min(16) as usize;
+        }
+        // The last chunk overlaps the one before it.
+        at = last.min(at + 16);
     }
-    let clear = 16 * clear.unwrap_or(chunks.len());
-    bytes[clear..].iter().position(|byte| special(*byte)).map_or(bytes.len(), |more| clear + more)
 }

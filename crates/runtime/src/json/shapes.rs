@@ -1,73 +1,113 @@
-//! The shapes of objects that an app keeps making, each with its keys already written as JSON.
+//! The shapes of the objects that an app keeps reading and returning.
 //!
-//! Knowing a shape also makes its objects cheaper to build. QuickJS adds one property at a time, and
-//! shares the shape after each step only if some live object has it. Otherwise it makes that shape,
-//! and throws it away at the next step. So this keeps every step alive.
+//! For decoding they form a tree, with a key on each edge. The decoder walks it by comparing text,
+//! and casts the object whole from the mould where it ends up, without looking up a single name.
+//! For encoding, each shape has its keys ready as JSON. Objects that fit neither go the slow way.
+
+use std::rc::Rc;
 
 use wire::Table;
 
-use crate::quickjs::{Attempt, Fields, Js, ShapeId, Vm};
+use crate::quickjs::{Attempt, Fields, Mould, Vm};
 
-const MOST_SHAPES: usize = 512;
-/// An object with more properties is probably a dictionary, whose shape will not come again.
-const MOST_KEYS: usize = 24;
+const MOST_SHAPES: usize = 1024;
+/// Beyond these, keys are probably data, and will not come again.
+const MOST_KEYS: usize = 32;
+const MOST_BRANCHES: usize = 32;
 const LONGEST_KEY: usize = 64;
 
 /// For each property, what precedes its value: `,"name":`.
-pub type Labels = std::rc::Rc<[Box<[u8]>]>;
+pub type Labels = Rc<[Box<[u8]>]>;
 
-#[derive(Default)]
-pub struct Shapes(Table<ShapeId, Labels>);
+/// A place in the tree: the keys read so far.
+#[derive(Clone, Copy)]
+pub struct Place(usize);
+
+struct Node {
+    mould: Mould,
+    /// Each with its key, as `"name":`.
+    branches: Vec<(Box<str>, Place)>,
+}
+
+pub struct Shapes {
+    /// The first two are the roots: of objects that may change, and of frozen ones.
+    tree: Vec<Node>,
+    labels: Table<Mould, Labels>,
+}
 
 impl Shapes {
+    pub fn new(vm: &Vm) -> Shapes {
+        let root = || Node { mould: vm.empty_mould(), branches: Vec::new() };
+        Shapes { tree: vec![root(), root()], labels: Table::default() }
+    }
+
+    pub fn root(frozen: bool) -> Place {
+        Place(frozen.into())
+    }
+
+    pub fn mould(&self, place: Place) -> Mould {
+        self.tree[place.0].mould
+    }
+
+    /// If `json` begins with a key that is known to come next: where that leads, and its length.
+    #[inline]
+    pub fn follow(&self, place: Place, json: &str) -> Option<(Place, usize)> {
+        let branch = self.tree[place.0].branches.iter().find(|(label, _)| json.starts_with(&**label));
+        branch.map(|(label, next)| (*next, label.len()))
+    }
+
+    /// Where `name`, which needs no escapes, leads. `None` if that is not worth knowing.
+    pub fn grow(&mut self, vm: &Vm, place: Place, name: &str, frozen: bool) -> Attempt<Option<Place>> {
+        let node = &self.tree[place.0];
+        if name.len() > LONGEST_KEY || is_index(name) || node.mould.len() == MOST_KEYS {
+            return Ok(None);
+        }
+        if node.branches.len() == MOST_BRANCHES || self.tree.len() == MOST_SHAPES {
+            return Ok(None);
+        }
+        let label = format!("\"{name}\":");
+        if let Some((known, _)) = self.follow(place, &label) {
+            return Ok(Some(known));
+        }
+        let Some(mould) = vm.extend_mould(node.mould, &vm.atom(name)?, !frozen)? else { return Ok(None) };
+        let next = Place(self.tree.len());
+        self.tree.push(Node { mould, branches: Vec::new() });
+        self.tree[place.0].branches.push((label.into(), next));
+        Ok(Some(next))
+    }
+
     /// `None` if the object has more than plain values under string keys in the order they were added.
     #[inline]
     pub fn labels(&mut self, vm: &Vm, fields: Fields) -> Attempt<Option<Labels>> {
-        match self.0.get(&fields.shape()) {
+        match self.labels.get(&fields.mould()) {
             Some(labels) => Ok(Some(labels.clone())),
-            None => self.learn(vm, fields),
+            None => self.make_labels(vm, fields),
         }
     }
 
-    /// Takes note of an object that has just been built.
-    #[inline]
-    pub fn notice(&mut self, vm: &Vm, fields: Fields) -> Attempt<()> {
-        if self.has_room_for(fields) && !self.0.contains_key(&fields.shape()) {
-            self.learn(vm, fields)?;
-        }
-        Ok(())
-    }
-
-    fn has_room_for(&self, fields: Fields) -> bool {
-        self.0.len() < MOST_SHAPES && fields.len() <= MOST_KEYS
-    }
-
-    fn learn(&mut self, vm: &Vm, fields: Fields) -> Attempt<Option<Labels>> {
-        let (mut names, mut labels) = (Vec::new(), Vec::new());
+    fn make_labels(&mut self, vm: &Vm, fields: Fields) -> Attempt<Option<Labels>> {
+        let mut labels = Vec::new();
         for index in 0..fields.len() {
             let Some(key) = fields.key(index) else { return Ok(None) };
             let name = vm.key_value(key)?;
-            let Some(text) = vm.text(name.get())? else { return Ok(None) };
-            // Keys that are array indexes go first, whenever they were added.
-            if text == "toJSON" || (text.len() <= 10 && text.bytes().all(|byte| byte.is_ascii_digit())) {
+            let Some(name) = vm.text(name.get())?.filter(|name| name != "toJSON" && !is_index(name)) else {
                 return Ok(None);
-            }
+            };
             let mut label = vec![b','];
-            super::encode::quote(&mut label, text.as_bytes());
+            super::encode::quote(&mut label, name.as_bytes());
             label.push(b':');
             labels.push(label.into_boxed_slice());
-            names.push(name);
         }
         let labels = Labels::from(labels);
-        let short = labels.iter().all(|label| label.len() <= LONGEST_KEY);
-        if short && self.has_room_for(fields) && fields.pin_shape() {
-            self.0.insert(fields.shape(), labels.clone());
-            let model = vm.object()?;
-            for (index, name) in names.iter().enumerate() {
-                vm.define(model.get(), &vm.atom_of(name.get())?, Js::NULL, fields.is_writable(index))?;
-                vm.plain_fields(model.get()).map(Fields::pin_shape);
-            }
+        let small = labels.len() <= MOST_KEYS && labels.iter().all(|label| label.len() <= LONGEST_KEY);
+        if let Some(mould) = (small && self.labels.len() < MOST_SHAPES).then(|| fields.pin()).flatten() {
+            self.labels.insert(mould, labels.clone());
         }
         Ok(Some(labels))
     }
+}
+
+/// Keys that are array indexes are listed first, whenever they were added.
+fn is_index(name: &str) -> bool {
+    name.len() <= 10 && name.bytes().all(|byte| byte.is_ascii_digit())
 }

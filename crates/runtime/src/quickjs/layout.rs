@@ -17,6 +17,8 @@ const _: () = assert!(size_of::<usize>() == 8 && cfg!(target_endian = "little"))
 
 const CLASS_OBJECT: u16 = 1;
 const CLASS_ARRAY: u16 = 2;
+const EXTENSIBLE: u16 = 1 << 1;
+const EXOTIC: u16 = 1 << 3;
 const FAST_ARRAY: u16 = 1 << 4;
 /// Marks an atom that is an array index.
 const INDEX_ATOM: u32 = 1 << 31;
@@ -136,23 +138,108 @@ impl Alarm {
     }
 }
 
-/// Makes an empty object of the promise class a fulfilled promise, which takes over `result`.
-/// `Promise.resolve` would make two functions, call one, and throw both away.
-///
-/// # Safety
-/// `promise` is such an object, in `context`.
-pub unsafe fn fulfil(context: *mut sys::JSContext, promise: sys::JSValue, result: sys::JSValue) -> bool {
-    unsafe {
-        let state = sys::js_mallocz(context, size_of::<PromiseState>() as _).cast::<PromiseState>();
-        if state.is_null() {
-            return false;
+/// The shape of objects that have the same prototype and keys, added in the same order. One that
+/// has been pinned lasts, unchanged, as long as its engine.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Mould(*mut Shape);
+
+impl Mould {
+    /// Of a pinned mould.
+    #[inline]
+    pub fn len(self) -> usize {
+        // SAFETY: it is pinned.
+        unsafe { (*self.0).count as usize }
+    }
+
+    /// A new object, which takes over `values`. `None` if there is no memory, with an exception pending.
+    ///
+    /// # Safety
+    /// The mould is pinned in `context`, and there is a value for each of its properties.
+    #[inline]
+    pub(super) unsafe fn cast(
+        self,
+        context: *mut sys::JSContext,
+        values: impl Iterator<Item = sys::JSValue>,
+        extensible: bool,
+    ) -> Option<sys::JSValue> {
+        unsafe {
+            let object = allocate::<Object>(context, 1)?;
+            let Some(slots) = allocate::<sys::JSValue>(context, (*self.0).capacity as usize) else {
+                sys::js_free(context, object.cast());
+                return None;
+            };
+            values.enumerate().for_each(|(index, value)| slots.add(index).write(value));
+            let flags = if extensible { EXTENSIBLE } else { 0 };
+            object.write(Object { flags, class: CLASS_OBJECT, shape: self.0, slots, ..std::mem::zeroed() });
+            *references(self.0.cast()) += 1;
+            *references(object.cast()) = 1;
+            // The byte before the count tells the collector what this is: an object, not yet visited.
+            references(object.cast()).cast::<u8>().sub(1).write(0);
+            enlist(context, object.cast());
+            Some(sys::JS_MKPTR(sys::JS_TAG_OBJECT, object.cast()))
         }
-        (*state).state = sys::JSPromiseStateEnum_JS_PROMISE_FULFILLED;
-        (*state).result = result;
-        close(&raw mut (*state).reactions[0]);
-        close(&raw mut (*state).reactions[1]);
-        (*promise.u.ptr.cast::<Object>()).opaque = state.cast();
-        true
+    }
+
+    /// A frozen array, which keeps its length and then its elements as read-only properties.
+    ///
+    /// # Safety
+    /// As for `cast`, and the mould has those properties.
+    pub(super) unsafe fn cast_array(
+        self,
+        context: *mut sys::JSContext,
+        values: impl Iterator<Item = sys::JSValue>,
+    ) -> Option<sys::JSValue> {
+        unsafe {
+            let array = self.cast(context, values, false)?;
+            let object = array.u.ptr.cast::<Object>();
+            ((*object).class, (*object).flags) = (CLASS_ARRAY, EXOTIC);
+            Some(array)
+        }
+    }
+
+    /// A fulfilled promise, which takes over `result`. `Promise.resolve` would make two functions,
+    /// call one, and throw both away.
+    ///
+    /// # Safety
+    /// The mould is that of a new promise in `context`, and `class` is its class.
+    #[inline]
+    pub(super) unsafe fn cast_promise(
+        self,
+        context: *mut sys::JSContext,
+        class: sys::JSClassID,
+        result: impl FnOnce() -> sys::JSValue,
+    ) -> Option<sys::JSValue> {
+        unsafe {
+            let state = allocate::<PromiseState>(context, 1)?;
+            let Some(promise) = self.cast(context, std::iter::empty(), true) else {
+                sys::js_free(context, state.cast());
+                return None;
+            };
+            let fulfilled = sys::JSPromiseStateEnum_JS_PROMISE_FULFILLED;
+            state.write(PromiseState { state: fulfilled, result: result(), ..std::mem::zeroed() });
+            close(&raw mut (*state).reactions[0]);
+            close(&raw mut (*state).reactions[1]);
+            let object = promise.u.ptr.cast::<Object>();
+            ((*object).class, (*object).opaque) = (class as u16, state.cast());
+            Some(promise)
+        }
+    }
+}
+
+#[inline]
+unsafe fn allocate<T>(context: *mut sys::JSContext, count: usize) -> Option<*mut T> {
+    let memory = unsafe { sys::js_malloc(context, (count * size_of::<T>()) as _) };
+    (!memory.is_null()).then_some(memory.cast())
+}
+
+/// Puts `link` on the collector's list, which the context is itself on.
+#[inline]
+unsafe fn enlist(context: *mut sys::JSContext, link: *mut Link) {
+    unsafe {
+        let previous = context.cast::<Link>();
+        let next = std::mem::replace(&mut (*previous).next, link);
+        (*next).previous = link;
+        link.write(Link { previous, next });
     }
 }
 
@@ -189,16 +276,7 @@ pub unsafe fn hide(root: Ref) {
 /// # Safety
 /// `root` is alive in `context`, and no collection is under way.
 pub unsafe fn show(context: *mut sys::JSContext, root: Ref) {
-    // The context is itself on the collector's list.
-    let relink = |link: *mut Link| unsafe {
-        let (previous, hidden) = (context.cast::<Link>(), (*link).next == link);
-        if hidden {
-            let next = std::mem::replace(&mut (*previous).next, link);
-            (*next).previous = link;
-            link.write(Link { previous, next });
-        }
-        hidden
-    };
+    let relink = |link: *mut Link| unsafe { ((*link).next == link).then(|| enlist(context, link)).is_some() };
     if let Some(object) = root.object().filter(|object| relink(object.cast())) {
         unsafe {
             relink((*object).shape.cast());
@@ -212,10 +290,6 @@ pub enum Characters<'a> {
     Utf16(&'a [u16]),
 }
 
-/// Objects with the same prototype and properties, added in the same order, tend to share a shape.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct ShapeId(usize);
-
 /// The own properties of an object.
 #[derive(Clone, Copy)]
 pub struct Fields<'a> {
@@ -225,17 +299,19 @@ pub struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    pub fn shape(self) -> ShapeId {
-        ShapeId(self.shape.addr())
+    /// Not pinned, so good only for comparing with those that are.
+    pub fn mould(self) -> Mould {
+        Mould(self.shape)
     }
 
-    /// Keeps the shape as it is for as long as the engine lives. False if only one object may have it.
-    pub fn pin_shape(self) -> bool {
+    /// `None` if only this object may have its shape.
+    pub fn pin(self) -> Option<Mould> {
         // SAFETY: the object keeps its shape alive. A shared shape is copied before it is changed.
         unsafe {
-            let shared = (*self.shape).flags & 1 == 1;
-            *references(self.shape.cast()) += i32::from(shared);
-            shared
+            ((*self.shape).flags & 1 == 1).then(|| {
+                *references(self.shape.cast()) += 1;
+                Mould(self.shape)
+            })
         }
     }
 
@@ -248,10 +324,6 @@ impl<'a> Fields<'a> {
         let property = self.properties[index];
         let enumerable = (property.flags >> 26) & sys::JS_PROP_ENUMERABLE != 0;
         (enumerable && self.value(index).is_some()).then_some(property.atom)
-    }
-
-    pub fn is_writable(self, index: usize) -> bool {
-        (self.properties[index].flags >> 26) & sys::JS_PROP_WRITABLE != 0
     }
 
     /// `None` for an accessor or a deleted property.
@@ -272,7 +344,7 @@ impl<'a> Ref<'a> {
     }
 
     #[inline]
-    fn own_fields(self) -> Option<Fields<'a>> {
+    pub(super) fn own_fields(self) -> Option<Fields<'a>> {
         // SAFETY: the object is alive, and so is its shape.
         self.object().map(|object| unsafe {
             let shape = (*object).shape;

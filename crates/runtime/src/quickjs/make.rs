@@ -1,20 +1,27 @@
 //! Making JavaScript values.
 
+use std::cell::RefCell;
 use std::ffi::{CString, c_void};
 use std::ptr::{self, NonNull};
 
 use rquickjs_sys as sys;
 use smallvec::SmallVec;
 
-use super::value::check;
-use super::{Attempt, Js, Ref, Thrown, Vm, layout};
+use super::ask::check;
+use super::{Attempt, Js, Mould, Ref, Thrown, Vm, layout};
+
+/// Each length has a mould of its own, as large as the array.
+const LONGEST_MOULDED_ARRAY: usize = 128;
 
 /// Parts of the engine that are needed all the time. They are never given back.
 pub(super) struct Known {
     pub object_prototype: Ref<'static>,
     pub array_prototype: Ref<'static>,
     pub to_json: sys::JSAtom,
-    promise_prototype: Ref<'static>,
+    empty_mould: Mould,
+    /// Of frozen arrays, by their length. Made as they are needed.
+    array_moulds: RefCell<Vec<Mould>>,
+    promise_mould: Mould,
     promise_class: sys::JSClassID,
     token_class: sys::JSClassID,
 }
@@ -25,14 +32,21 @@ impl Known {
     pub unsafe fn new(runtime: *mut sys::JSRuntime, context: *mut sys::JSContext) -> Known {
         unsafe {
             let promise = sys::JS_NewSettledPromise(context, false, sys::JS_UNDEFINED);
+            let object = sys::JS_NewObject(context);
+            let mould = |value| Ref::new(value).own_fields().and_then(|it| it.pin()).expect("new objects share shapes");
+            let array_prototype = sys::JS_GetPrototype(context, sys::JS_NewArray(context));
+            let empty_array = sys::JS_NewObjectProto(context, array_prototype);
+            sys::JS_DefinePropertyValueStr(context, empty_array, c"length".as_ptr(), sys::JS_NULL, 0);
             let mut token_class = 0;
             let class = sys::JSClassDef { class_name: c"Object".as_ptr(), ..std::mem::zeroed() };
             sys::JS_NewClass(runtime, sys::JS_NewClassID(runtime, &raw mut token_class), &raw const class);
             Known {
-                object_prototype: Ref::new(sys::JS_GetPrototype(context, sys::JS_NewObject(context))),
-                array_prototype: Ref::new(sys::JS_GetPrototype(context, sys::JS_NewArray(context))),
+                object_prototype: Ref::new(sys::JS_GetPrototype(context, object)),
+                array_prototype: Ref::new(array_prototype),
+array_moulds: vec![mould(empty_array)].into(),
                 to_json: sys::JS_NewAtom(context, c"toJSON".as_ptr()),
-                promise_prototype: Ref::new(sys::JS_GetPrototype(context, promise)),
+                empty_mould: mould(object),
+promise_mould: mould(promise),
                 promise_class: sys::JS_GetClassID(promise),
                 token_class,
             }
@@ -130,6 +144,24 @@ impl Vm {
         self.own(unsafe { sys::JS_NewObject(self.context) })
     }
 
+    pub fn empty_mould(&self) -> Mould {
+        self.known.empty_mould
+    }
+
+    /// With one more property. `None` if it has that one already.
+    pub fn extend_mould(&self, mould: Mould, name: &Atom, writable: bool) -> Attempt<Option<Mould>> {
+        let model = self.cast(mould, (0..mould.len()).map(|_| Js::NULL), true)?;
+        self.define(model.get(), name, Js::NULL, writable)?;
+        Ok(model.get().own_fields().filter(|fields| fields.len() > mould.len()).and_then(|fields| fields.pin()))
+    }
+
+    /// An object with these values for the properties of `mould`, which this `Vm` made.
+    #[inline]
+    pub fn cast(&self, mould: Mould, values: impl ExactSizeIterator<Item = Js>, extensible: bool) -> Attempt<Js> {
+        assert_eq!(values.len(), mould.len());
+        self.own(unsafe { mould.cast(self.context, values.map(Js::into_raw), extensible) }.ok_or(Thrown)?)
+    }
+
     /// Adds an enumerable property. Unless it is `writable` it can be neither changed nor deleted.
     pub fn define(&self, object: Ref, name: &Atom, value: Js, writable: bool) -> Attempt<()> {
         let flags = if writable { sys::JS_PROP_C_W_E } else { sys::JS_PROP_ENUMERABLE };
@@ -146,13 +178,24 @@ impl Vm {
             .map(drop)
     }
 
-    /// Freezes an object whose properties are not writable. Unlike `freeze`, it keeps its shape shared.
+    /// Freezes an object whose properties are not writable. Unlike `Object.freeze`, it keeps its shape shared.
     pub fn prevent_extensions(&self, object: Ref) -> Attempt<()> {
         check(unsafe { sys::JS_PreventExtensions(self.context, object.raw()) }).map(drop)
     }
 
-    pub fn freeze(&self, object: Ref) -> Attempt<()> {
-        check(unsafe { sys::JS_FreezeObject(self.context, object.raw()) }).map(drop)
+    pub fn frozen_array(&self, elements: impl ExactSizeIterator<Item = Js>) -> Attempt<Js> {
+        let length = elements.len();
+        if length > LONGEST_MOULDED_ARRAY {
+            let array = self.array_of(elements.map(Ok))?;
+            return check(unsafe { sys::JS_FreezeObject(self.context, array.get().raw()) }).map(|_| array);
+        }
+        let mut moulds = self.known.array_moulds.borrow_mut();
+        for index in moulds.len() - 1..length {
+            let longer = self.extend_mould(moulds[index], &self.atom(&index.to_string())?, false)?;
+            moulds.push(longer.expect("each index is new"));
+        }
+        let values = [Js::number(length as f64)].into_iter().chain(elements).map(Js::into_raw);
+        self.own(unsafe { moulds[length].cast_array(self.context, values) }.ok_or(Thrown)?)
     }
 
     #[inline]
@@ -197,13 +240,8 @@ impl Vm {
     /// As `Promise.resolve(value)`, for a value that is not a thenable.
     #[inline]
     pub fn fulfilled(&self, value: Js) -> Attempt<Js> {
-        let (prototype, class) = (self.known.promise_prototype.raw(), self.known.promise_class);
-        let promise = self.own(unsafe { sys::JS_NewObjectProtoClass(self.context, prototype, class) })?;
-        if !unsafe { layout::fulfil(self.context, promise.get().raw(), value.get().raw()) } {
-            return Err(Thrown);
-        }
-        value.into_raw();
-        Ok(promise)
+        let Known { promise_mould, promise_class, .. } = self.known;
+        self.own(unsafe { promise_mould.cast_promise(self.context, promise_class, || value.into_raw()) }.ok_or(Thrown)?)
     }
 
     /// As `Promise.resolve(value)`.

@@ -6,6 +6,7 @@
 //!    field.
 //! 2. What a [`Ref`] lends of an object's insides is let go of before any JavaScript runs.
 
+mod ask;
 mod heap;
 mod layout;
 mod make;
@@ -20,9 +21,10 @@ use std::time::Duration;
 use rquickjs_sys as sys;
 
 use heap::Heap;
-pub use layout::{Characters, Fields, ShapeId};
+pub use layout::{Characters, Fields, Mould};
 pub use make::{ErrorKind, Frozen, Resolvers};
-pub use value::{Js, Promise, Ref, Type};
+pub use ask::Promise;
+pub use value::{Js, Ref, Type};
 
 /// Of the thread's stack. Rust's threads have 2 MiB, and natives need some beyond this.
 const STACK_BYTES: usize = 1 << 20;

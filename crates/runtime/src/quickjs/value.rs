@@ -1,23 +1,30 @@
-//! JavaScript values, owned and borrowed, and what can be asked of them.
+//! JavaScript values, owned and borrowed.
 
-use std::borrow::Cow;
+use std::ffi::c_void;
 use std::marker::PhantomData;
+use std::num::NonZeroUsize;
 use std::{ptr, slice};
 
 use rquickjs_sys as sys;
 
-use super::layout::{self, Characters, Fields};
-use super::{Attempt, Thrown, Vm};
+use super::layout::{self, Characters};
 
-/// A value that something else keeps alive.
-#[repr(transparent)]
+/// A value that something else keeps alive. It is laid out as QuickJS's own, but with no union, so
+/// that Rust passes it in registers.
+#[repr(C)]
 #[derive(Clone, Copy)]
-pub struct Ref<'a>(sys::JSValue, PhantomData<&'a Js>);
+pub struct Ref<'a> {
+    payload: *mut c_void,
+    tag: i64,
+    owner: PhantomData<&'a Js>,
+}
 
-/// A counted reference to a value.
+/// A counted reference to a value. It is two words, as is an `Attempt` at one: with a third, they
+/// would be passed through memory.
 pub struct Js {
-    raw: sys::JSValue,
-    context: *mut sys::JSContext,
+    payload: *mut c_void,
+    /// The tag in the low byte, and above it the address of the context that can free the value.
+    word: NonZeroUsize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,19 +40,14 @@ pub enum Type {
     Other,
 }
 
-pub enum Promise {
-    Pending,
-    Fulfilled(Js),
-    Rejected(Js),
-}
-
 impl<'a> Ref<'a> {
-    pub const UNDEFINED: Ref<'static> = Ref(sys::JS_UNDEFINED, PhantomData);
+    pub const UNDEFINED: Ref<'static> = Ref { payload: ptr::null_mut(), tag: sys::JS_TAG_UNDEFINED as i64, owner: PhantomData };
 
     /// # Safety
     /// The value stays alive for `'a`.
+    #[inline]
     pub(super) unsafe fn new(raw: sys::JSValue) -> Ref<'a> {
-        Ref(raw, PhantomData)
+        Ref { payload: unsafe { raw.u.ptr }, tag: raw.tag, owner: PhantomData }
     }
 
     /// # Safety
@@ -54,24 +56,23 @@ impl<'a> Ref<'a> {
         if count == 0 { &[] } else { unsafe { slice::from_raw_parts(first.cast(), count) } }
     }
 
+    #[inline]
     pub(super) fn raw(self) -> sys::JSValue {
-        self.0
+        sys::JSValue { u: sys::JSValueUnion { ptr: self.payload }, tag: self.tag }
     }
 
     #[inline]
     pub fn type_of(self) -> Type {
-        // SAFETY: the tag says which part of the union is set.
-        unsafe {
-            match self.0.tag as i32 {
-                sys::JS_TAG_UNDEFINED => Type::Undefined,
-                sys::JS_TAG_NULL => Type::Null,
-                sys::JS_TAG_BOOL => Type::Boolean(sys::JS_VALUE_GET_INT(self.0) != 0),
-                sys::JS_TAG_INT => Type::Integer(sys::JS_VALUE_GET_INT(self.0)),
-                sys::JS_TAG_FLOAT64 => Type::Float(self.0.u.float64),
-                sys::JS_TAG_STRING | sys::JS_TAG_STRING_ROPE => Type::String,
-                sys::JS_TAG_OBJECT => Type::Object,
-                _ => Type::Other,
-            }
+        let bits = self.payload.addr();
+        match self.tag as i32 {
+            sys::JS_TAG_UNDEFINED => Type::Undefined,
+            sys::JS_TAG_NULL => Type::Null,
+            sys::JS_TAG_BOOL => Type::Boolean(bits as i32 != 0),
+            sys::JS_TAG_INT => Type::Integer(bits as i32),
+            sys::JS_TAG_FLOAT64 => Type::Float(f64::from_bits(bits as u64)),
+            sys::JS_TAG_STRING | sys::JS_TAG_STRING_ROPE => Type::String,
+            sys::JS_TAG_OBJECT => Type::Object,
+            _ => Type::Other,
         }
     }
 
@@ -84,252 +85,112 @@ impl<'a> Ref<'a> {
         }
     }
 
+    /// Of a string that is all ASCII, and in one piece.
+    #[inline]
+    pub fn as_ascii(self) -> Option<&'a str> {
+        match self.characters()? {
+            // SAFETY: ASCII is UTF-8.
+            Characters::Latin1(bytes) if bytes.is_ascii() => Some(unsafe { str::from_utf8_unchecked(bytes) }),
+            _ => None,
+        }
+    }
+
     pub fn is_nullish(self) -> bool {
         matches!(self.type_of(), Type::Undefined | Type::Null)
     }
 
     pub fn is_array(self) -> bool {
         // SAFETY: the value is alive.
-        unsafe { sys::JS_IsArray(self.0) }
+        unsafe { sys::JS_IsArray(self.raw()) }
     }
 
     pub fn is_error(self) -> bool {
         // SAFETY: the value is alive.
-        unsafe { sys::JS_IsError(self.0) }
+        unsafe { sys::JS_IsError(self.raw()) }
     }
 }
 
 impl Js {
-    pub const UNDEFINED: Js = Js::immediate(sys::JS_UNDEFINED);
-    pub const NULL: Js = Js::immediate(sys::JS_NULL);
+    pub const UNDEFINED: Js = Js::immediate(sys::JS_TAG_UNDEFINED, 0);
+    pub const NULL: Js = Js::immediate(sys::JS_TAG_NULL, 0);
 
-    const fn immediate(raw: sys::JSValue) -> Js {
-        Js { raw, context: ptr::null_mut() }
+    /// A value that is never freed, and so needs no context.
+    #[inline]
+    const fn immediate(tag: i32, bits: u64) -> Js {
+        let word = NonZeroUsize::new(1 << 8 | tag as usize).expect("a bit is set");
+        Js { payload: ptr::without_provenance_mut(bits as usize), word }
     }
 
+    /// Takes over a reference.
+    #[inline]
+    pub(super) fn adopt(value: Ref, context: *mut sys::JSContext) -> Js {
+        let word = context.expose_provenance() << 8 | usize::from(value.tag as u8);
+        Js { payload: value.payload, word: NonZeroUsize::new(word).expect("the context is not null") }
+    }
+
+    #[inline]
     pub fn boolean(value: bool) -> Js {
-        Js::immediate(if value { sys::JS_TRUE } else { sys::JS_FALSE })
+        Js::immediate(sys::JS_TAG_BOOL, value.into())
     }
 
     #[inline]
     pub fn number(number: f64) -> Js {
         let integer = number as i32;
-        Js::immediate(match f64::from(integer).to_bits() == number.to_bits() {
-            true => sys::JS_MKVAL(sys::JS_TAG_INT, integer),
-            false => sys::__JS_NewFloat64(number),
-        })
+        match f64::from(integer).to_bits() == number.to_bits() {
+            true => Js::immediate(sys::JS_TAG_INT, (integer as u32).into()),
+            false => Js::immediate(sys::JS_TAG_FLOAT64, number.to_bits()),
+        }
     }
 
     #[inline]
     pub fn get(&self) -> Ref<'_> {
-        Ref(self.raw, PhantomData)
+        Ref { payload: self.payload, tag: (self.word.get() as i8).into(), owner: PhantomData }
     }
 
     /// Gives up the reference without dropping it.
     #[inline]
     pub(super) fn into_raw(self) -> sys::JSValue {
-        std::mem::ManuallyDrop::new(self).raw
+        std::mem::ManuallyDrop::new(self).get().raw()
     }
 
     pub(super) fn as_module(&self) -> *mut sys::JSModuleDef {
-        assert_eq!(self.raw.tag, sys::JS_TAG_MODULE.into());
-        // SAFETY: the tag says which part of the union is set.
-        unsafe { self.raw.u.ptr.cast() }
+        assert_eq!(self.get().tag, sys::JS_TAG_MODULE.into());
+        self.payload.cast()
     }
 
     #[inline]
-    fn share(raw: sys::JSValue, context: *mut sys::JSContext) -> Js {
-        if raw.tag < 0 {
+    fn context(&self) -> *mut sys::JSContext {
+        ptr::with_exposed_provenance_mut(self.word.get() >> 8)
+    }
+
+    #[inline]
+    pub(super) fn share(value: Ref, context: *mut sys::JSContext) -> Js {
+        if value.tag < 0 {
             // SAFETY: negative tags are pointers to counted allocations.
-            unsafe { *layout::references(raw.u.ptr) += 1 };
+            unsafe { *layout::references(value.payload) += 1 };
         }
-        Js { raw, context }
+        Js::adopt(value, context)
     }
 }
 
 impl Clone for Js {
     fn clone(&self) -> Js {
-        Js::share(self.raw, self.context)
+        Js::share(self.get(), self.context())
     }
 }
 
 impl Drop for Js {
     #[inline]
     fn drop(&mut self) {
-        if self.raw.tag < 0 {
+        if self.get().tag < 0 {
             // SAFETY: this is one of the value's references, and its `Vm` is alive.
             unsafe {
-                match &mut *layout::references(self.raw.u.ptr) {
+                match &mut *layout::references(self.payload) {
                     count @ 2.. => *count -= 1,
-                    _ => sys::JS_FreeValue(self.context, self.raw),
+                    _ => sys::JS_FreeValue(self.context(), self.get().raw()),
                 }
             }
         }
     }
 }
 
-// SAFETY, for each call below: the context is alive, and so is every `Ref`.
-impl Vm {
-    /// Takes over what QuickJS returned.
-    #[inline]
-    pub(super) fn own(&self, raw: sys::JSValue) -> Attempt<Js> {
-        if raw.tag == sys::JS_TAG_EXCEPTION.into() {
-            Err(Thrown)
-        } else {
-            Ok(Js { raw, context: self.context })
-        }
-    }
-
-    #[inline]
-    pub fn keep(&self, value: Ref) -> Js {
-        Js::share(value.0, self.context)
-    }
-
-    pub fn catch(&self, _: Thrown) -> Js {
-        Js { raw: unsafe { sys::JS_GetException(self.context) }, context: self.context }
-    }
-
-    pub fn global(&self) -> Js {
-        Js { raw: unsafe { sys::JS_GetGlobalObject(self.context) }, context: self.context }
-    }
-
-    pub fn is_function(&self, value: Ref) -> bool {
-        unsafe { sys::JS_IsFunction(self.context, value.0) }
-    }
-
-    pub fn is_same(&self, a: Ref, b: Ref) -> bool {
-        unsafe { sys::JS_IsSameValue(self.context, a.0, b.0) }
-    }
-
-    pub fn call(&self, function: Ref, this: Ref, arguments: &[Ref]) -> Attempt<Js> {
-        // QuickJS copies the arguments before it changes them.
-        let first = arguments.as_ptr().cast_mut().cast();
-        self.own(unsafe { sys::JS_Call(self.context, function.0, this.0, arguments.len() as _, first) })
-    }
-
-    pub fn property(&self, object: Ref, name: &str) -> Attempt<Js> {
-        self.own(unsafe { sys::JS_GetProperty(self.context, object.0, self.atom(name)?.raw()) })
-    }
-
-    pub fn delete(&self, object: Ref, name: &str) -> Attempt<()> {
-        check(unsafe { sys::JS_DeleteProperty(self.context, object.0, self.atom(name)?.raw(), 0) }).map(drop)
-    }
-
-    pub fn length(&self, array: Ref) -> Attempt<u32> {
-        Ok(self.property(array, "length")?.get().as_number().unwrap_or(0.0) as u32)
-    }
-
-    #[inline]
-    pub fn element(&self, array: Ref, index: u32) -> Attempt<Js> {
-        match array.elements().and_then(|elements| elements.get(index as usize)) {
-            Some(element) => Ok(self.keep(*element)),
-            None => self.own(unsafe { sys::JS_GetPropertyUint32(self.context, array.0, index) }),
-        }
-    }
-
-    /// As `Object.keys`.
-    pub fn keys(&self, object: Ref) -> Attempt<Vec<String>> {
-        let (mut table, mut count) = (ptr::null_mut(), 0);
-        let flags = (sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY) as _;
-        unsafe {
-            check(sys::JS_GetOwnPropertyNames(
-                self.context,
-                &raw mut table,
-                &raw mut count,
-                object.0,
-                flags,
-            ))?;
-            let key = |index| self.display(self.key_value((*table.add(index)).atom)?.get());
-            let keys = (0..count as usize).map(key).collect();
-            sys::JS_FreePropertyEnum(self.context, table, count);
-            keys
-        }
-    }
-
-    /// The string or symbol that a live object's key stands for.
-    pub fn key_value(&self, key: sys::JSAtom) -> Attempt<Js> {
-        self.own(unsafe { sys::JS_AtomToValue(self.context, key) })
-    }
-
-    /// `None` unless it is a promise.
-    pub fn promise_state(&self, value: Ref) -> Option<Promise> {
-        let result =
-            || Js { raw: unsafe { sys::JS_PromiseResult(self.context, value.0) }, context: self.context };
-        match unsafe { sys::JS_PromiseState(self.context, value.0) } {
-            sys::JSPromiseStateEnum_JS_PROMISE_PENDING => Some(Promise::Pending),
-            sys::JSPromiseStateEnum_JS_PROMISE_FULFILLED => Some(Promise::Fulfilled(result())),
-            sys::JSPromiseStateEnum_JS_PROMISE_REJECTED => Some(Promise::Rejected(result())),
-            _ => None,
-        }
-    }
-
-    /// Of an object as a literal would make it.
-    #[inline]
-    pub fn plain_fields<'a>(&self, value: Ref<'a>) -> Option<Fields<'a>> {
-        value.fields(self.known.object_prototype)
-    }
-
-    /// Of an array as a literal would make it, frozen or not.
-    #[inline]
-    pub fn plain_elements<'a>(&self, value: Ref<'a>) -> Option<&'a [Ref<'a>]> {
-        value.plain_elements(self.known.array_prototype)
-    }
-
-    /// Whether someone has given all objects or all arrays a `toJSON`.
-    pub fn plain_values_have_to_json(&self) -> Attempt<bool> {
-        let has =
-            |object: Ref| check(unsafe { sys::JS_HasProperty(self.context, object.0, self.known.to_json) });
-        Ok(has(self.known.array_prototype)? || has(self.known.object_prototype)?)
-    }
-
-    /// A string's text, borrowed if it is ASCII. `None` if it is not a string, or has a lone surrogate.
-    #[inline]
-    pub fn text<'a>(&self, value: Ref<'a>) -> Attempt<Option<Cow<'a, str>>> {
-        match value.characters() {
-            Some(Characters::Latin1(bytes)) if bytes.is_ascii() => {
-                Ok(Some(Cow::Borrowed(unsafe { str::from_utf8_unchecked(bytes) })))
-            }
-            _ if value.type_of() == Type::String => {
-                self.with_utf8(value, |bytes| str::from_utf8(bytes).ok().map(|text| text.to_owned().into()))
-            }
-            _ => Ok(None),
-        }
-    }
-
-    /// As `String(value)`.
-    pub fn display(&self, value: Ref) -> Attempt<String> {
-        self.with_utf8(value, |bytes| String::from_utf8_lossy(bytes).into_owned())
-    }
-
-    fn with_utf8<T>(&self, value: Ref, read: impl FnOnce(&[u8]) -> T) -> Attempt<T> {
-        let mut length = 0;
-        unsafe {
-            let text = sys::JS_ToCStringLen2(self.context, &raw mut length, value.0, false);
-            if text.is_null() {
-                return Err(Thrown);
-            }
-            let result = read(slice::from_raw_parts(text.cast(), length as usize));
-            sys::JS_FreeCString(self.context, text);
-            Ok(result)
-        }
-    }
-
-    /// As `JSON.stringify(value)`.
-    pub fn stringify(&self, value: Ref) -> Attempt<Js> {
-        self.own(unsafe {
-            sys::JS_JSONStringify(self.context, value.0, sys::JS_UNDEFINED, sys::JS_UNDEFINED)
-        })
-    }
-
-    /// As `JSON.parse(text)`.
-    pub fn parse(&self, text: &str) -> Attempt<Js> {
-        let terminated = [text.as_bytes(), &[0]].concat();
-        let first = terminated.as_ptr().cast();
-        self.own(unsafe { sys::JS_ParseJSON(self.context, first, text.len() as _, c"JSON".as_ptr()) })
-    }
-}
-
-/// QuickJS answers many questions with -1 for an exception, or else 0 or 1.
-pub(super) fn check(status: std::ffi::c_int) -> Attempt<bool> {
-    if status < 0 { Err(Thrown) } else { Ok(status > 0) }
-}

@@ -1,0 +1,25 @@
+/// A few lines are enough to get the processor's own prefetcher going.
+const MOST_BYTES: usize = 384;
+const LINE: usize = 64;
+
+/// Starts bringing `value` into the processor's cache, and returns at once. A read from main memory
+/// takes as long as hundreds of instructions, but a dozen can be under way together.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let skew = start.addr() % LINE;
+    for offset in (0..skew + size_of_val(value).min(MOST_BYTES)).step_by(LINE) {
+        line(start.wrapping_sub(skew).wrapping_add(offset));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has the instruction, and it cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn line(_: *const i8) {}
