@@ -81,7 +81,12 @@ fn json(source: &Source) -> Result<Compiled, Error> {
     Ok(Compiled { module, format: Format::CommonJs, links: Links::default() })
 }
 
-fn script(resolver: &Resolver, source: &Source, source_type: SourceType, literals: &mut Literals) -> Result<Compiled, Error> {
+fn script(
+    resolver: &Resolver,
+    source: &Source,
+    source_type: SourceType,
+    literals: &mut Literals,
+) -> Result<Compiled, Error> {
     let allocator = Allocator::default();
     let options =
         ParseOptions { allow_return_outside_function: !source_type.is_module(), ..Default::default() };

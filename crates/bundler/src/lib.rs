@@ -49,7 +49,11 @@ pub fn bundle(folder: &Path) -> Result<(Bundle, Manifest), Error> {
     Ok((bundle, runtime.manifest().clone()))
 }
 
-fn compile_all(resolver: &Resolver, entry: &str, literals: &mut Literals) -> Result<BTreeMap<String, Compiled>, Error> {
+fn compile_all(
+    resolver: &Resolver,
+    entry: &str,
+    literals: &mut Literals,
+) -> Result<BTreeMap<String, Compiled>, Error> {
     let (mut files, mut wanted, mut bytes) = (BTreeMap::new(), vec![entry.to_owned()], 0);
     while let Some(name) = wanted.pop() {
         if name == HENCE || files.contains_key(&name) {

@@ -65,7 +65,11 @@ fn keys(object: &ObjectExpression) -> Option<Vec<String>> {
         let PropertyKey::StaticIdentifier(key) = &property.key else { return None };
         // A function without a name takes the key's.
         let plain = property.kind == PropertyKind::Init && !property.value.is_anonymous_function_definition();
-        if !plain || key.name == "__proto__" || keys.len() == MOST_KEYS || keys.contains(&key.name.to_string()) {
+        if !plain
+            || key.name == "__proto__"
+            || keys.len() == MOST_KEYS
+            || keys.contains(&key.name.to_string())
+        {
             return None;
         }
         keys.push(key.name.to_string());

@@ -80,7 +80,8 @@ impl Engine {
         memo: Option<&Memo>,
     ) -> Attempt<Js> {
         let count = entries.len();
-        let memo = memo.filter(|_| entries.clone().next().is_some_and(|first| is_worth_keeping(first, count)));
+        let memo =
+            memo.filter(|_| entries.clone().next().is_some_and(|first| is_worth_keeping(first, count)));
         let decode = || {
             entries.clone().take(64).for_each(|entry| lattice::prefetch::<str>(entry));
             self.vm.array_of(entries.map(|entry| self.codec.decode_frozen(&self.vm, entry)))

@@ -113,7 +113,15 @@ impl Engine {
 
     pub fn hence_module(&self) -> Attempt<Js> {
         let families = Kind::ALL.map(|kind| (declare::name_of(kind), Native::Declare(kind)));
-        let exports = [&[("query", Native::Query), ("mutation", Native::Mutation), ("__literal", Native::DeclareLiteral)], &families[..]].concat();
+        let exports = [
+            &[
+                ("query", Native::Query),
+                ("mutation", Native::Mutation),
+                ("__literal", Native::DeclareLiteral),
+            ],
+            &families[..],
+        ]
+        .concat();
         let names: Vec<_> = exports.iter().map(|(name, _)| *name).collect();
         let module =
             self.vm.compile("hence", &format!("export const {{ {} }} = import.meta", names.join(",")))?;

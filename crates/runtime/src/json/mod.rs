@@ -38,7 +38,10 @@ fn is_escaped(byte: u8) -> bool {
 #[inline]
 fn plain_prefix<const ASCII_ONLY: bool>(bytes: &[u8]) -> usize {
     let Some(last) = bytes.len().checked_sub(16) else {
-        return bytes.iter().take_while(|byte| !is_escaped(**byte) && (!ASCII_ONLY || byte.is_ascii())).count();
+        return bytes
+            .iter()
+            .take_while(|byte| !is_escaped(**byte) && (!ASCII_ONLY || byte.is_ascii()))
+            .count();
     };
     let mut at = 0;
     loop {

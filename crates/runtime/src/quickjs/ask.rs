@@ -18,11 +18,7 @@ impl Vm {
     /// Takes over what QuickJS returned.
     #[inline]
     pub(super) fn own(&self, raw: sys::JSValue) -> Attempt<Js> {
-        if raw.tag == sys::JS_TAG_EXCEPTION.into() {
-            Err(Thrown)
-        } else {
-            Ok(self.adopt(raw))
-        }
+        if raw.tag == sys::JS_TAG_EXCEPTION.into() { Err(Thrown) } else { Ok(self.adopt(raw)) }
     }
 
     #[inline]
@@ -54,7 +50,9 @@ impl Vm {
     pub fn call(&self, function: Ref, this: Ref, arguments: &[Ref]) -> Attempt<Js> {
         // QuickJS copies the arguments before it changes them.
         let first = arguments.as_ptr().cast_mut().cast();
-        self.own(unsafe { sys::JS_Call(self.context, function.raw(), this.raw(), arguments.len() as _, first) })
+        self.own(unsafe {
+            sys::JS_Call(self.context, function.raw(), this.raw(), arguments.len() as _, first)
+        })
     }
 
     pub fn property(&self, object: Ref, name: &str) -> Attempt<Js> {
@@ -62,7 +60,8 @@ impl Vm {
     }
 
     pub fn delete(&self, object: Ref, name: &str) -> Attempt<()> {
-        check(unsafe { sys::JS_DeleteProperty(self.context, object.raw(), self.atom(name)?.raw(), 0) }).map(drop)
+        check(unsafe { sys::JS_DeleteProperty(self.context, object.raw(), self.atom(name)?.raw(), 0) })
+            .map(drop)
     }
 
     pub fn length(&self, array: Ref) -> Attempt<u32> {
@@ -103,8 +102,7 @@ impl Vm {
 
     /// `None` unless it is a promise.
     pub fn promise_state(&self, value: Ref) -> Option<Promise> {
-        let result =
-            || self.adopt(unsafe { sys::JS_PromiseResult(self.context, value.raw()) });
+        let result = || self.adopt(unsafe { sys::JS_PromiseResult(self.context, value.raw()) });
         match unsafe { sys::JS_PromiseState(self.context, value.raw()) } {
             sys::JSPromiseStateEnum_JS_PROMISE_PENDING => Some(Promise::Pending),
             sys::JSPromiseStateEnum_JS_PROMISE_FULFILLED => Some(Promise::Fulfilled(result())),
@@ -127,8 +125,9 @@ impl Vm {
 
     /// Whether someone has given all objects or all arrays a `toJSON`.
     pub fn plain_values_have_to_json(&self) -> Attempt<bool> {
-        let has =
-            |object: Ref| check(unsafe { sys::JS_HasProperty(self.context, object.raw(), self.known.to_json) });
+        let has = |object: Ref| {
+            check(unsafe { sys::JS_HasProperty(self.context, object.raw(), self.known.to_json) })
+        };
         Ok(has(self.known.array_prototype)? || has(self.known.object_prototype)?)
     }
 

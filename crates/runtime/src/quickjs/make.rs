@@ -33,7 +33,9 @@ impl Known {
         unsafe {
             let promise = sys::JS_NewSettledPromise(context, false, sys::JS_UNDEFINED);
             let object = sys::JS_NewObject(context);
-            let mould = |value| Ref::new(value).own_fields().and_then(|it| it.pin()).expect("new objects share shapes");
+            let mould = |value| {
+                Ref::new(value).own_fields().and_then(|it| it.pin()).expect("new objects share shapes")
+            };
             let array_prototype = sys::JS_GetPrototype(context, sys::JS_NewArray(context));
             let empty_array = sys::JS_NewObjectProto(context, array_prototype);
             sys::JS_DefinePropertyValueStr(context, empty_array, c"length".as_ptr(), sys::JS_NULL, 0);
@@ -43,10 +45,10 @@ impl Known {
             Known {
                 object_prototype: Ref::new(sys::JS_GetPrototype(context, object)),
                 array_prototype: Ref::new(array_prototype),
-array_moulds: vec![mould(empty_array)].into(),
+                array_moulds: vec![mould(empty_array)].into(),
                 to_json: sys::JS_NewAtom(context, c"toJSON".as_ptr()),
                 empty_mould: mould(object),
-promise_mould: mould(promise),
+                promise_mould: mould(promise),
                 promise_class: sys::JS_GetClassID(promise),
                 token_class,
             }
@@ -152,12 +154,21 @@ impl Vm {
     pub fn extend_mould(&self, mould: Mould, name: &Atom, writable: bool) -> Attempt<Option<Mould>> {
         let model = self.cast(mould, (0..mould.len()).map(|_| Js::NULL), true)?;
         self.define(model.get(), name, Js::NULL, writable)?;
-        Ok(model.get().own_fields().filter(|fields| fields.len() > mould.len()).and_then(|fields| fields.pin()))
+        Ok(model
+            .get()
+            .own_fields()
+            .filter(|fields| fields.len() > mould.len())
+            .and_then(|fields| fields.pin()))
     }
 
     /// An object with these values for the properties of `mould`, which this `Vm` made.
     #[inline]
-    pub fn cast(&self, mould: Mould, values: impl ExactSizeIterator<Item = Js>, extensible: bool) -> Attempt<Js> {
+    pub fn cast(
+        &self,
+        mould: Mould,
+        values: impl ExactSizeIterator<Item = Js>,
+        extensible: bool,
+    ) -> Attempt<Js> {
         assert_eq!(values.len(), mould.len());
         self.own(unsafe { mould.cast(self.context, values.map(Js::into_raw), extensible) }.ok_or(Thrown)?)
     }
@@ -241,7 +252,10 @@ impl Vm {
     #[inline]
     pub fn fulfilled(&self, value: Js) -> Attempt<Js> {
         let Known { promise_mould, promise_class, .. } = self.known;
-        self.own(unsafe { promise_mould.cast_promise(self.context, promise_class, || value.into_raw()) }.ok_or(Thrown)?)
+        self.own(
+            unsafe { promise_mould.cast_promise(self.context, promise_class, || value.into_raw()) }
+                .ok_or(Thrown)?,
+        )
     }
 
     /// As `Promise.resolve(value)`.

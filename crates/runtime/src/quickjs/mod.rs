@@ -20,10 +20,10 @@ use std::time::Duration;
 
 use rquickjs_sys as sys;
 
+pub use ask::Promise;
 use heap::Heap;
 pub use layout::{Characters, Fields, Mould};
 pub use make::{ErrorKind, Frozen, Resolvers};
-pub use ask::Promise;
 pub use value::{Js, Ref, Type};
 
 /// Of the thread's stack. Rust's threads have 2 MiB, and natives need some beyond this.

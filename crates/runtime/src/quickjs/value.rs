@@ -41,7 +41,8 @@ pub enum Type {
 }
 
 impl<'a> Ref<'a> {
-    pub const UNDEFINED: Ref<'static> = Ref { payload: ptr::null_mut(), tag: sys::JS_TAG_UNDEFINED as i64, owner: PhantomData };
+    pub const UNDEFINED: Ref<'static> =
+        Ref { payload: ptr::null_mut(), tag: sys::JS_TAG_UNDEFINED as i64, owner: PhantomData };
 
     /// # Safety
     /// The value stays alive for `'a`.
@@ -193,4 +194,3 @@ impl Drop for Js {
         }
     }
 }
-
