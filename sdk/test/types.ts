@@ -1,17 +1,17 @@
 // Never run: it passes if it compiles.
+import type * as murmurline from "../../examples/murmurline/index.js";
 import { Client } from "../src/index.js";
 
-declare const app: {
-  post: { types?: { args: { text: string }; result: { id: string } } };
-  ping: { types?: { args: unknown; result: void } };
-};
-declare const client: Client<typeof app>;
+declare const client: Client<typeof murmurline>;
 
-(await client.call("post", { text: "hello" })).id satisfies string;
-(await client.call("ping")) satisfies null;
+(await client.call("post", { user: "ada", text: "hello" })).id satisfies string;
+(await client.call("react", { user: "ada", post: "p" })) satisfies null;
 // @ts-expect-error: no such function
-await client.call("pots", { text: "hello" });
+await client.call("pots", { user: "ada", text: "hello" });
 // @ts-expect-error: the wrong type of argument
-await client.call("post", { text: 1 });
+await client.call("post", { user: "ada", text: 1 });
 // @ts-expect-error: no arguments
 await client.call("post");
+
+declare const untyped: Client;
+await untyped.call("anything");

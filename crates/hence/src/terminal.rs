@@ -49,9 +49,14 @@ pub fn wait(
     Ok(())
 }
 
-/// From now on Ctrl-C, a hang-up or a request to terminate only makes the returned check true.
-pub fn catch_interrupts() -> impl Fn() -> bool {
-    static INTERRUPTED: AtomicBool = AtomicBool::new(false);
+static INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
+pub fn interrupted() -> bool {
+    INTERRUPTED.load(Ordering::Relaxed)
+}
+
+/// From now on Ctrl-C, a hang-up or a request to terminate only makes [`interrupted`] true.
+pub fn catch_interrupts() {
     extern "C" fn note(_: libc::c_int) {
         INTERRUPTED.store(true, Ordering::Relaxed);
     }
@@ -59,5 +64,4 @@ pub fn catch_interrupts() -> impl Fn() -> bool {
         // SAFETY: the handler only stores to an atomic.
         unsafe { libc::signal(signal, note as *const () as libc::sighandler_t) };
     }
-    || INTERRUPTED.load(Ordering::Relaxed)
 }

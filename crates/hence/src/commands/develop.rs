@@ -10,7 +10,7 @@ use super::logs::Tail;
 use super::up::{Up, down};
 use crate::cluster::Cluster;
 use crate::local::Local;
-use crate::terminal::{catch_interrupts, print};
+use crate::terminal::{catch_interrupts, interrupted, print};
 
 /// Makes a folder with a small typed app in it
 #[derive(clap::Args)]
@@ -49,16 +49,17 @@ pub struct Dev {
 
 impl Dev {
     pub fn run(self, dir: &Path) -> Result<()> {
-        let (app, interrupted) = (app_in(&self.folder)?, catch_interrupts());
+        let app = app_in(&self.folder)?;
+        catch_interrupts();
         let serves = |cluster: &Cluster| Local::of(cluster).map_or(true, |local| local.is_running());
         if let Some(cluster) = Cluster::open(dir).ok().filter(serves) {
-            return self.watch(&cluster, &app, interrupted);
+            return self.watch(&cluster, &app);
         }
         let (cluster, _started) = Up::small(dir, self.port).start(dir)?;
-        self.watch(&cluster, &app, interrupted).and(down(dir))
+        self.watch(&cluster, &app).and(down(dir))
     }
 
-    fn watch(&self, cluster: &Cluster, app: &str, interrupted: impl Fn() -> bool) -> Result<()> {
+    fn watch(&self, cluster: &Cluster, app: &str) -> Result<()> {
         let gateway = super::call::gateways(&cluster.status()?)?.swap_remove(0);
         print(format!(
             "Serving {gateway}/v1/apps/{app}/call/FUNCTION. `hence key {app}` prints a key; Ctrl-C stops."

@@ -45,7 +45,7 @@ enum Command {
     Logs(logs::Logs),
     State(state::State),
     Scale(apps::Scale),
-    Bench(bench::Bench),
+    Bench(Box<bench::Bench>),
 
     Up(up::Up),
     /// Stops every process of a local cluster, and keeps its data

@@ -8,9 +8,10 @@ use wire::message::admin::{Edit, Status};
 
 use crate::cluster::{Cluster, Description, Etcd, Tuning, node_named, obstacle_to_serving};
 use crate::local::{Condition, Kind, Local, Plan, Planned, Presence, Slot, Started, take_turn};
-use crate::terminal::{catch_interrupts, print, wait};
+use crate::terminal::{catch_interrupts, interrupted, print, wait};
 
 const DEFAULT_PORT: u16 = 7700;
+const REGISTRY_PATIENCE: Duration = Duration::from_secs(15);
 const START_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Starts a cluster on this machine, a process for each node; or starts the folder's cluster again
@@ -49,11 +50,15 @@ impl Up {
     }
 
     pub fn run(self, dir: &Path) -> Result<()> {
-        let interrupted = (!self.detach).then(catch_interrupts);
+        if !self.detach {
+            catch_interrupts();
+        }
         let (cluster, mut started) = self.start(dir)?;
         let urls: Vec<_> = Local::of(&cluster)?.plan.nodes(dir).filter_map(|node| node.url).collect();
         print(format!("Serving at {}", urls.join(" and ")));
-        let Some(interrupted) = interrupted else { return Ok(()) };
+        if self.detach {
+            return Ok(());
+        }
         eprintln!("Press Ctrl-C to stop.");
         while !interrupted() {
             if let Err(death) = started.check() {
@@ -85,7 +90,7 @@ impl Up {
             Ok(started)
         });
         // One that is merely waiting is left running, so that `hence status` can say what for.
-        if started.is_err() && is_new {
+        if started.is_err() && (is_new || interrupted()) {
             local.stop_all()?;
         }
         let started = started?;
@@ -137,23 +142,35 @@ impl Up {
     fn register(&self, local: &Local, is_new: bool) -> Result<()> {
         let (cluster, registry) = (local.cluster, local.cluster.registry()?);
         let nodes: Vec<_> = local.plan.nodes(&cluster.dir).collect();
-        let advice = "the registry does not answer; start it, or correct --registry";
-        let written = match registry.read().context(advice)? {
-            None if is_new => registry.create(&cluster.first_map(nodes)?),
-            None => bail!("the registry has lost this cluster's map; restore it, or correct --registry"),
-            Some(mut map) => {
-                for listed in map.nodes.values_mut() {
-                    if let Some(node) = nodes.iter().find(|node| node.name == listed.name) {
-                        *listed = wire::map::Node { draining: listed.draining, ..node.clone() };
-                    }
-                }
-                map.settings = self.tuning.applied_to(map.settings)?;
-                map.version += 1;
-                registry.swap(&map)
-            }
+        let began = Instant::now();
+        // An etcd that was started a moment ago has no leader yet.
+        let again = |error: std::io::Error| {
+            ensure!(
+                began.elapsed() < REGISTRY_PATIENCE,
+                "{error}; start the registry, or correct --registry"
+            );
+            Ok(Some(error.to_string()))
         };
-        ensure!(written.context(advice)?, "something else is changing this cluster's map; try again");
-        Ok(())
+        wait("Updating the registry", START_PATIENCE, || {
+            let written = match registry.read() {
+                Err(error) => return again(error),
+                Ok(None) if is_new => registry.create(&cluster.first_map(nodes.clone())?),
+                Ok(None) => {
+                    bail!("the registry has lost this cluster's map; restore it, or correct --registry")
+                }
+                Ok(Some(mut map)) => {
+                    for listed in map.nodes.values_mut() {
+                        if let Some(node) = nodes.iter().find(|node| node.name == listed.name) {
+                            *listed = wire::map::Node { draining: listed.draining, ..node.clone() };
+                        }
+                    }
+                    map.settings = self.tuning.applied_to(map.settings)?;
+                    map.version += 1;
+                    registry.swap(&map)
+                }
+            };
+            written.map_or_else(again, |written| Ok((!written).then(|| "the map keeps changing".into())))
+        })
     }
 }
 
@@ -162,6 +179,7 @@ fn wait_until_serving(cluster: &Cluster, started: &mut Started, everyone: bool) 
     let mut first_frontier = None;
     wait("Starting", START_PATIENCE, || {
         started.check()?;
+        ensure!(!interrupted(), "interrupted");
         let Ok(status) = cluster.status() else { return Ok(Some("no controller answers".into())) };
         let since = *first_frontier.get_or_insert(status.frontier);
         let unheard = status.roles.iter().find(|role| everyone && !(role.up && role.map_version > 0));

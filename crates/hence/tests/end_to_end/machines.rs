@@ -173,7 +173,6 @@ fn each_role_runs_alone_and_strangers_are_kept_out() {
 fn a_local_cluster_can_use_etcd_and_tls() {
     let fleet = Fleet::init("etcd", 1);
     let _etcd = fleet.start("etcd", 0);
-    eventually("etcd listens", || std::net::TcpStream::connect((host(0), fleet.etcd_port)).ok());
     let (cluster, mut client) = Cluster::serving_with(&format!(
         "--storage 3 --tls --registry etcd://{}:{}",
         host(0),
