@@ -21,7 +21,7 @@ fn assert_everywhere(client: &mut Client, count: u32) {
 
 #[test]
 fn status_lists_every_process_whatever_state_they_are_in() {
-    let (cluster, _) = Cluster::serving_with("");
+    let (cluster, _) = Cluster::serving_with("--ledgers 2");
     let status = cluster.status();
     assert_eq!(status.gateways[0], format!("http://127.0.0.1:{}", cluster.ports.first));
     let counts = ["gateway", "ledger", "store", "relay", "controller", "executor"]
@@ -59,7 +59,7 @@ fn status_lists_every_process_whatever_state_they_are_in() {
 
 #[test]
 fn nothing_is_lost_when_every_process_is_killed() {
-    let (mut cluster, mut client) = Cluster::serving_with("");
+    let (mut cluster, mut client) = Cluster::serving_with("--ledgers 2");
     let first = client.send("gamble", "once", json!({"id": "g"})).ok();
     let mut earlier_ports = Vec::new();
     for round in 1..=3 {
@@ -83,7 +83,7 @@ fn nothing_is_lost_when_every_process_is_killed() {
 
 #[test]
 fn wiped_nodes_become_whole_again() {
-    let (cluster, mut client) = Cluster::serving_with("");
+    let (cluster, mut client) = Cluster::serving_with("--ledgers 2");
     // In turn every node loses its disk, so in the end nothing is left of the first copies.
     for (round, victims) in (1..).zip(cluster.nodes("store").chunks(2)) {
         add_everywhere(&mut client);

@@ -9,7 +9,7 @@ use crate::harness::{Cluster, eventually, together, uuid_v7};
 #[test]
 fn a_session_reads_its_writes_and_can_be_handed_over() {
     // A long tick keeps the frontier far behind, so more references pile up than a token holds.
-    let (_cluster, mut client) = Cluster::serving_with("--tick-ms 100");
+    let (_cluster, mut client) = Cluster::serving_with("--ledgers 2 --tick-ms 100");
     for count in 1..=100 {
         client.write(json!([["counter.add", "a", 1]]));
         let mut friend = client.stranger();
@@ -89,7 +89,7 @@ fn an_old_key_is_refused_and_never_applied_twice() {
 
 #[test]
 fn guarded_mutations_run_one_at_a_time() {
-    let (_cluster, mut client) = Cluster::serving_with("");
+    let (_cluster, mut client) = Cluster::serving_with("--ledgers 2");
     let draw =
         |_| [(); 5].map(|()| client.stranger().call("ticket", json!({"lock": "a"})).ok().as_u64().unwrap());
     let mut tickets = together(8, draw).concat();
@@ -111,7 +111,7 @@ fn guarded_mutations_run_one_at_a_time() {
 
 #[test]
 fn no_request_misses_a_barrier() {
-    let (_cluster, mut client) = Cluster::serving_with("--tick-ms 50");
+    let (_cluster, mut client) = Cluster::serving_with("--ledgers 2 --tick-ms 50");
     let add = json!({"steps": [["counter.add", "a", 1]]});
     for count in 1..=12 {
         match count % 3 {

@@ -131,7 +131,8 @@ fn hot(rig: &mut Rig, random: &mut Random) {
         rig.measure(&format!("{members} members: add or remove"), 350_000, |rig| {
             (0..3500).for_each(|_| rig.tick((0..100).map(|_| churn(random))));
         });
-        let selectors: [(&str, fn(Text) -> Selector); 3] = [
+        type Select = fn(Text) -> Selector;
+        let selectors: [(&str, Select); 3] = [
             ("has", Selector::Element),
             ("size", |_| Selector::Size),
             ("a page of 50", |after| Selector::Page { after: Some(after), limit: 50 }),
