@@ -54,7 +54,8 @@ impl References {
                 self.member += usize::from(search.asked > 0);
                 search.asked += 1;
                 search.again = io.now() + NEXT_MEMBER * search.asked.min(SLOWEST_RETRY);
-                let member = members[(self.member + search.asked as usize / 4) % members.len()];
+                // A backup comes first: the leader may be asleep until its next commit.
+                let member = members[(1 + self.member + search.asked as usize / 4) % members.len()];
                 io.send(Peer::At(member), Append::Fetch(stamp).into());
             }
         }

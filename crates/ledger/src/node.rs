@@ -239,4 +239,9 @@ impl Machine for LedgerNode {
         }
         next.min(self.uplink.next_heartbeat())
     }
+
+    fn can_sleep_until(&self) -> Moment {
+        let State::Running { seats, .. } = &self.state else { return Moment(0) };
+        seats.iter().filter_map(Seat::can_sleep_until).min().map_or(Moment(0), |time| self.clock.when(time))
+    }
 }

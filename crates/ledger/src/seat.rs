@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use causal::rules;
+use causal::{Time, rules};
 use wire::map::{Epoch, NodeId};
 use wire::message::control::{LedgerReport, Report};
 use wire::message::oversee::Description;
@@ -69,6 +69,15 @@ impl Seat {
 
     pub fn leader(&mut self) -> Option<&mut Leader> {
         if let Duty::Leading(leader) = &mut self.duty { Some(leader) } else { None }
+    }
+
+    /// The cluster time until which it needs no messages. `None` if it has no part to play.
+    pub fn can_sleep_until(&self) -> Option<Time> {
+        match &self.duty {
+            Duty::Aside { .. } => None,
+            Duty::Leading(leader) => Some(leader.gathers_until().unwrap_or(Time::ZERO)),
+            _ => Some(Time::ZERO),
+        }
     }
 
     fn is_at_work(&self) -> bool {
@@ -339,7 +348,7 @@ impl Seat {
     /// Adds to what the node tells the controllers, and returns its line for this ledger if any.
     pub fn report(&mut self, report: &mut Report, cx: &Context) -> Option<LedgerReport> {
         let ledger = cx.ledger;
-        let mut closed = causal::Time::ZERO;
+        let mut closed = Time::ZERO;
         match &self.duty {
             Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
                 "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; was \

@@ -147,6 +147,7 @@ impl Driver {
         let Driver { poller, listener, links, scratch, events, messages, .. } = self;
         let rested = listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now()));
         self.pace.nap(deadline);
+        std::thread::sleep(deadline.min(machine.can_sleep_until()).since(now()));
         poller.wait(deadline.min(links.deadline()).min(rested), events)?;
         count(&links.counters.turns, 1);
         self.pace.turn_began(now(), events.len());

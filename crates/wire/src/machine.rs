@@ -76,4 +76,9 @@ pub trait Machine {
 
     /// Does the work that is due or has been batched up. Returns when it next needs a turn.
     fn poll(&mut self, io: &mut dyn Io) -> Moment;
+
+    /// Until then, messages would only be queued. A driver may save the cost of waking for each.
+    fn can_sleep_until(&self) -> Moment {
+        Moment(0)
+    }
 }

@@ -52,6 +52,8 @@ pub struct Leader {
     lone_batches: u32,
     /// When the next paced commit is due.
     next_paced: Time,
+    /// Whether the last batch came to enough without waiting for its time.
+    filled: bool,
     rounds: Timings,
     /// The reservation that is on three disks.
     reserved: Time,
@@ -115,6 +117,7 @@ impl Leader {
             last_began: cx.now(),
             lone_batches: LONE_BATCHES,
             next_paced: Time::ZERO,
+            filled: false,
             rounds: Timings::default(),
             reserved: epoch.start,
             closed: epoch.start,
@@ -212,6 +215,11 @@ impl Leader {
         }
     }
 
+    /// While it gathers a paced batch, nothing that arrives is likely to bring the commit forward.
+    pub fn gathers_until(&self) -> Option<Time> {
+        (self.round.is_none() && self.lone_batches < LONE_BATCHES && !self.filled).then_some(self.next_paced)
+    }
+
     /// When a batch is due even if it is empty: as a heartbeat, or to renew the reservation.
     fn next_renewal(&self, cx: &Context) -> Moment {
         (self.last_began + backup::heartbeat(cx))
@@ -225,6 +233,7 @@ impl Leader {
         }
         self.last_began = cx.now();
         if !docket.entries.is_empty() {
+            self.filled = docket.entries.len() >= ENOUGH || docket.bytes >= cx.tuning.batch_bytes / 4;
             self.lone_batches =
                 if docket.entries.len() > 1 { 0 } else { self.lone_batches.saturating_add(1) };
             self.next_paced = on_tick(cx.time() + BEFORE_TICK, cx.tuning.pace) + cx.tuning.pace - BEFORE_TICK;
