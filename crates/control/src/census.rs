@@ -13,6 +13,10 @@ use crate::placement::{Sighting, Stores};
 
 /// Four heartbeats.
 const SILENCE: Duration = Duration::from_secs(1);
+/// Wall clocks this close to each other agree.
+const AGREEMENT: Duration = Duration::from_secs(60);
+/// How long a new controller waits for most wall clocks to agree, if it has not heard them all.
+const ROLL_CALL: Duration = Duration::from_secs(10);
 
 /// One role of one node, as last heard from.
 pub struct Attendee {
@@ -109,7 +113,13 @@ impl Census {
         }
         let mut clocks: Vec<Time> = machines.into_values().map(|(_, wall)| wall).collect();
         clocks.sort_unstable();
-        clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        let median = clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        // With some machines still to be heard, it may be a slow clock's. Ledgers that have just
+        // started would then refuse good keys for lying in the future.
+        let agreeing =
+            clocks.iter().filter(|clock| clock.0.abs_diff(median.0) < AGREEMENT.as_micros() as u64);
+        let premature = clocks.first() == Some(&Time::ZERO) && now.since(self.listening_since) < ROLL_CALL;
+        if premature && 2 * agreeing.count() <= clocks.len() { Time::ZERO } else { median }
     }
 
     pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {

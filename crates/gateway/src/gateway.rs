@@ -36,9 +36,8 @@ struct Held {
 pub struct Gateway {
     uplink: Uplink,
     directory: Option<Directory>,
-    /// Random. It names this process to controllers, and begins the keys that it makes.
+    /// Random. It names this process to controllers.
     incarnation: Option<u64>,
-    keys_made: u64,
     leases: Leases,
     unleased_since: Option<Moment>,
     unstarted: Vec<(Ticket, Job)>,
@@ -57,7 +56,6 @@ impl Gateway {
             uplink: Uplink::new(identity, Role::Gateway),
             directory: None,
             incarnation: None,
-            keys_made: 0,
             leases: Leases::default(),
             unleased_since: None,
             unstarted: Vec::new(),
@@ -78,20 +76,20 @@ impl Gateway {
 
     /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
     pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
-        let (now, incarnation) = (io.now(), self.incarnation(io));
-        // Not a UUIDv7, whose time a ledger would hold against this host's wall clock.
-        let make_key = || {
-            self.keys_made += 1;
-            format_compact!("{incarnation:016x}~{:x}", self.keys_made)
-        };
-        let checked =
-            self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| known.check(&call, make_key));
+        let now = io.now();
+        let checked = self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| known.check(&call));
         match checked {
             Ok(mut request) => {
                 let parent = call.traceparent.filter(|_| self.export.is_some()).and_then(Parent::read);
                 request.traced = parent.is_some();
                 let (affinity, deadline) = (call.affinity.map(Text::from), now + request.time_left);
-                self.start(ticket, Job { request, affinity, parent, arrived: now, deadline }, now, io);
+                let needs_key = request.key.is_some() && call.key.is_none();
+                self.start(
+                    ticket,
+                    Job { request, needs_key, affinity, parent, arrived: now, deadline },
+                    now,
+                    io,
+                );
             }
             Err(problem) => self.respond(ticket, Err(problem), Duration::ZERO),
         }
@@ -116,10 +114,27 @@ impl Gateway {
         *self.incarnation.get_or_insert_with(|| io.random())
     }
 
+    /// A UUIDv7, so that an attempt that thaws after its receipt has gone is refused, not applied
+    /// again. Its time is the cluster's: this host's wall clock may be hours out.
+    fn make_key(&mut self, floor: Time, io: &mut dyn Io) -> Text {
+        let wall = self.uplink.pulse().wall;
+        let (millis, first, second) =
+            (if wall > Time::ZERO { wall } else { floor }.as_millis(), io.random(), io.random());
+        let (high, low, unique) = (millis >> 16, millis & 0xffff, second >> 16);
+        format_compact!(
+            "{high:08x}-{low:04x}-7{:03x}-{:04x}-{unique:012x}",
+            first >> 52,
+            0x8000 | (first & 0x3fff)
+        )
+    }
+
     /// The floor is taken once. A barrier that is cleared later was answered after this call began.
     fn start(&mut self, ticket: Ticket, mut job: Job, now: Moment, io: &mut dyn Io) {
         if let Some(floor) = self.leases.floor(now) {
             job.request.token.raise(floor);
+            if job.needs_key {
+                job.request.key = Some(self.make_key(floor, io));
+            }
             return self.router.start(ticket, job, now, io);
         }
         let bytes = self.unstarted_bytes + job.request.arguments.len();

@@ -43,6 +43,11 @@ impl World {
         self.hosts[host.index()].at_fatal_flush = Some(Box::new(stop_disks));
     }
 
+    /// Calls off [`World::cut_power_at_flush`], if it has not happened yet.
+    pub fn keep_power(&mut self, host: Host) {
+        self.hosts[host.index()].at_fatal_flush = None;
+    }
+
     /// Freezes the process, perhaps in the middle of a turn. Its clocks and connections go on.
     pub fn pause(&mut self, host: Host) {
         if self.is_up(host) {

@@ -225,6 +225,7 @@ impl Cluster {
             if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) {
                 self.kill(node);
             }
+            self.world.keep_power(self.nodes[node].host);
             self.set_pace(node, None);
         }
         self.tend();
