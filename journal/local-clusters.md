@@ -17,6 +17,10 @@ below were reasoned about; only the chosen ones were built.
 A lock outlasts `kill -9` by the time that the process takes to exit, so `node start` straight after a kill
 would have said "running already". `/proc/PID/status` shows the pending SIGKILL, and the command waits.
 
+These locks have a trap: closing *any* descriptor of the file drops them all. The console's first version read
+the local status from inside a gateway, which so vanished from the file and outlived `down`. A node now never
+opens it twice.
+
 ## Stopping is killing
 
 `down` sends SIGKILL. A clean shutdown would be a second path to get right, and would hide recovery bugs from
@@ -53,8 +57,9 @@ An idle executor may take 15 MB (proportional set size). Thirty of them, after a
 | mimalloc's default, which asks for huge pages | 12.6 MB | 15.2 MB | 17.6 MB |
 | No huge pages | 6.0 MB | 7.9 MB | 10.9 MB |
 | Switched off at the top of `main` | 8.9 MB | 11.3 MB | 16.6 MB |
+| Switched off by the agent (chosen) | 6.1 MB | 7.7 MB | 10.4 MB |
 
-The last row still held one huge page each, taken before `main`. So an agent that has a process to itself switches
+The third row still held one huge page each, taken before `main`. So an agent that has a process to itself switches
 them off, and its executors inherit that.
 
 They do seem to help a busy executor. Two executors under the same 3,000 requests a second used 5.74 and 5.84 s
