@@ -196,11 +196,11 @@ impl Lane {
     fn idle_session(&self, action: Action, rng: &mut Rng) -> Option<(u32, Box<Session>)> {
         let (mut sessions, readers) = (self.sessions.borrow_mut(), self.recent_readers.borrow());
         let draws = if self.in_flight.get() < MOST_IN_FLIGHT { DRAWS } else { 0 };
-        (0..draws).find_map(|_| {
+        (0..draws).find_map(|draw| {
             let mut slot = scatter(self.activity.draw(rng.f64()), sessions.len() as u32);
             let sees_nothing = sessions[slot as usize].as_ref().is_some_and(|idle| idle.in_view.is_empty());
             // Among millions, most users have not read yet. One who just did acts in their place.
-            if action.needs_post() && sees_nothing && !readers.is_empty() {
+            if action.needs_post() && sees_nothing && draw < readers.len().min(DRAWS / 2) {
                 slot = readers[rng.usize(..readers.len())];
             }
             Some((slot, sessions[slot as usize].take()?))
