@@ -56,8 +56,12 @@ impl Directory {
         Directory { signer: Signer::new(&map.secret), keys: keys.collect(), map }
     }
 
-    /// The request that a call stands for.
-    pub fn check(&self, call: &Call) -> Result<Request, Problem> {
+    /// The request that a call stands for. `make_key` is for a mutation that comes without one.
+    pub fn check(
+        &self,
+        call: &Call,
+        make_key: impl FnOnce() -> Result<Text, Problem>,
+    ) -> Result<Request, Problem> {
         let name =
             self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
         let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
@@ -72,7 +76,10 @@ impl Directory {
             function: call.function.into(),
             arguments: check_arguments(call.arguments)?,
             token: self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)?,
-            key: function.mutation.then(|| call.key.unwrap_or_default().into()),
+            key: function
+                .mutation
+                .then(|| call.key.map_or_else(make_key, |key| Ok(key.into())))
+                .transpose()?,
             roster: 0,
             time_left: self.map.settings.request_limit,
             traced: false,

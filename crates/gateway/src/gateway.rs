@@ -38,6 +38,8 @@ pub struct Gateway {
     directory: Option<Directory>,
     /// Random. It names this process to controllers.
     incarnation: Option<u64>,
+    /// The last median of the wall clocks that any controller gave, and when.
+    wall: Option<(Time, Moment)>,
     leases: Leases,
     unleased_since: Option<Moment>,
     unstarted: Vec<(Ticket, Job)>,
@@ -56,6 +58,7 @@ impl Gateway {
             uplink: Uplink::new(identity, Role::Gateway),
             directory: None,
             incarnation: None,
+            wall: None,
             leases: Leases::default(),
             unleased_since: None,
             unstarted: Vec::new(),
@@ -77,19 +80,17 @@ impl Gateway {
     /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
     pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
         let now = io.now();
-        let checked = self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| known.check(&call));
+        let checked = self
+            .directory
+            .as_ref()
+            .ok_or(Problem::Starting)
+            .and_then(|known| known.check(&call, || self.make_key(io)));
         match checked {
             Ok(mut request) => {
                 let parent = call.traceparent.filter(|_| self.export.is_some()).and_then(Parent::read);
                 request.traced = parent.is_some();
                 let (affinity, deadline) = (call.affinity.map(Text::from), now + request.time_left);
-                let needs_key = request.key.is_some() && call.key.is_none();
-                self.start(
-                    ticket,
-                    Job { request, needs_key, affinity, parent, arrived: now, deadline },
-                    now,
-                    io,
-                );
+                self.start(ticket, Job { request, affinity, parent, arrived: now, deadline }, now, io);
             }
             Err(problem) => self.respond(ticket, Err(problem), Duration::ZERO),
         }
@@ -106,7 +107,7 @@ impl Gateway {
 
     /// Why a call would not be started now, if it would not.
     pub fn readiness(&self, now: Moment) -> Result<(), Problem> {
-        self.directory.as_ref().ok_or(Problem::Starting)?;
+        self.directory.as_ref().and(self.wall).ok_or(Problem::Starting)?;
         self.leases.floor(now).map(drop).ok_or(Problem::NoLease)
     }
 
@@ -115,26 +116,18 @@ impl Gateway {
     }
 
     /// A UUIDv7, so that an attempt that thaws after its receipt has gone is refused, not applied
-    /// again. Its time is the cluster's: this host's wall clock may be hours out.
-    fn make_key(&mut self, floor: Time, io: &mut dyn Io) -> Text {
-        let wall = self.uplink.pulse().wall;
-        let (millis, first, second) =
-            (if wall > Time::ZERO { wall } else { floor }.as_millis(), io.random(), io.random());
-        let (high, low, unique) = (millis >> 16, millis & 0xffff, second >> 16);
-        format_compact!(
-            "{high:08x}-{low:04x}-7{:03x}-{:04x}-{unique:012x}",
-            first >> 52,
-            0x8000 | (first & 0x3fff)
-        )
+    /// again. Its time is the controllers': this host's wall clock may be hours out.
+    fn make_key(&self, io: &mut dyn Io) -> Result<Text, Problem> {
+        let (wall, heard) = self.wall.ok_or(Problem::Starting)?;
+        let (millis, first, second) = ((wall + io.now().since(heard)).as_millis(), io.random(), io.random());
+        let (high, low, variant) = (millis >> 16, millis & 0xffff, 0x8000 | (first & 0x3fff));
+        Ok(format_compact!("{high:08x}-{low:04x}-7{:03x}-{variant:04x}-{:012x}", first >> 52, second >> 16))
     }
 
     /// The floor is taken once. A barrier that is cleared later was answered after this call began.
     fn start(&mut self, ticket: Ticket, mut job: Job, now: Moment, io: &mut dyn Io) {
         if let Some(floor) = self.leases.floor(now) {
             job.request.token.raise(floor);
-            if job.needs_key {
-                job.request.key = Some(self.make_key(floor, io));
-            }
             return self.router.start(ticket, job, now, io);
         }
         let bytes = self.unstarted_bytes + job.request.arguments.len();
@@ -267,6 +260,11 @@ impl Machine for Gateway {
                 self.leases.grant(controller, council, asked, floor, cleared, io.now());
             }
             (_, Message::Control(message)) => {
+                if let Control::Pulse(pulse) = &message
+                    && pulse.wall > Time::ZERO
+                {
+                    self.wall = Some((pulse.wall, io.now()));
+                }
                 let has_new_map = self.uplink.receive(from, message, io);
                 if has_new_map {
                     self.follow_map(io);

@@ -39,8 +39,6 @@ const DEMAND_WHILE_NONE: Duration = Duration::from_millis(50);
 /// A request that has started, which is to say that its token has been raised under a lease.
 pub struct Job {
     pub request: Request,
-    /// It is a mutation that came without a key, and gets one when it starts.
-    pub needs_key: bool,
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     pub arrived: Moment,

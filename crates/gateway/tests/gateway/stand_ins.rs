@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use causal::Time;
 use wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
-use wire::message::control::{Control, Demand};
+use wire::message::control::{Control, Demand, Pulse};
 use wire::message::invoke::{Answer, Bundle, Invoke, Outcome, Refusal, Request, Roster, Stats};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
@@ -68,6 +68,7 @@ impl Machine for Controller {
         match message {
             Message::Control(Control::Heartbeat(_)) => {
                 io.send(from, Control::Map(Arc::new(self.map.clone())).into());
+                io.send(from, Control::Pulse(Pulse { wall: io.wall(), ..Pulse::default() }).into());
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {
                         app: app.into(),
