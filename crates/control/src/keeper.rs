@@ -68,7 +68,7 @@ impl Keeper {
         let mut draft = None;
         for (&ledger, Proposal { epoch, due, .. }) in &self.proposals {
             let known = epoch.members.iter().all(|member| map.address(member.node, Role::Ledger).is_some());
-            if now >= *due && epoch.number == current(ledger) + 1 && known {
+            if now >= *due && known {
                 draft.get_or_insert_with(|| map.clone()).ledgers[usize::from(ledger)] = epoch.clone();
             }
         }

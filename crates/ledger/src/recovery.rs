@@ -155,6 +155,7 @@ impl Recovery {
             heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
         // Failing that, the longest of all three is wrong only if all three disks are.
         let longest_of_all = heard().filter(|(_, is)| is.last <= last).count() == self.epoch.members.len()
+            && self.epoch.ends.first().is_some_and(|&inherited| inherited <= last)
             && heard().any(|(was, is)| is.member.disk == was.disk);
         let longest_left = self.forced.is_some_and(|forced| now.since(forced) >= LAST_CALL)
             && self.answers.values().all(|answer| answer.standing.last <= last);

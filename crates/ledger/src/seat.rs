@@ -316,13 +316,18 @@ impl Seat {
 
     /// An operator says that what this epoch is waiting for will never come.
     pub fn force(&mut self, number: u64, cx: &mut Context) {
-        let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.number == number) else { return };
+        // A registry that was restored from an old copy has forgotten who was in this disk's epoch.
+        let unrecorded = Epoch { number: self.replica.log.epoch, ..Epoch::default() };
+        let epoch = self.epoch.get_or_insert(unrecorded).clone();
+        if epoch.number != number && !epoch.members.is_empty() {
+            return;
+        }
         let all_gone = epoch
             .members
             .iter()
             .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
         if all_gone && !matches!(self.duty, Duty::Sealed(_)) && !self.is_at_work() {
-            self.duty = Duty::Sealed(Box::new(Recovery::new(epoch, cx.now(), Vec::new(), None)));
+            self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new(), None)));
         }
         match &mut self.duty {
             Duty::Sealed(recovery) => recovery.force(cx.now()),
@@ -351,8 +356,8 @@ impl Seat {
         let mut closed = Time::ZERO;
         match &self.duty {
             Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
-                "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; was \
-                 the registry restored from an old copy?",
+                "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; if \
+                 that was restored from an old copy, start every ledger node and run `hence ledger recover {ledger}`",
                 self.replica.log.epoch
             )),
             Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted => return None,

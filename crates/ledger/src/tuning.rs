@@ -31,7 +31,7 @@ impl Default for Tuning {
             reservation: Duration::from_millis(400),
             batch_bytes: 1 << 20,
             segment_bytes: 8 << 20,
-            recent_bytes: 2 << 20,
+            recent_bytes: 512 << 10,
             table_bytes: 1 << 20,
             trim_slack: Duration::from_secs(3),
             calm: Duration::from_secs(2),

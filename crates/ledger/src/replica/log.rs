@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::Time;
 use wire::message::replicate::{Batch, Entry, Marks, Stretch};
@@ -19,6 +20,8 @@ use crate::context::Context;
 
 /// Small batches share an extent until it is this long, which keeps the index small.
 const EXTENT_BYTES: u64 = 64 << 10;
+/// However large they are, entries stay in memory for as long as it usually takes to publish them.
+const PUBLISHED_WITHIN: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Log {
@@ -105,8 +108,9 @@ impl Log {
 
         self.recent_bytes += batch.entries.iter().map(|entry| entry.weight()).sum::<usize>();
         self.recent.extend(batch.entries.iter().map(|entry| (entry.time(), entry.clone())));
+        let published = self.marks.saved - PUBLISHED_WITHIN;
         while self.recent_bytes > recent_limit
-            && let Some((time, oldest)) = self.recent.pop_front_if(|(time, _)| *time <= self.marks.saved)
+            && let Some((time, oldest)) = self.recent.pop_front_if(|(time, _)| *time <= published)
         {
             (self.recent_after, self.recent_bytes) = (time, self.recent_bytes - oldest.weight());
         }

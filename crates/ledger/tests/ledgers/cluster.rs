@@ -51,7 +51,7 @@ impl Machine for Controller {
                 }
             }
             Message::Control(Control::Propose(Change::NextEpoch { ledger, epoch }))
-                if epoch.number == map.ledgers[usize::from(ledger)].number + 1 =>
+                if epoch.number > map.ledgers[usize::from(ledger)].number =>
             {
                 let zones: BTreeSet<_> = epoch.members.iter().map(|it| &map.nodes[&it.node].zone).collect();
                 assert!(epoch.members.len() == 3 && zones.len() >= 2, "{epoch:?}");

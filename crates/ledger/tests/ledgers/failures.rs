@@ -109,6 +109,27 @@ fn an_operator_may_give_up_history_that_no_node_has() {
 }
 
 #[test]
+fn an_operator_may_go_on_from_a_registry_that_was_restored() {
+    let mut script = Script::new(6, Tuning::default());
+    let snapshot = script.map();
+    script.write(1);
+    for node in script.members() {
+        script.kill(node);
+        script.await_next_epoch();
+        script.wait(millis(500));
+    }
+    let stamp = script.write(2);
+    (0..6).for_each(|node| script.kill(node));
+    script.edit(|map| *map = snapshot);
+    (0..6).for_each(|node| script.start(node));
+    assert!(matches!(script.request(2), Verdict::NotNow));
+    assert!(script.waiting_for().iter().any(|it| it.contains("restored from an old copy")));
+    script.recover();
+    script.expect_receipt(2, stamp);
+    assert_eq!(script.replay().keys, [1, 2]);
+}
+
+#[test]
 fn damage_is_noticed_when_it_is_read_and_mended() {
     let mut script = Script::new(3, small());
     let stamps: Vec<_> = (0..100).map(|key| script.write(key)).collect();

@@ -113,6 +113,7 @@ pub struct Demand {
 /// A conditional change to the map. It does nothing if its condition no longer holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    /// Takes effect if the ledger's current epoch is the one before.
+    /// Takes effect if the ledger's current epoch is an earlier one. That is the one just before,
+    /// unless the registry has been restored from an old copy.
     NextEpoch { ledger: LedgerId, epoch: Epoch },
 }
