@@ -146,11 +146,13 @@ impl Driver {
     ) -> io::Result<Moment> {
         let Driver { poller, listener, links, scratch, events, messages, .. } = self;
         let rested = listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now()));
-        self.pace.nap(deadline);
+        if let Some(next) = self.pace.next_turn() {
+            std::thread::sleep(next.min(deadline).since(now()));
+        }
         std::thread::sleep(deadline.min(machine.can_sleep_until()).since(now()));
         poller.wait(deadline.min(links.deadline()).min(rested), events)?;
         count(&links.counters.turns, 1);
-        self.pace.turn_began(now(), events.len());
+        let (began, mut work) = (now(), 0);
 
         for event in events.drain(..) {
             match event.token {
@@ -160,7 +162,10 @@ impl Driver {
                     let callers = std::iter::from_fn(|| listener.as_mut()?.accept());
                     callers.take(ACCEPTS_A_TURN).for_each(|socket| links.accept(socket));
                 }
-                token if token >= FIRST_HOST_TOKEN => ready(machine, event, links),
+                token if token >= FIRST_HOST_TOKEN => {
+                    work += 1;
+                    ready(machine, event, links);
+                }
                 token => {
                     if event.writable {
                         links.write(token);
@@ -168,6 +173,7 @@ impl Driver {
                     if event.readable
                         && let Some(peer) = links.read(token, scratch, messages)
                     {
+                        work += messages.len();
                         for message in messages.drain(..) {
                             if links.exists(token) && links.halted.is_none() {
                                 machine.receive(peer, message, links);
@@ -177,6 +183,7 @@ impl Driver {
                 }
             }
         }
+        self.pace.note_turn(began, work);
         links.run_timers(now());
         while let Some(peer) = links.next_lost() {
             machine.lost(peer, links);

@@ -25,6 +25,9 @@ pub use executor::Executor;
 use crate::cluster::Cluster;
 use crate::watch;
 
+/// Measured in `journal/gateway-cpu.md`. Longer saves more CPU, and shows in the tail.
+const GATEWAY_PACE: Duration = Duration::from_micros(500);
+
 pub struct Config {
     pub node: Node,
     /// Listen on every address of the machine, not only the one that other nodes are told.
@@ -127,6 +130,7 @@ fn gateway(
             gateway.trace_to(export);
         }
         let mut server = gateway::Server::new(gateway, http, https, driver.poller())?;
+        driver.pace(GATEWAY_PACE);
         Ok(driver.run_host(&mut server)?)
     })
 }
