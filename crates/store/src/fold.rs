@@ -1,5 +1,5 @@
-//! Turns records into the rows that they change. A key is read and written once, however many ops
-//! it had, and keys are visited in the order in which they lie on disk.
+//! Turns records into the rows that they change. A row is read and written once, however many ops
+//! it had, and ids are visited in the order in which they lie on disk.
 
 use std::sync::Arc;
 
@@ -15,49 +15,50 @@ pub struct Backlog {
     pub records: Vec<Arc<Record>>,
 }
 
-/// Sorts as rows do, and then by stamp.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+/// A write's part in one key.
 struct Touch<'a> {
-    key: (Place, Family, u16, &'a str),
-    delta: u32,
+    place: Place,
+    id: &'a str,
+    /// Writes are numbered in the order to fold them.
+    write: usize,
 }
 
-/// The backlogs' spans must not overlap.
+/// Adds to `batch`, in order. The backlogs' spans must not overlap.
 pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<()> {
-    let (mut all, mut touches) = (Vec::new(), Vec::new());
+    let (mut writes, mut touches) = (Vec::<(Family, Delta)>::new(), Vec::new());
     for Backlog { spans, records } in backlogs {
         for record in records {
             for write in &record.writes {
-                for id in layout::changed_ids(write) {
-                    let place = Place::of(id);
-                    if spans.contains(place) {
-                        let key = (place, write.family, id.len() as u16, id);
-                        touches.push(Touch { key, delta: all.len() as u32 });
-                    }
-                }
-                all.push(Delta { op: &write.op, origin: &record.origin });
+                let ids = layout::changed_ids(write).map(|id| Touch { place: Place::of(id), id, write: writes.len() });
+                touches.extend(ids.filter(|touch| spans.contains(touch.place)));
+                writes.push((write.family, Delta { op: &write.op, origin: &record.origin }));
             }
         }
     }
-    // Ids are scattered over the heap, and nearly always equal when all else is. So they are left
-    // out of the first sort, and looked at only to check it.
-    touches.sort_unstable_by_key(|touch| (touch.key.0, touch.key.1, touch.delta));
+    touches.sort_unstable_by_key(|touch| touch.place);
 
-    let mut deltas = Vec::new();
-    for alike in touches.chunk_by_mut(|a, b| (a.key.0, a.key.1) == (b.key.0, b.key.1)) {
-        alike.sort_unstable();
-        for touches in alike.chunk_by(|a, b| a.key == b.key) {
-            let (place, family, _, id) = touches[0].key;
-            let prefix = Prefix::new(place, family, id);
-            deltas.clear();
-            deltas.extend(touches.iter().map(|touch| all[touch.delta as usize]));
-            match family.kind() {
-                Kind::Set => collection::fold::<Adds>(rows, &prefix, &mut deltas, batch)?,
-                Kind::Map => collection::fold::<Json>(rows, &prefix, &mut deltas, batch)?,
-                Kind::Feed => feed::fold(rows, &prefix, &deltas, batch)?,
-                kind => scalar::fold(rows, &prefix, kind, &deltas, batch)?,
+    let (family, delta) = (|touch: &Touch| writes[touch.write].0, |touch: &Touch| writes[touch.write].1);
+    for touches in touches.chunk_by_mut(|a, b| a.place == b.place) {
+        let first_row = batch.len();
+        touches.sort_unstable_by_key(|touch| (family(touch), touch.write));
+        // Two ids almost never share a place, so this nearly always finds them sorted.
+        touches.sort_by_key(|touch| touch.id);
+        for touches in touches.chunk_by(|a, b| a.id == b.id) {
+            let Touch { place, id, .. } = touches[0];
+            let keys = touches.chunk_by(|a, b| family(a) == family(b)).map(|key| (family(&key[0]), key.iter().map(delta)));
+            let is_scalar = |family: Family| !matches!(family.kind(), Kind::Set | Kind::Map | Kind::Feed);
+            scalar::fold(rows, (place, id), keys.clone().filter(|(family, _)| is_scalar(*family)), batch)?;
+            for (family, deltas) in keys {
+                let prefix = || Prefix::new(place, family, id);
+                match family.kind() {
+                    Kind::Set => collection::fold::<Adds>(rows, &prefix(), deltas.collect(), batch)?,
+                    Kind::Map => collection::fold::<Json>(rows, &prefix(), deltas.collect(), batch)?,
+                    Kind::Feed => feed::fold(rows, &prefix(), deltas, batch)?,
+                    _ => {}
+                }
             }
         }
+        batch[first_row..].sort_by(|(a, _), (b, _)| a.cmp(b));
     }
     Ok(())
 }

@@ -153,7 +153,7 @@ impl Walk {
 }
 
 fn digest(purpose: Purpose, rows: Vec<Row>) -> Content {
-    let heads = rows.iter().filter_map(|(key, _)| layout::head_of(key));
+    let keys = rows.iter().flat_map(layout::keys_in);
     match purpose {
         Purpose::Copy => {
             let rows = rows.iter().map(|(key, value)| (ByteBuf::from(&key[..]), ByteBuf::from(&value[..])));
@@ -161,10 +161,10 @@ fn digest(purpose: Purpose, rows: Vec<Row>) -> Content {
         }
         Purpose::Compare => {
             let hashes = rows.iter().map(|(key, value)| xxh3_128_with_seed(value, xxh3_64(key)));
-            Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: heads.count() as u64 }
+            Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: keys.count() as u64 }
         }
         Purpose::List(wanted) => {
-            Content::Ids(heads.filter(|(family, _)| *family == wanted).map(|(_, id)| id.into()).collect())
+            Content::Ids(keys.filter(|(family, _)| *family == wanted).map(|(_, id)| id.into()).collect())
         }
     }
 }

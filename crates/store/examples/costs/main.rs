@@ -91,6 +91,7 @@ fn social(rig: &mut Rig, random: &mut Random, users: usize) {
     };
     rig.measure("a request's writes, on 6 stores", 24_000 * 160 / 6, |rig| {
         (0..24_000).for_each(|tick| evening(rig, random, tick));
+        rig.finish_compacting();
     });
     rig.measure("the newest 40 of a feed", 50_000, |rig| {
         for _ in 0..50_000 {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use causal::{Stamp, Time, View};
 use follow::Identity;
@@ -77,7 +77,7 @@ pub struct Rig {
     closed: Time,
     unfolded: Vec<(Time, usize)>,
     memory: usize,
-    /// How long each turn of the store took.
+    /// The CPU time of each turn of the store.
     turns: Vec<Duration>,
 }
 
@@ -108,10 +108,10 @@ impl Rig {
     }
 
     fn turn(&mut self, message: Option<Message>) {
-        let began = Instant::now();
+        let began = own_time();
         message.into_iter().for_each(|message| self.store.receive(Peer::Caller(0), message, &mut self.wire));
         self.store.poll(&mut self.wire);
-        self.turns.push(began.elapsed());
+        self.turns.push(own_time() - began);
     }
 
     /// Publishes a record for each list of writes.
@@ -129,7 +129,8 @@ impl Rig {
         // A real store's fold does not lag because time flies, nor does a real ledger run far ahead.
         self.unfolded.retain(|(time, _)| *time > self.wire.durable);
         let unfolded: usize = self.unfolded.iter().map(|(_, weight)| weight).sum();
-        let late = self.closed.since(self.wire.durable) > Duration::from_millis(13_500);
+        let folds: u64 = std::env::var("HENCE_FOLDS").map_or(2, |text| text.parse().unwrap());
+        let late = self.closed.since(self.wire.durable) > Duration::from_millis(50_000 / folds + 1000);
         if late || unfolded > self.memory / 4 {
             std::thread::park_timeout(TICK * if late { 1 } else { 10 });
         }
@@ -138,10 +139,17 @@ impl Rig {
     /// Goes on until all that was written is in rows, and none of it in memory.
     pub fn settle(&mut self) {
         let written = self.closed;
-        while self.wire.durable < written + Duration::from_secs(50) {
+        while self.wire.durable < written + Duration::from_secs(70) {
             self.tick([]);
         }
-        std::thread::sleep(Duration::from_secs(1));
+        self.finish_compacting();
+    }
+
+    pub fn finish_compacting(&self) {
+        let mut compacting = 0.0;
+        while std::mem::replace(&mut compacting, thread_times()[1]) != compacting {
+            std::thread::sleep(Duration::from_secs(1));
+        }
     }
 
     pub fn get(&mut self, wants: Vec<Want>) -> Vec<Fill> {
@@ -190,6 +198,13 @@ impl Rig {
             "heap MB"
         );
     }
+}
+
+fn own_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only to `time`.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 fn reading(file: &str, name: &str) -> f64 {

@@ -8,7 +8,7 @@ use wire::message::read::{Fill, Want};
 
 use super::read::{Changes, Memo, Reading, Unread};
 use crate::engine::Rows;
-use crate::layout::{self, Prefix};
+use crate::layout::{self, scalar};
 use crate::spans::Spans;
 
 /// A set's size is brought up to date after this many changes, so that no read has many to count.
@@ -57,12 +57,13 @@ pub struct Generation {
     records: Vec<Arc<Record>>,
     changes: Vec<Change>,
     logs: HashTable<Log>,
+    recent: scalar::Recent,
 }
 
 impl Generation {
     pub fn new(rows: Arc<dyn Rows>, base: Time, whole: Spans) -> Generation {
-        let (records, changes, logs) = Default::default();
-        Generation { rows, base, end: base, whole, weight: 0, records, changes, logs }
+        let (records, changes, logs, recent) = Default::default();
+        Generation { rows, base, end: base, whole, weight: 0, records, changes, logs, recent }
     }
 
     /// Those in `after < time <= through`.
@@ -107,9 +108,9 @@ impl Generation {
         {
             self.weight += COUNT_EVERY * Memo::BYTES_AN_ELEMENT;
             let changes = Changes { records: &self.records, all: &self.changes, own: &log.changes };
-            let (prefix, memo) = (Prefix::new(place, family, id), log.memo.get_or_insert_default());
+            let (key, memo) = ((place, family, id), log.memo.get_or_insert_default());
             // If the disk is at fault, the next read or fold finds that too.
-            let _ = Reading { rows: &*self.rows, prefix, changes, memo }.count_members();
+            let _ = Reading { rows: &*self.rows, recent: &mut self.recent, key, changes, memo }.count_members();
         }
     }
 
@@ -145,8 +146,8 @@ impl Generation {
         let through = later.first().map_or(self.end.max(snapshot), |change| Time(time(change).0 - 1));
 
         let changes = Changes { records: &self.records, all: &self.changes, own: seen };
-        let reading = Reading { rows: &*self.rows, prefix: Prefix::new(place, *family, id), changes, memo };
-        Ok(Fill { value: reading.value(family.kind(), &want.selector, allowance)?, since, through })
+        let reading = Reading { rows: &*self.rows, recent: &mut self.recent, key: (place, *family, id), changes, memo };
+        Ok(Fill { value: reading.value(&want.selector, allowance)?, since, through })
     }
 
     /// A generation that answers as this one does, but only for these keys. It is for another thread.

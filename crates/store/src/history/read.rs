@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use lattice::{Adds, Count, Elements, Feed, Json, Kind, Op, Record, Selector, Text, Value};
+use lattice::{Adds, Count, Elements, Family, Feed, Json, Kind, Op, Place, Record, Selector, Text, Value};
 use smallvec::SmallVec;
 
 use super::generation::Change;
@@ -81,20 +81,25 @@ impl<'a> Changes<'a> {
 
 pub(super) struct Reading<'a> {
     pub rows: &'a dyn Rows,
-    pub prefix: Prefix,
+    pub recent: &'a mut scalar::Recent,
+    pub key: (Place, Family, &'a str),
     pub changes: Changes<'a>,
     pub memo: &'a mut Memo,
 }
 
 impl Reading<'_> {
-    pub fn value(self, kind: Kind, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
-        match kind {
+    fn prefix(&self) -> Prefix {
+        Prefix::new(self.key.0, self.key.1, self.key.2)
+    }
+
+    pub fn value(self, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
+        match self.key.1.kind() {
             Kind::Set => self.collection::<Adds>(selector, allowance),
             Kind::Map => self.collection::<Json>(selector, allowance),
             Kind::Feed => {
                 self.feed(if let Selector::Newest(width) = selector { *width } else { 0 }, allowance)
             }
-            _ => self.scalar(kind).map_err(Unread::from).and_then(|value| {
+            _ => self.scalar().map_err(Unread::from).and_then(|value| {
                 spend(allowance, value.weight())?;
                 Ok(value)
             }),
@@ -110,11 +115,12 @@ impl Reading<'_> {
         Some(running[self.changes.own.len().checked_sub(1)?])
     }
 
-    fn scalar(mut self, kind: Kind) -> Result<Value, Fault> {
-        let changes = self.changes;
+    fn scalar(mut self) -> Result<Value, Fault> {
+        let (changes, (place, family, id)) = (self.changes, self.key);
+        let kind = family.kind();
         let overwritten = kind == Kind::Register && !changes.own.is_empty();
         let mut value =
-            if overwritten { Value::empty(kind) } else { scalar::load(self.rows, &self.prefix, kind)? };
+            if overwritten { Value::empty(kind) } else { self.recent.load(self.rows, place, family, id)? };
         match &mut value {
             Value::Counter(count) => {
                 let amount =
@@ -145,7 +151,8 @@ impl Reading<'_> {
             Op::Append { entry, keep } => (entry, i128::from(*keep)),
             _ => unreachable!("only ops of a family's kind are logged"),
         };
-        let head = feed::Head::load(self.rows, &self.prefix)?;
+        let prefix = self.prefix();
+        let head = feed::Head::load(self.rows, &prefix)?;
         let most = self.running(|most, change| append(change).1.min(most.map_or(i128::MAX, |most| most + 1)));
         let size = (head.size + changes.own.len() as u64).min(most.map_or(u64::MAX, |most| most as u64));
 
@@ -157,7 +164,7 @@ impl Reading<'_> {
         }
         let mut spent = Ok(());
         if newest.len() < wanted {
-            head.scan(self.rows, &self.prefix, |entry| {
+            head.scan(self.rows, &prefix, |entry| {
                 spent = spend(allowance, entry.len());
                 newest.push(entry.into());
                 spent.is_ok() && newest.len() < wanted
@@ -168,11 +175,12 @@ impl Reading<'_> {
 
     /// Does now what the next read of this set's size would have to.
     pub fn count_members(self) -> Result<u64, Fault> {
-        Named::new(&Collection::load(self.rows, &self.prefix)?, self.changes, self.memo).size::<Adds>()
+        Named::new(&Collection::load(self.rows, &self.prefix())?, self.changes, self.memo).size::<Adds>()
     }
 
     fn collection<T: Element>(self, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
-        let stored = Collection::load(self.rows, &self.prefix)?;
+        let prefix = self.prefix();
+        let stored = Collection::load(self.rows, &prefix)?;
         let mut named = Named::new(&stored, self.changes, self.memo);
         if stored.is_small() && stored.size + named.memo.by_name.len() as u64 <= WHOLE_ELEMENTS {
             // Recent values may be large, and then only what was asked for is sent.

@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! 0                                  the manifest
-//! place family length id             a key's head: all of a small key
+//! place 7      length id             the id's registers, versions, counters and maxima
+//! place family length id 0           one of those that is large
+//! place family length id             the head of a set, map or feed: all of a small one
 //! place family length id 0 name      an element of a large set or map
 //! place family length id 0 number    a block of a feed's older entries
 //! ```
 //!
-//! So a range is one stretch of rows, and a post lies beside its counters. A key that holds nothing
+//! So a range is one stretch of rows. A key that holds nothing
 //! has no rows. Each layout is a function of the key's ops alone, whichever batches they came in.
 
 pub mod collection;
@@ -20,10 +22,10 @@ use lattice::{Family, Kind, MAX_NAME_BYTES, Op, Origin, Place, Span, Write};
 pub use manifest::Manifest;
 use smallvec::SmallVec;
 
-use crate::engine::{Bytes, Fault};
+use crate::engine::{Bytes, Fault, Row};
 
 /// The version of all of this. It is in the manifest, and in every page of a copy.
-pub const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 2;
 
 const FIXED_BYTES: usize = 8 + 8 + 2;
 
@@ -55,7 +57,7 @@ pub fn fits(name: &str) -> bool {
 }
 
 /// The row key of a key's head, with which its other rows begin.
-#[derive(Clone)]
+#[derive(PartialEq, Eq, Hash)]
 pub struct Prefix(SmallVec<[u8; 96]>);
 
 impl Prefix {
@@ -87,12 +89,15 @@ impl Prefix {
     }
 }
 
-/// The family and id of a row, if it is a head.
-pub fn head_of(row: &[u8]) -> Option<(Family, &str)> {
-    let (fixed, id) = row.split_first_chunk::<FIXED_BYTES>()?;
-    let family = Family(u64::from_be_bytes(fixed.as_chunks().0[1]));
-    let is_head = id.len() == usize::from(u16::from_be_bytes([fixed[16], fixed[17]]));
-    Some((family, str::from_utf8(is_head.then_some(id)?).ok()?))
+/// The keys that a row is the first of.
+pub fn keys_in((key, value): &Row) -> impl Iterator<Item = (Family, &str)> {
+    let head = key.split_first_chunk::<FIXED_BYTES>().and_then(|(fixed, id)| {
+        let is_head = id.len() == usize::from(u16::from_be_bytes([fixed[16], fixed[17]]));
+        Some((Family(u64::from_be_bytes(fixed.as_chunks().0[1])), str::from_utf8(is_head.then_some(id)?).ok()?))
+    });
+    let shared = head.filter(|(family, _)| *family == scalar::SHARED);
+    let scalars = shared.into_iter().flat_map(|(_, id)| scalar::entries(value).map(move |(family, _)| (family, id)));
+    scalars.chain(head.filter(|_| shared.is_none()))
 }
 
 /// Row keys `from..to` that take in the span's rows and no others.
