@@ -29,7 +29,11 @@ pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<
     for Backlog { spans, records } in backlogs {
         for record in records {
             for write in &record.writes {
-                let ids = layout::changed_ids(write).map(|id| Touch { place: Place::of(id), id, write: writes.len() });
+                let ids = layout::changed_ids(write).map(|id| Touch {
+                    place: Place::of(id),
+                    id,
+                    write: writes.len(),
+                });
                 touches.extend(ids.filter(|touch| spans.contains(touch.place)));
                 writes.push((write.family, Delta { op: &write.op, origin: &record.origin }));
             }
@@ -45,7 +49,9 @@ pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<
         touches.sort_by_key(|touch| touch.id);
         for touches in touches.chunk_by(|a, b| a.id == b.id) {
             let Touch { place, id, .. } = touches[0];
-            let keys = touches.chunk_by(|a, b| family(a) == family(b)).map(|key| (family(&key[0]), key.iter().map(delta)));
+            let keys = touches
+                .chunk_by(|a, b| family(a) == family(b))
+                .map(|key| (family(&key[0]), key.iter().map(delta)));
             let is_scalar = |family: Family| !matches!(family.kind(), Kind::Set | Kind::Map | Kind::Feed);
             scalar::fold(rows, (place, id), keys.clone().filter(|(family, _)| is_scalar(*family)), batch)?;
             for (family, deltas) in keys {

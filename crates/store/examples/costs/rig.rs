@@ -129,8 +129,7 @@ impl Rig {
         // A real store's fold does not lag because time flies, nor does a real ledger run far ahead.
         self.unfolded.retain(|(time, _)| *time > self.wire.durable);
         let unfolded: usize = self.unfolded.iter().map(|(_, weight)| weight).sum();
-        let folds: u64 = std::env::var("HENCE_FOLDS").map_or(2, |text| text.parse().unwrap());
-        let late = self.closed.since(self.wire.durable) > Duration::from_millis(50_000 / folds + 1000);
+        let late = self.closed.since(self.wire.durable) > Duration::from_secs(26);
         if late || unfolded > self.memory / 4 {
             std::thread::park_timeout(TICK * if late { 1 } else { 10 });
         }

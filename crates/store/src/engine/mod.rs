@@ -1,6 +1,5 @@
 //! All that a store needs of a disk: sorted rows, changed in atomic batches and read from snapshots.
 
-mod btrees;
 mod memory;
 mod tree;
 
@@ -27,11 +26,6 @@ pub type Row = (Bytes, Bytes);
 
 /// Rows to write, or with `None` to delete, in strict order of key.
 pub type Batch = Vec<(Bytes, Option<Bytes>)>;
-
-/// A setting under trial, from `HENCE_<name>`.
-pub fn knob(name: &str, default: usize) -> usize {
-    std::env::var(format!("HENCE_{name}")).map_or(default, |text| text.parse().unwrap())
-}
 
 pub trait Disk: Send {
     fn open(&self, cache_bytes: u64) -> Result<Arc<dyn Engine>>;

@@ -11,16 +11,15 @@ use std::thread::JoinHandle;
 use std::{fs, io};
 
 use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, PinningPolicy, HashRatioPolicy, RestartIntervalPolicy};
+use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::merge::Merger;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
-use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, InternalValue, ValueType, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Batch, Bytes, Disk, Engine, Fault, Result, Row, Rows, knob};
+use super::{Batch, Bytes, Disk, Engine, Fault, Result, Row, Rows};
 use crate::workers::give_way;
 
-/// Small tables keep the first level small, and every few folds rewrite all of that.
 const TABLE_BYTES: u64 = 64 << 20;
 /// Commits wait for compaction when a read would have this many new runs to look through.
 const MOST_NEW_RUNS: usize = 12;
@@ -64,30 +63,25 @@ impl Folder {
 impl Disk for Folder {
     fn open(&self, cache_bytes: u64) -> Result<Arc<dyn Engine>> {
         let path = self.numbered(self.numbers()?.into_iter().max().unwrap_or(1));
-        if let Ok(name) = std::env::var("HENCE_ENGINE") {
-            return Ok(super::btrees::open(&name, &path, cache_bytes));
-        }
         if path.try_exists()? {
             check_table_list(&path)?;
         }
-        let next = SequenceNumberCounter::default();
-        let tree = Config::new(&path, next.clone(), SequenceNumberCounter::default())
+        let (next, visible) = (SequenceNumberCounter::default(), SequenceNumberCounter::default());
+        let tree = Config::new(&path, next.clone(), visible.clone())
             .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES))))
             .data_block_restart_interval_policy(RestartIntervalPolicy::all(4))
             .data_block_hash_ratio_policy(HashRatioPolicy::all(2.0))
-            .data_block_size_policy(BlockSizePolicy::all(knob("PAGE", 4096) as u32))
-            .data_block_compression_policy(CompressionPolicy::new([CompressionType::None, [CompressionType::None, CompressionType::Lz4][knob("LZ4", 0)]]))
-            .filter_block_pinning_policy(PinningPolicy::new([0, 0, 0, 0, 0, 0, 1].map(|last| knob("PIN", 1) > last)))
-            .index_block_pinning_policy(PinningPolicy::new([0, 0, 0, 0, 0, 0, 1].map(|last| knob("PIN", 1) > last)))
-            .filter_block_partitioning_policy(PinningPolicy::new([0, 1, 2, 3].map(|level| level >= knob("SPLIT", 3))))
-            .index_block_partitioning_policy(PinningPolicy::new([0, 1, 2, 3].map(|level| level >= knob("SPLIT", 3))))
+            // A whole table's filter or index may be too large for a shard of the cache, and would
+            // then be read from its file again for every lookup.
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
             .open()?;
         fs::File::open(&self.0)?.sync_all()?;
         next.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
+        visible.set(next.get());
 
-        let shared =
-            Arc::new(Shared { tree, path, next, state: Mutex::default(), changed: Condvar::new() });
+        let shared = Arc::new(Shared { tree, path, state: Mutex::default(), changed: Condvar::new() });
         let compactor = std::thread::Builder::new().name("store-compact".into()).spawn({
             let shared = shared.clone();
             move || shared.compact_until_closed()
@@ -126,8 +120,6 @@ struct Tree {
 struct Shared {
     tree: AnyTree,
     path: PathBuf,
-    /// Numbers batches. Of two versions of a row, the one with the higher number counts.
-    next: SequenceNumberCounter,
     state: Mutex<Compaction>,
     changed: Condvar,
 }
@@ -152,13 +144,18 @@ impl Shared {
 
     fn compact_until_closed(&self) {
         give_way();
-        let strategy = Arc::new(Leveled::default().with_table_target_size(knob("TABLE", TABLE_BYTES as usize >> 20) as u64 * (1 << 20)).with_l0_threshold(knob("RUNS", 4) as u8));
+        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
         while !self.wait_until(|state| state.wanted || state.closed).closed {
             self.update(|state| state.wanted = false);
-            let before = self.tree.current_version().id();
+            let (before, crowded) =
+                (self.tree.current_version().id(), self.tree.l0_run_count() >= MOST_NEW_RUNS);
             // Snapshots hold their own tables, so nothing that is overwritten need be kept.
-            let outcome = self.tree.compact(strategy.clone(), SeqNo::MAX);
+            let mut outcome = self.tree.compact(strategy.clone(), SeqNo::MAX);
             let progressed = self.tree.current_version().id() != before;
+            // The strategy does nothing if it cannot pick tables in the fullest level.
+            if outcome.is_ok() && !progressed && crowded {
+                outcome = self.tree.major_compact(TABLE_BYTES, SeqNo::MAX);
+            }
             match outcome.map_err(Fault::from).and_then(|()| self.release_tables()) {
                 Ok(()) => self.update(|state| state.wanted |= progressed),
                 Err(fault) => return self.update(|state| state.fault = Some(fault)),
@@ -195,14 +192,14 @@ impl Engine for Tree {
         let roomy = |state: &Compaction| state.fault.is_some() || shared.tree.l0_run_count() < MOST_NEW_RUNS;
         shared.wait_until(roomy).fault.clone().map_or(Ok(()), Err)?;
 
-        let number = shared.next.next();
-        let items = batch.into_iter().map(|(key, value)| match value {
-            Some(value) => Ok(InternalValue::from_components(key, value, number, ValueType::Value)),
-            None => Ok(InternalValue::new_tombstone(key, number)),
-        });
-        if let Some((tables, _)) = shared.tree.flush_to_tables(items)? {
-            shared.tree.register_tables(&tables, None, None, &[], 0)?;
+        let mut ingestion = shared.tree.ingestion()?;
+        for (key, value) in batch {
+            match value {
+                Some(value) => ingestion.write(key, value)?,
+                None => ingestion.write_tombstone(key)?,
+            }
         }
+        ingestion.finish()?;
         shared.update(|state| state.wanted = true);
         Ok(())
     }

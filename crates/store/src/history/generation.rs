@@ -110,7 +110,8 @@ impl Generation {
             let changes = Changes { records: &self.records, all: &self.changes, own: &log.changes };
             let (key, memo) = ((place, family, id), log.memo.get_or_insert_default());
             // If the disk is at fault, the next read or fold finds that too.
-            let _ = Reading { rows: &*self.rows, recent: &mut self.recent, key, changes, memo }.count_members();
+            let _ =
+                Reading { rows: &*self.rows, recent: &mut self.recent, key, changes, memo }.count_members();
         }
     }
 
@@ -146,7 +147,8 @@ impl Generation {
         let through = later.first().map_or(self.end.max(snapshot), |change| Time(time(change).0 - 1));
 
         let changes = Changes { records: &self.records, all: &self.changes, own: seen };
-        let reading = Reading { rows: &*self.rows, recent: &mut self.recent, key: (place, *family, id), changes, memo };
+        let reading =
+            Reading { rows: &*self.rows, recent: &mut self.recent, key: (place, *family, id), changes, memo };
         Ok(Fill { value: reading.value(&want.selector, allowance)?, since, through })
     }
 

@@ -10,7 +10,7 @@ use super::{Delta, Prefix, malformed};
 use crate::engine::{Batch, Bytes, Result, Rows};
 
 /// The most that a head holds, counting names and values.
-static HEAD_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::engine::knob("HEAD", 4096) as u64);
+const HEAD_BYTES: u64 = 4096;
 
 /// What a set holds for a member, or a map for a field.
 pub trait Element: Serialize + DeserializeOwned {
@@ -84,7 +84,7 @@ impl<'a> Collection<'a> {
     }
 
     pub fn is_small(&self) -> bool {
-        self.bytes <= *HEAD_BYTES
+        self.bytes <= HEAD_BYTES
     }
 
     pub fn get<T: Element>(&self, name: &str) -> Result<Option<T>> {
@@ -154,7 +154,7 @@ pub fn fold<T: Element>(
         changes.push((name, after));
     }
 
-    let small = bytes <= *HEAD_BYTES;
+    let small = bytes <= HEAD_BYTES;
     let mut head = Vec::with_capacity(20 + if small { bytes + 4 * size } else { 0 } as usize);
     put_number(&mut head, size);
     put_number(&mut head, bytes);

@@ -11,7 +11,7 @@ use super::{Delta, Prefix, malformed};
 use crate::engine::{Batch, Bytes, Result, Rows};
 
 /// Larger blocks make a fold write more, and smaller ones make a read look up more.
-static BLOCK_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::engine::knob("BLOCK", 1024));
+const BLOCK_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Head {
@@ -60,10 +60,15 @@ impl Head {
     }
 }
 
-pub fn fold<'a>(rows: &dyn Rows, prefix: &Prefix, deltas: impl Iterator<Item = Delta<'a>>, batch: &mut Batch) -> Result<()> {
+pub fn fold<'a>(
+    rows: &dyn Rows,
+    prefix: &Prefix,
+    deltas: impl Iterator<Item = Delta<'a>>,
+    batch: &mut Batch,
+) -> Result<()> {
     let mut head = Head::load(rows, prefix)?;
     let on_disk = head.blocks.end;
-    let mut tail = Vec::with_capacity(2 * *BLOCK_BYTES);
+    let mut tail = Vec::with_capacity(2 * BLOCK_BYTES);
     tail.extend_from_slice(head.tail.packed().0);
     let mut filled = VecDeque::new();
     for delta in deltas {
@@ -71,7 +76,7 @@ pub fn fold<'a>(rows: &dyn Rows, prefix: &Prefix, deltas: impl Iterator<Item = D
         put_chunk(&mut tail, entry.as_bytes());
         head.size = (head.size + 1).min(*keep);
         head.stored += 1;
-        if tail.len() >= *BLOCK_BYTES {
+        if tail.len() >= BLOCK_BYTES {
             filled.push_back(Bytes::from(&tail[..]));
             head.blocks.end += 1;
             tail.clear();

@@ -93,10 +93,14 @@ impl Prefix {
 pub fn keys_in((key, value): &Row) -> impl Iterator<Item = (Family, &str)> {
     let head = key.split_first_chunk::<FIXED_BYTES>().and_then(|(fixed, id)| {
         let is_head = id.len() == usize::from(u16::from_be_bytes([fixed[16], fixed[17]]));
-        Some((Family(u64::from_be_bytes(fixed.as_chunks().0[1])), str::from_utf8(is_head.then_some(id)?).ok()?))
+        Some((
+            Family(u64::from_be_bytes(fixed.as_chunks().0[1])),
+            str::from_utf8(is_head.then_some(id)?).ok()?,
+        ))
     });
     let shared = head.filter(|(family, _)| *family == scalar::SHARED);
-    let scalars = shared.into_iter().flat_map(|(_, id)| scalar::entries(value).map(move |(family, _)| (family, id)));
+    let scalars =
+        shared.into_iter().flat_map(|(_, id)| scalar::entries(value).map(move |(family, _)| (family, id)));
     scalars.chain(head.filter(|_| shared.is_none()))
 }
 

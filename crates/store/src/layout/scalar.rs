@@ -18,10 +18,16 @@ const RECENT_ROWS: usize = 400;
 
 /// Each family in a shared row, in order, with its value, which is empty if it lies apart.
 pub fn entries(row: &[u8]) -> impl Iterator<Item = (Family, &[u8])> {
-    Packed(row).filter_map(|entry| entry.split_first_chunk()).map(|(family, value)| (Family(u64::from_le_bytes(*family)), value))
+    Packed(row)
+        .filter_map(|entry| entry.split_first_chunk())
+        .map(|(family, value)| (Family(u64::from_le_bytes(*family)), value))
 }
 
-fn decode(rows: &dyn Rows, (place, family, id): (Place, Family, &str), entry: Option<&[u8]>) -> Result<Value> {
+fn decode(
+    rows: &dyn Rows,
+    (place, family, id): (Place, Family, &str),
+    entry: Option<&[u8]>,
+) -> Result<Value> {
     let decode = |bytes: &[u8]| postcard::from_bytes(bytes).map_err(|_| malformed());
     match entry {
         None => Ok(Value::empty(family.kind())),
@@ -76,10 +82,12 @@ pub fn fold<'a>(
     for (family, deltas) in families {
         std::iter::from_fn(|| old.next_if(|(own, _)| *own < family)).for_each(&mut put);
         let before = old.next_if(|(own, _)| *own == family).map(|(_, value)| value);
-        let mut value = decode(rows, (place, family, id), before.filter(|_| family.kind() != Kind::Register))?;
+        let mut value =
+            decode(rows, (place, family, id), before.filter(|_| family.kind() != Kind::Register))?;
         deltas.for_each(|delta| value.apply(delta.op, delta.origin));
 
-        let bytes = postcard::to_extend(&value, Vec::with_capacity(24 + value.weight())).expect("a value serializes");
+        let bytes =
+            postcard::to_extend(&value, Vec::with_capacity(24 + value.weight())).expect("a value serializes");
         let apart = bytes.len() > SHARED_VALUE_BYTES;
         if value != Value::empty(family.kind()) {
             put((family, if apart { &[] } else { &bytes }));

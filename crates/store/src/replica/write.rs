@@ -20,7 +20,7 @@ use crate::workers::{Done, Lane, Workers};
 
 /// How many folds there are in the time that history is kept. Rarer folds write a busy key less
 /// often, and leave more for a restart to replay.
-static FOLDS_A_HISTORY: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| crate::engine::knob("FOLDS", 2) as u32);
+const FOLDS_A_HISTORY: u32 = 2;
 /// A fold stops short of the frontier by this part of that time. History is lost in a restart, and
 /// this keeps the snapshots that executors were using readable after one.
 const SHORT_OF_FRONTIER: u32 = 80;
@@ -112,7 +112,7 @@ impl Writer {
     }
 
     pub fn poll(&mut self, mut chores: Chores, workers: &mut Workers, io: &mut dyn Io) -> Moment {
-        let interval = chores.map.settings.history / *FOLDS_A_HISTORY;
+        let interval = chores.map.settings.history / FOLDS_A_HISTORY;
         let now = io.now();
         // At random, so that the replicas of a range are not all busy at once.
         let mut later = || now + interval.mul_f64(0.75 + (io.random() % 1000) as f64 / 2000.0);
