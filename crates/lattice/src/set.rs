@@ -1,4 +1,4 @@
-use causal::Stamp;
+use causal::{Stamp, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -17,6 +17,15 @@ impl Adds {
 
     pub fn remove(&mut self, origin: &Origin) {
         self.0.retain(|stamp| !origin.saw(*stamp));
+    }
+
+    /// Lets the newest insert up to `horizon` stand in for those before it. No later remove can tell,
+    /// if each has a snapshot above `horizon` or refers to nothing above its snapshot (rule 8).
+    /// Returns the horizon that would leave one insert, if there still are several.
+    pub fn collapse(&mut self, horizon: Time) -> Option<Time> {
+        let old = self.0.partition_point(|stamp| stamp.time() <= horizon);
+        self.0.drain(..old.saturating_sub(1));
+        self.0.get(1..)?.last().map(|stamp| stamp.time())
     }
 
     /// The member is in the set unless this is so.

@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use lattice::{Adds, Family, Json, Kind, Place, Record};
+use causal::{Stamp, Time, View};
+use lattice::{Adds, Family, Json, Kind, Op, Origin, Place, Record, Write};
 
 use crate::engine::{Batch, Result, Rows};
 use crate::layout::{self, Delta, Prefix, collection, feed, scalar};
@@ -23,8 +24,17 @@ struct Touch<'a> {
     write: usize,
 }
 
-/// Adds to `batch`, in order. The backlogs' spans must not overlap.
-pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<()> {
+/// Set members that concurrent inserts have left with several stamps. Once `due` is older than any
+/// remove can be, one stamp will do, and folding `record` sees to that.
+pub struct Contested {
+    pub due: Time,
+    /// Removes that saw nothing. They change no answer, but make a fold visit the members.
+    pub record: Arc<Record>,
+}
+
+/// Adds to `batch`, in order. The backlogs' spans must not overlap. Of the inserts up to `horizon`,
+/// a member that is visited keeps one.
+pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], horizon: Time, batch: &mut Batch) -> Result<Option<Contested>> {
     let (mut writes, mut touches) = (Vec::<(Family, Delta)>::new(), Vec::new());
     for Backlog { spans, records } in backlogs {
         for record in records {
@@ -41,6 +51,7 @@ pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<
     }
     touches.sort_unstable_by_key(|touch| touch.place);
 
+    let (mut due, mut visits) = (Time::ZERO, Vec::new());
     let (family, delta) = (|touch: &Touch| writes[touch.write].0, |touch: &Touch| writes[touch.write].1);
     for touches in touches.chunk_by_mut(|a, b| a.place == b.place) {
         let first_row = batch.len();
@@ -57,8 +68,13 @@ pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<
             for (family, deltas) in keys {
                 let prefix = || Prefix::new(place, family, id);
                 match family.kind() {
-                    Kind::Set => collection::fold::<Adds>(rows, &prefix(), deltas.collect(), batch)?,
-                    Kind::Map => collection::fold::<Json>(rows, &prefix(), deltas.collect(), batch)?,
+                    Kind::Set => {
+                        for (member, later) in collection::fold::<Adds>(rows, &prefix(), deltas.collect(), horizon, batch)? {
+                            due = due.max(later);
+                            visits.push(Write { family, op: Op::Remove(member), ids: [id.into()].into() });
+                        }
+                    }
+                    Kind::Map => _ = collection::fold::<Json>(rows, &prefix(), deltas.collect(), horizon, batch)?,
                     Kind::Feed => feed::fold(rows, &prefix(), deltas, batch)?,
                     _ => {}
                 }
@@ -66,5 +82,6 @@ pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], batch: &mut Batch) -> Result<
         }
         batch[first_row..].sort_by(|(a, _), (b, _)| a.cmp(b));
     }
-    Ok(())
+    let origin = Origin { stamp: Stamp(0), view: View::default() };
+    Ok((!visits.is_empty()).then(|| Contested { due, record: Arc::new(Record { origin, writes: visits }) }))
 }

@@ -5,7 +5,7 @@
 //! `engine`), in one atomic batch that also says how far the rows go. A read is the rows plus the
 //! records up to its snapshot. After a crash it follows the ledgers again from where the rows end.
 //!
-//! Rows depend only on the records folded into them, never on when the folds fell. So replicas are
+//! Rows depend only on the records folded into them, not on when the folds fell. So replicas are
 //! compared by hashing rows, and a missing range is repaired by copying them (`survey`).
 //!
 //! The serving thread never writes to the disk, and reads from it only while that is quick. All

@@ -9,7 +9,6 @@ use lattice::Span;
 use wire::message::read::Unable;
 use wire::message::survey::{ByteBuf, Content, Purpose, Survey};
 use wire::{Io, Moment, Peer};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::engine::{Batch, Bytes, Result, Row, Rows};
 use crate::fold::{Backlog, fold};
@@ -126,7 +125,7 @@ impl Walk {
     fn page(&mut self) -> Result<(Vec<Row>, bool)> {
         if let Some(backlog) = self.backlog.take() {
             let mut batch = Batch::new();
-            fold(&*self.rows, &[backlog], &mut batch)?;
+            fold(&*self.rows, &[backlog], Time::ZERO, &mut batch)?;
             self.newer = batch.into_iter().peekable();
         }
         let mut stored = self.rows.scan(&self.from, &self.to);
@@ -160,7 +159,7 @@ fn digest(purpose: Purpose, rows: Vec<Row>) -> Content {
             Content::Rows { format: layout::FORMAT, rows: rows.collect() }
         }
         Purpose::Compare => {
-            let hashes = rows.iter().map(|(key, value)| xxh3_128_with_seed(value, xxh3_64(key)));
+            let hashes = rows.iter().map(layout::hash);
             Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: keys.count() as u64 }
         }
         Purpose::List(wanted) => {

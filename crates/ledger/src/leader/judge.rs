@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use causal::{Stamp, View, rules};
-use lattice::{Origin, Record};
+use lattice::{Op, Origin, Record};
 use wire::Table;
 use wire::message::append::{Attempt, Claim, Verdict};
 use wire::message::replicate::{Entry, Receipt};
@@ -62,6 +62,18 @@ impl Docket {
                 Some(_) if issued > cx.time() + life / 2 => return Ok(Ruling::Now(Verdict::KeyFromFuture)),
                 Some(_) => {}
             }
+        }
+
+        // Rule 8: stores keep one of a member's concurrent inserts once they are older than their
+        // history. A remove that saw that one by reference, and not the others, would undo them all.
+        let settings = &cx.map.settings;
+        let oldest = cx.time() - (settings.request_limit + settings.history) / 2;
+        if rules::holds(8)
+            && view.snapshot() < oldest
+            && !view.references().is_empty()
+            && attempt.writes.iter().any(|write| matches!(write.op, Op::Remove(_)))
+        {
+            return Ok(Ruling::Now(Verdict::Behind(View::at(oldest))));
         }
 
         let Some(guard) = *guard else { return Ok(Ruling::Accept) };

@@ -1,7 +1,8 @@
 //! Sets and maps. The head holds the size, and also the elements while they are few. Past that each
 //! element is a row, so that a change or a lookup costs the same at any size.
 
-use lattice::{Adds, Elements, Json, Op, Value};
+use causal::Time;
+use lattice::{Adds, Elements, Json, Op, Text, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -11,6 +12,8 @@ use crate::engine::{Batch, Bytes, Result, Rows};
 
 /// The most that a head holds, counting names and values.
 const HEAD_BYTES: u64 = 4096;
+/// One insert's stamp.
+const ADDS_BYTES: usize = 10;
 
 /// What a set holds for a member, or a map for a field.
 pub trait Element: Serialize + DeserializeOwned {
@@ -20,6 +23,16 @@ pub trait Element: Serialize + DeserializeOwned {
     fn value(elements: Elements<Self>) -> Value;
 
     fn weight(&self) -> usize;
+
+    /// What it counts for in a head, given its encoded length. That must be alike on all replicas.
+    fn stored_weight(length: usize) -> usize {
+        length
+    }
+
+    /// See [`Adds::collapse`].
+    fn collapse(&mut self, _horizon: Time) -> Option<Time> {
+        None
+    }
 }
 
 impl Element for Adds {
@@ -37,7 +50,15 @@ impl Element for Adds {
     }
 
     fn weight(&self) -> usize {
-        10
+        ADDS_BYTES
+    }
+
+    fn stored_weight(_length: usize) -> usize {
+        ADDS_BYTES
+    }
+
+    fn collapse(&mut self, horizon: Time) -> Option<Time> {
+        Adds::collapse(self, horizon)
     }
 }
 
@@ -129,26 +150,40 @@ impl<'a> Collection<'a> {
     }
 }
 
+/// A set's head without its members' inserts.
+pub fn without_inserts(head: &[u8]) -> Vec<u8> {
+    let mut packed = Packed(head);
+    let mut names = Vec::new();
+    [packed.number(), packed.number()].into_iter().flatten().for_each(|number| put_number(&mut names, number));
+    pairs(packed).for_each(|(name, _)| put_chunk(&mut names, name));
+    names
+}
+
+/// Returns the elements that a later `horizon` would make smaller, each with that horizon.
 pub fn fold<T: Element>(
     rows: &dyn Rows,
     prefix: &Prefix,
     mut deltas: Vec<Delta>,
+    horizon: Time,
     batch: &mut Batch,
-) -> Result<()> {
+) -> Result<Vec<(Text, Time)>> {
     let old = Collection::load(rows, prefix)?;
     let (mut size, mut bytes) = (old.size, old.bytes);
     let mut inline = pairs(old.inline.packed()).peekable();
-    let mut changes = Vec::new();
+    let (mut changes, mut contested) = (Vec::new(), Vec::new());
     deltas.sort_by_key(|delta| delta.op.element());
     for deltas in deltas.chunk_by(|a, b| a.op.element() == b.op.element()) {
         let name = deltas[0].op.element().map_or(&[][..], |name| name.as_bytes());
         while inline.next_if(|(own, _)| *own < name).is_some() {}
         let row = if old.is_small() { None } else { rows.get(&prefix.part(name))? };
         let before = row.as_deref().or(inline.next_if(|(own, _)| *own == name).map(|(_, value)| value));
-        let after = deltas.iter().copied().fold(before.map(decode).transpose()?, T::apply);
+        let mut after = deltas.iter().copied().fold(before.map(decode).transpose()?, T::apply);
+        if let Some(later) = after.as_mut().and_then(|element| element.collapse(horizon)) {
+            contested.push((text(name)?.into(), later));
+        }
         let after = after.map(|element| postcard::to_stdvec(&element).expect("an element serializes"));
 
-        let weigh = |value: Option<&[u8]>| value.map_or(0, |value| (name.len() + value.len()) as u64);
+        let weigh = |value: Option<&[u8]>| value.map_or(0, |value| (name.len() + T::stored_weight(value.len())) as u64);
         size = size + u64::from(after.is_some()) - u64::from(before.is_some());
         bytes = bytes + weigh(after.as_deref()) - weigh(before);
         changes.push((name, after));
@@ -185,5 +220,5 @@ pub fn fold<T: Element>(
     }
     changes.for_each(|(name, value)| put(name, value.as_deref()));
     batch[head_at].1 = (size > 0).then(|| head.into());
-    Ok(())
+    Ok(contested)
 }

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! So a range is one stretch of rows. A key that holds nothing
-//! has no rows. Each layout is a function of the key's ops alone, whichever batches they came in.
+//! has no rows. Rows are a function of the keys' ops alone, whichever batches those came in. The one
+//! exception is how many old inserts a set member keeps, which [`hash`] leaves out.
 
 pub mod collection;
 pub mod feed;
@@ -21,6 +22,7 @@ pub mod scalar;
 use lattice::{Family, Kind, MAX_NAME_BYTES, Op, Origin, Place, Span, Write};
 pub use manifest::Manifest;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::engine::{Bytes, Fault, Row};
 
@@ -89,19 +91,32 @@ impl Prefix {
     }
 }
 
+/// A row's family, and its id if it is a head.
+fn parse(key: &[u8]) -> Option<(Family, Option<&str>)> {
+    let (fixed, rest) = key.split_first_chunk::<FIXED_BYTES>()?;
+    let is_head = rest.len() == usize::from(u16::from_be_bytes([fixed[16], fixed[17]]));
+    let id = is_head.then(|| str::from_utf8(rest).ok()).flatten();
+    Some((Family(u64::from_be_bytes(fixed.as_chunks().0[1])), id))
+}
+
 /// The keys that a row is the first of.
 pub fn keys_in((key, value): &Row) -> impl Iterator<Item = (Family, &str)> {
-    let head = key.split_first_chunk::<FIXED_BYTES>().and_then(|(fixed, id)| {
-        let is_head = id.len() == usize::from(u16::from_be_bytes([fixed[16], fixed[17]]));
-        Some((
-            Family(u64::from_be_bytes(fixed.as_chunks().0[1])),
-            str::from_utf8(is_head.then_some(id)?).ok()?,
-        ))
-    });
+    let head = parse(key).and_then(|(family, id)| Some((family, id?)));
     let shared = head.filter(|(family, _)| *family == scalar::SHARED);
     let scalars =
         shared.into_iter().flat_map(|(_, id)| scalar::entries(value).map(move |(family, _)| (family, id)));
     scalars.chain(head.filter(|_| shared.is_none()))
+}
+
+/// The same on every replica that has folded the same records.
+pub fn hash((key, value): &Row) -> u128 {
+    let hash = |value: &[u8]| xxh3_128_with_seed(value, xxh3_64(key));
+    match parse(key) {
+        Some((family, id)) if family.kind() == Kind::Set => {
+            hash(&id.map_or_else(Vec::new, |_| collection::without_inserts(value)))
+        }
+        _ => hash(value),
+    }
 }
 
 /// Row keys `from..to` that take in the span's rows and no others.

@@ -152,7 +152,7 @@ impl Replica {
         self.copies.iter_mut().for_each(|copy| copy.lost(peer, io.now()));
     }
 
-    /// Takes in the records that have become complete, unless the disk is too far behind.
+    /// Takes in the records that have become complete, unless folds or copies are too far behind.
     pub fn advance(&mut self, now: Moment) {
         if self.follower.as_ref().is_some_and(Follower::trimmed) && causal::rules::holds(9) {
             tracing::warn!("the ledgers no longer have what this store lacks, so it copies its ranges");
@@ -161,7 +161,9 @@ impl Replica {
             (self.history, self.stranded) = (None, Some(now));
             self.follow();
         }
-        if self.history.as_ref().is_some_and(|history| history.newest.weight > self.memory() / 4) {
+        // Other replicas answer meanwhile. Giving up a slow copy instead might repeat for ever.
+        let unfolded = self.history.as_ref().map_or(0, |history| history.newest.weight);
+        if unfolded.max(self.copies.iter().map(|copy| copy.weight).sum()) > self.memory() / 4 {
             return;
         }
         let Some(Advance { after, frontier, records }) = self.follower.as_mut().and_then(Follower::advance)
@@ -233,8 +235,7 @@ impl Replica {
 
     fn plan_copies(&mut self, now: Moment) {
         let Some(history) = &self.history else { return };
-        let most_weight = self.memory() / 4;
-        self.copies.retain(|copy| !copy.is_stale(now) && (copy.weight < most_weight || copy.is_complete()));
+        self.copies.retain(|copy| !copy.is_stale(now));
         if self.copies.len() >= MOST_COPIES
             || self.needed.iter().all(|span| history.newest.whole.covers(span))
         {

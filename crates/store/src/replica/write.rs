@@ -12,7 +12,7 @@ use wire::{Io, Moment};
 
 use super::copy::{Copy, Stretch};
 use crate::engine::{Batch, Bytes, Engine, Result, Rows};
-use crate::fold::{Backlog, fold};
+use crate::fold::{Backlog, Contested, fold};
 use crate::history::History;
 use crate::layout::{self, Manifest};
 use crate::spans::Spans;
@@ -27,7 +27,7 @@ const SHORT_OF_FRONTIER: u32 = 80;
 const SWEPT_ROWS: usize = 100_000;
 
 pub enum Written {
-    Folded(Arc<dyn Rows>),
+    Folded(Arc<dyn Rows>, Option<Contested>),
     Copied,
     /// Where to go on in the span, unless it is clean.
     Swept(Span, Option<Bytes>),
@@ -53,6 +53,8 @@ pub struct Writer {
     next_fold: Option<Moment>,
     /// Folds and copies take turns when both are pressing.
     folded_last: bool,
+    /// They are forgotten in a restart or a move, and then shrink when they are next written.
+    contested: Vec<Contested>,
     /// Spans that may have rows and are not held, each with how far it has been swept.
     dirty: Vec<(Span, Option<Bytes>)>,
 }
@@ -68,6 +70,7 @@ impl Writer {
             folding: None,
             next_fold: None,
             folded_last: false,
+            contested: Vec::new(),
             dirty,
         }
     }
@@ -95,7 +98,8 @@ impl Writer {
     pub fn written(&mut self, written: Written, history: Option<&mut History>, now: Moment) {
         self.busy = false;
         match written {
-            Written::Folded(rows) => {
+            Written::Folded(rows, contested) => {
+                self.contested.extend(contested);
                 if let Some(((base, whole), history)) = self.folding.take().zip(history) {
                     history.succeed(rows, base, whole, now);
                 }
@@ -140,11 +144,14 @@ impl Writer {
         let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.is_complete()).collect();
         let wanted = if heavy { newest.end } else { newest.end - settings.history / SHORT_OF_FRONTIER };
         let base = complete.iter().map(|copy| copy.snapshot).fold(wanted.max(newest.base), Time::max);
-        if complete.is_empty() && !((due || heavy) && base > newest.base) {
+        let horizon = base - settings.history;
+        let idle = newest.weight == 0 && self.contested.iter().any(|contested| contested.due <= horizon);
+        if complete.is_empty() && !((due || heavy || idle) && base > newest.base) {
             return false;
         }
 
-        let records = newest.records(newest.base, base).to_vec();
+        let visits = self.contested.extract_if(.., |contested| contested.due <= horizon).map(|contested| contested.record);
+        let records = newest.records(newest.base, base).iter().cloned().chain(visits).collect();
         let mut backlogs = vec![Backlog { spans: newest.whole.clone(), records }];
         for Copy { span, mut records, .. } in complete {
             records.retain(|record| record.stamp().time() <= base);
@@ -158,9 +165,9 @@ impl Writer {
         }
         (self.folding, self.folded_last) = (Some((base, whole.clone())), true);
         self.run(chores.map, (base, whole), workers, move |engine, mut batch| {
-            fold(&*engine.rows(), &backlogs, &mut batch)?;
+            let contested = fold(&*engine.rows(), &backlogs, horizon, &mut batch)?;
             engine.commit(batch)?;
-            Ok(Written::Folded(engine.rows()))
+            Ok(Written::Folded(engine.rows(), contested))
         });
         true
     }

@@ -128,8 +128,13 @@ impl Model {
         assert!(fill.value.answers(&want.selector), "{want:?}: {fill:?}");
         for time in [fill.since, snapshot, fill.through] {
             let same = match (&fill.value, &self.value(&want.key, time)) {
-                (Value::Set(part), Value::Set(all)) => is_part_of(part, all),
-                (Value::Map(part), Value::Map(all)) => is_part_of(part, all),
+                // Inserts that no remove can tell apart may have been collapsed, but never the newest.
+                (Value::Set(part), Value::Set(all)) => is_part_of(part, all, |adds| {
+                    let mut adds = adds.clone();
+                    adds.collapse(Time(fill.through.0.saturating_sub(130)));
+                    adds
+                }),
+                (Value::Map(part), Value::Map(all)) => is_part_of(part, all, Json::clone),
                 (Value::Feed(part), Value::Feed(all)) => {
                     let held = part.newest(u32::MAX);
                     part.size() == all.size() && all.newest(held.len() as u32).eq(held)
@@ -141,7 +146,7 @@ impl Model {
     }
 }
 
-fn is_part_of<T: PartialEq>(part: &Elements<T>, all: &Elements<T>) -> bool {
+fn is_part_of<T: PartialEq>(part: &Elements<T>, all: &Elements<T>, plain: impl Fn(&T) -> T) -> bool {
     part.size().is_none_or(|size| Some(size) == all.size())
-        && (0..NAMES).map(name).all(|name| !part.knows(&name) || part.get(&name) == all.get(&name))
+        && (0..NAMES).map(name).all(|name| !part.knows(&name) || part.get(&name).map(&plain) == all.get(&name).map(&plain))
 }

@@ -2,22 +2,24 @@
 
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::{Place, Record, Span};
+use causal::{Stamp, Time, View};
+use lattice::{Kind, Op, Origin, Place, Record, Span, Write};
 use wire::Moment;
 use world::Random;
 
-use super::model::Model;
+use super::model::{Model, family};
 use crate::engine::{Batch, Disk, Engine, Folder, MemoryDisk, Row};
-use crate::fold::{Backlog, fold};
+use crate::fold::{Backlog, Contested, fold};
 use crate::history::History;
 use crate::layout;
 
-pub fn fold_into(engine: &dyn Engine, records: &[Arc<Record>]) {
+pub fn fold_into(engine: &dyn Engine, records: &[Arc<Record>]) -> Option<Contested> {
     let mut batch = Batch::new();
-    fold(&*engine.rows(), &[Backlog { spans: Span::ALL.into(), records: records.to_vec() }], &mut batch)
-        .unwrap();
+    // No view of the model's is older than this.
+    let horizon = records.last().map_or(Time::ZERO, |last| Time(last.stamp().time().0.saturating_sub(130)));
+    let contested = fold(&*engine.rows(), &[Backlog { spans: Span::ALL.into(), records: records.to_vec() }], horizon, &mut batch).unwrap();
     engine.commit(batch).unwrap();
+    contested
 }
 
 pub fn all_rows(engine: &dyn Engine) -> crate::engine::Result<Vec<Row>> {
@@ -55,10 +57,11 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     fold_into(&*engine, history.newest.records(history.newest.base, Time::MAX));
     let at_once = MemoryDisk::default().open(0).unwrap();
     fold_into(&*at_once, &records);
-    let expected = all_rows(&*at_once).unwrap();
-    assert!(all_rows(&*engine).unwrap() == expected, "seed {seed}");
+    let hashes = |engine: &dyn Engine| Vec::from_iter(all_rows(engine).unwrap().iter().map(layout::hash));
+    let expected = hashes(&*at_once);
+    assert!(hashes(&*engine) == expected, "seed {seed}");
     drop((history, engine));
-    assert!(all_rows(&*disk.open(1 << 20).unwrap()).unwrap() == expected, "seed {seed}, reopened");
+    assert!(hashes(&*disk.open(1 << 20).unwrap()) == expected, "seed {seed}, reopened");
 }
 
 #[test]
@@ -72,4 +75,21 @@ fn on_the_real_engine() {
         let folder = tempfile::tempdir().unwrap();
         reads_match_the_model(seed, &Folder(folder.path().into()));
     }
+}
+
+#[test]
+fn concurrent_inserts_shrink_to_the_size_of_one() {
+    let insert = |time| {
+        let write = Write { family: family(Kind::Set), op: Op::Insert("member".into()), ids: ["id".into()].into() };
+        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+        Arc::new(Record { origin, writes: vec![write] })
+    };
+    let [crowded, alone] = [(); 2].map(|()| MemoryDisk::default().open(0).unwrap());
+    let contested = fold_into(&*crowded, &Vec::from_iter((1..=9).map(insert))).unwrap();
+    assert!(fold_into(&*alone, &[insert(9)]).is_none());
+
+    let (backlog, mut batch) = (Backlog { spans: Span::ALL.into(), records: vec![contested.record] }, Batch::new());
+    assert!(fold(&*crowded.rows(), &[backlog], contested.due, &mut batch).unwrap().is_none());
+    crowded.commit(batch).unwrap();
+    assert_eq!(all_rows(&*crowded).unwrap(), all_rows(&*alone).unwrap());
 }
