@@ -34,7 +34,12 @@ pub struct Contested {
 
 /// Adds to `batch`, in order. The backlogs' spans must not overlap. Of the inserts up to `horizon`,
 /// a member that is visited keeps one.
-pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], horizon: Time, batch: &mut Batch) -> Result<Option<Contested>> {
+pub fn fold(
+    rows: &dyn Rows,
+    backlogs: &[Backlog],
+    horizon: Time,
+    batch: &mut Batch,
+) -> Result<Option<Contested>> {
     let (mut writes, mut touches) = (Vec::<(Family, Delta)>::new(), Vec::new());
     for Backlog { spans, records } in backlogs {
         for record in records {
@@ -69,12 +74,16 @@ pub fn fold(rows: &dyn Rows, backlogs: &[Backlog], horizon: Time, batch: &mut Ba
                 let prefix = || Prefix::new(place, family, id);
                 match family.kind() {
                     Kind::Set => {
-                        for (member, later) in collection::fold::<Adds>(rows, &prefix(), deltas.collect(), horizon, batch)? {
+                        for (member, later) in
+                            collection::fold::<Adds>(rows, &prefix(), deltas.collect(), horizon, batch)?
+                        {
                             due = due.max(later);
                             visits.push(Write { family, op: Op::Remove(member), ids: [id.into()].into() });
                         }
                     }
-                    Kind::Map => _ = collection::fold::<Json>(rows, &prefix(), deltas.collect(), horizon, batch)?,
+                    Kind::Map => {
+                        _ = collection::fold::<Json>(rows, &prefix(), deltas.collect(), horizon, batch)?
+                    }
                     Kind::Feed => feed::fold(rows, &prefix(), deltas, batch)?,
                     _ => {}
                 }

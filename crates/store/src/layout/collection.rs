@@ -154,7 +154,10 @@ impl<'a> Collection<'a> {
 pub fn without_inserts(head: &[u8]) -> Vec<u8> {
     let mut packed = Packed(head);
     let mut names = Vec::new();
-    [packed.number(), packed.number()].into_iter().flatten().for_each(|number| put_number(&mut names, number));
+    [packed.number(), packed.number()]
+        .into_iter()
+        .flatten()
+        .for_each(|number| put_number(&mut names, number));
     pairs(packed).for_each(|(name, _)| put_chunk(&mut names, name));
     names
 }
@@ -183,7 +186,9 @@ pub fn fold<T: Element>(
         }
         let after = after.map(|element| postcard::to_stdvec(&element).expect("an element serializes"));
 
-        let weigh = |value: Option<&[u8]>| value.map_or(0, |value| (name.len() + T::stored_weight(value.len())) as u64);
+        let weigh = |value: Option<&[u8]>| {
+            value.map_or(0, |value| (name.len() + T::stored_weight(value.len())) as u64)
+        };
         size = size + u64::from(after.is_some()) - u64::from(before.is_some());
         bytes = bytes + weigh(after.as_deref()) - weigh(before);
         changes.push((name, after));

@@ -107,6 +107,8 @@ impl Replica {
         self.needed = spans(&map, |range| range.needs(self.node));
         self.load.track(map.ranges.iter().filter(|range| range.involves(self.node)).map(|range| range.span));
         self.copies.retain(|copy| self.needed.covers(copy.span));
+        let left = map.ranges.iter().filter(|range| !range.leaving.is_empty() && range.needs(self.node));
+        self.writer.awaited = left.map(|range| range.handover + map.settings.request_limit).collect();
         self.map = map;
         if held != self.held {
             self.hold(held);

@@ -53,6 +53,8 @@ pub struct Writer {
     next_fold: Option<Moment>,
     /// Folds and copies take turns when both are pressing.
     folded_last: bool,
+    /// A former replica is let go once the rows pass one of these times, so each calls for a fold.
+    pub awaited: Vec<Time>,
     /// They are forgotten in a restart or a move, and then shrink when they are next written.
     contested: Vec<Contested>,
     /// Spans that may have rows and are not held, each with how far it has been swept.
@@ -70,6 +72,7 @@ impl Writer {
             folding: None,
             next_fold: None,
             folded_last: false,
+            awaited: Vec::new(),
             contested: Vec::new(),
             dirty,
         }
@@ -146,11 +149,15 @@ impl Writer {
         let base = complete.iter().map(|copy| copy.snapshot).fold(wanted.max(newest.base), Time::max);
         let horizon = base - settings.history;
         let idle = newest.weight == 0 && self.contested.iter().any(|contested| contested.due <= horizon);
-        if complete.is_empty() && !((due || heavy || idle) && base > newest.base) {
+        let awaited = self.awaited.iter().any(|&time| newest.base < time && time <= base);
+        if complete.is_empty() && !((due || heavy || idle || awaited) && base > newest.base) {
             return false;
         }
 
-        let visits = self.contested.extract_if(.., |contested| contested.due <= horizon).map(|contested| contested.record);
+        let visits = self
+            .contested
+            .extract_if(.., |contested| contested.due <= horizon)
+            .map(|contested| contested.record);
         let records = newest.records(newest.base, base).iter().cloned().chain(visits).collect();
         let mut backlogs = vec![Backlog { spans: newest.whole.clone(), records }];
         for Copy { span, mut records, .. } in complete {

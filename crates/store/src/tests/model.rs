@@ -148,5 +148,7 @@ impl Model {
 
 fn is_part_of<T: PartialEq>(part: &Elements<T>, all: &Elements<T>, plain: impl Fn(&T) -> T) -> bool {
     part.size().is_none_or(|size| Some(size) == all.size())
-        && (0..NAMES).map(name).all(|name| !part.knows(&name) || part.get(&name).map(&plain) == all.get(&name).map(&plain))
+        && (0..NAMES)
+            .map(name)
+            .all(|name| !part.knows(&name) || part.get(&name).map(&plain) == all.get(&name).map(&plain))
 }

@@ -17,7 +17,13 @@ pub fn fold_into(engine: &dyn Engine, records: &[Arc<Record>]) -> Option<Contest
     let mut batch = Batch::new();
     // No view of the model's is older than this.
     let horizon = records.last().map_or(Time::ZERO, |last| Time(last.stamp().time().0.saturating_sub(130)));
-    let contested = fold(&*engine.rows(), &[Backlog { spans: Span::ALL.into(), records: records.to_vec() }], horizon, &mut batch).unwrap();
+    let contested = fold(
+        &*engine.rows(),
+        &[Backlog { spans: Span::ALL.into(), records: records.to_vec() }],
+        horizon,
+        &mut batch,
+    )
+    .unwrap();
     engine.commit(batch).unwrap();
     contested
 }
@@ -80,7 +86,8 @@ fn on_the_real_engine() {
 #[test]
 fn concurrent_inserts_shrink_to_the_size_of_one() {
     let insert = |time| {
-        let write = Write { family: family(Kind::Set), op: Op::Insert("member".into()), ids: ["id".into()].into() };
+        let write =
+            Write { family: family(Kind::Set), op: Op::Insert("member".into()), ids: ["id".into()].into() };
         let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
         Arc::new(Record { origin, writes: vec![write] })
     };
@@ -88,7 +95,8 @@ fn concurrent_inserts_shrink_to_the_size_of_one() {
     let contested = fold_into(&*crowded, &Vec::from_iter((1..=9).map(insert))).unwrap();
     assert!(fold_into(&*alone, &[insert(9)]).is_none());
 
-    let (backlog, mut batch) = (Backlog { spans: Span::ALL.into(), records: vec![contested.record] }, Batch::new());
+    let (backlog, mut batch) =
+        (Backlog { spans: Span::ALL.into(), records: vec![contested.record] }, Batch::new());
     assert!(fold(&*crowded.rows(), &[backlog], contested.due, &mut batch).unwrap().is_none());
     crowded.commit(batch).unwrap();
     assert_eq!(all_rows(&*crowded).unwrap(), all_rows(&*alone).unwrap());
