@@ -1,12 +1,14 @@
 use std::fmt;
 use std::ops::Deref;
-use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
+use smol_str::SmolStr;
 
 /// JSON text, cheap to clone. Only the function runtime looks inside.
+///
+/// Up to 23 bytes are held in place, so a feed of ids is one block of memory and not one for each.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
-pub struct Json(Arc<str>);
+pub struct Json(SmolStr);
 
 impl From<&str> for Json {
     fn from(text: &str) -> Json {
@@ -16,6 +18,7 @@ impl From<&str> for Json {
 
 impl Deref for Json {
     type Target = str;
+    #[inline]
     fn deref(&self) -> &str {
         &self.0
     }
