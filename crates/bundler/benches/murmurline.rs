@@ -77,4 +77,24 @@ fn main() {
             assert!(matches!(app.run(function, &arguments[next]), Outcome::Returned(_)));
         });
     }
+
+    // An executor that is not saturated sleeps between requests, and wakes to a cold processor.
+    for batch in [1, 4, 16] {
+        let mut spent = Duration::ZERO;
+        for _ in 0..CALLS {
+            #[allow(clippy::disallowed_methods)]
+            std::thread::sleep(Duration::from_micros(400) * batch);
+            let before = cpu_time();
+            for _ in 0..batch {
+                next = (next + 7919) % users;
+                app.run("timeline", &arguments[next]);
+            }
+            spent += cpu_time() - before;
+        }
+        println!(
+            "{:<28} mean   {:>8.1?}",
+            format!("timeline, {batch} after a sleep"),
+            spent / (CALLS * batch)
+        );
+    }
 }
