@@ -89,7 +89,7 @@ fn record_under_faults(options: &Run, folder: &Path) -> Result<()> {
 fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'static Kind> {
     let is_wanted = |kind: &&Kind| {
         (kind.in_short_form || !options.short)
-            && (can_partition || !kind.needs_partitions)
+            && (can_partition || !kind.needs_namespaces)
             && (options.only.is_empty() || options.only.iter().any(|part| kind.name.contains(part)))
     };
     let round = |_| {

@@ -50,6 +50,8 @@ pub struct Node {
     pub folder: PathBuf,
     /// Whether it belongs to the cluster now, dead or alive.
     pub member: bool,
+    /// Whether this process has been given a good reason to end by itself.
+    pub may_stop: bool,
     process: Option<Child>,
 }
 
@@ -67,12 +69,13 @@ impl Node {
 
     pub fn kill(&mut self) {
         self.signal(Signal::KILL);
+        self.may_stop = false;
         self.process.take().map(|mut process| process.wait());
     }
 
     /// Whether it has ended without being killed, since this was last asked.
     pub fn crashed(&mut self) -> bool {
-        self.process.take_if(|process| matches!(process.try_wait(), Ok(Some(_)))).is_some()
+        self.process.take_if(|process| matches!(process.try_wait(), Ok(Some(_)))).is_some() && !self.may_stop
     }
 }
 
@@ -108,7 +111,7 @@ impl Cluster {
                 role,
                 machine,
                 member: machine < 9,
-                process: None,
+                may_stop: false, process: None,
             }
         };
         let places =

@@ -1,6 +1,7 @@
 //! What can happen to a node's folder while the node is not looking.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,6 +10,8 @@ use anyhow::Result;
 use fastrand::Rng;
 
 use super::process::output_of;
+
+const BALLAST: &str = "ballast";
 
 pub fn wipe(folder: &Path) -> Result<()> {
     if folder.exists() {
@@ -27,6 +30,27 @@ pub fn restore(folder: &Path) -> Result<()> {
     Ok(fs::rename(backup_of(folder), folder)?)
 }
 
+/// Mounts a file system in memory over the folder, with the same contents and little room for more.
+pub fn move_to_small_disk(folder: &Path) -> Result<()> {
+    back_up(folder)?;
+    let script = r#"mount -t tmpfs -o "size=$(($(du -sm "$0" | cut -f1) + 200))m" none "$0"
+                    cp -a "$1/." "$0"; rm -r "$1""#;
+    output_of(Command::new("sh").args(["-ec", script]).arg(folder).arg(backup_of(folder))).map(drop)
+}
+
+/// Uses up the room on a disk from [`move_to_small_disk`].
+pub fn fill(folder: &Path) {
+    // This ends with the error that it is meant to cause.
+    let _ = File::create(folder.join(BALLAST)).map(|mut file| io::copy(&mut io::repeat(1), &mut file));
+}
+
+pub fn move_back(folder: &Path) -> Result<()> {
+    fs::remove_file(folder.join(BALLAST))?;
+    back_up(folder)?;
+    output_of(Command::new("umount").arg(folder))?;
+    restore(folder)
+}
+
 /// Flips a bit in about a third of the files.
 pub fn corrupt(folder: &Path, rng: &mut Rng) -> Result<()> {
     damage(folder, rng, |file, offset, byte| file.write_all_at(&[byte ^ 0x10], offset))
@@ -37,7 +61,7 @@ pub fn tear(folder: &Path, rng: &mut Rng) -> Result<()> {
     damage(folder, rng, |file, offset, _| file.set_len(offset))
 }
 
-fn damage(folder: &Path, rng: &mut Rng, at: fn(&File, u64, u8) -> std::io::Result<()>) -> Result<()> {
+fn damage(folder: &Path, rng: &mut Rng, at: fn(&File, u64, u8) -> io::Result<()>) -> Result<()> {
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         if path.is_dir() {

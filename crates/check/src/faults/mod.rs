@@ -4,6 +4,7 @@
 pub mod catalogue;
 mod cluster;
 mod disks;
+mod harms;
 mod network;
 mod process;
 

@@ -26,7 +26,7 @@ impl Network {
     pub fn enter_namespace() -> Result<()> {
         let unshare = || {
             let mut command = Command::new("unshare");
-            command.args(["--map-root-user", "--net"]).env(INSIDE, "1");
+            command.args(["--map-root-user", "--net", "--mount"]).env(INSIDE, "1");
             command
         };
         if std::env::var_os(INSIDE).is_some() {
@@ -34,7 +34,7 @@ impl Network {
         }
         match output_of(unshare().args(["sh", "-c", "ip link add type veth && nft add table ip cuts"])) {
             Ok(_) => bail!(unshare().arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec()),
-            Err(reason) => eprintln!("Partitions are left out; they need unshare, ip and nft. {reason:#}"),
+            Err(reason) => eprintln!("Partitions and full disks are left out; they need unshare, ip and nft. {reason:#}"),
         }
         Ok(())
     }

@@ -1,0 +1,261 @@
+//! How each fault is brought about. A function does its harm and returns; healing is the same for all.
+
+use std::path::Path;
+
+use anyhow::Result;
+use fastrand::Rng;
+use rustix::process::Signal;
+
+use super::catalogue::REFILLED;
+use super::cluster::{Role, Role::*, ZONES};
+use super::{Nemesis, disks};
+
+pub fn kill(nemesis: &mut Nemesis, count: usize, role: Role) -> Result<()> {
+    let victims = nemesis.any(count, role);
+    nemesis.kill(&victims);
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn freeze(nemesis: &mut Nemesis, count: usize, role: Role) -> Result<()> {
+    let victims = nemesis.any(count, role);
+    nemesis.signal(&victims, Signal::STOP);
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn kill_executors(nemesis: &mut Nemesis) -> Result<()> {
+    for _ in 0..8 {
+        nemesis.signal_executors(2, Signal::KILL)?;
+        nemesis.pause(0.1..0.6);
+    }
+    Ok(())
+}
+
+pub fn freeze_executors(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.signal_executors(2, Signal::STOP)?;
+    nemesis.hold();
+    Ok(())
+}
+
+/// Pauses of about the length after which a node is suspected, so that it wakes in mid-failover.
+pub fn stutter(nemesis: &mut Nemesis) -> Result<()> {
+    let victims = nemesis.any(2, Storage);
+    for turn in 0..10 {
+        nemesis.signal(&[victims[turn % 2]], Signal::STOP);
+        nemesis.pause(0.1..0.7);
+        nemesis.signal(&[victims[turn % 2]], Signal::CONT);
+        nemesis.pause(0.0..0.1);
+    }
+    Ok(())
+}
+
+/// Each dies before the repairs for the last are done. No disk is lost.
+pub fn restart_in_turn(nemesis: &mut Nemesis) -> Result<()> {
+    for victim in nemesis.any(usize::MAX, Storage) {
+        nemesis.kill(&[victim]);
+        nemesis.pause(0.0..0.5);
+        nemesis.cluster.start_the_dead()?;
+        nemesis.pause(0.0..0.5);
+    }
+    Ok(())
+}
+
+pub fn kill_storage_without_etcd(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.kill(&nemesis.all(|node| node.role == Etcd));
+    kill(nemesis, 2, Storage)
+}
+
+pub fn signal_zone(nemesis: &mut Nemesis, signal: Signal) -> Result<()> {
+    let zone = nemesis.any_zone();
+    let victims = nemesis.nodes_on(&zone);
+    if signal == Signal::KILL {
+        nemesis.kill(&victims)
+    } else {
+        nemesis.signal(&victims, signal)
+    }
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn kill_everything(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.kill(&nemesis.all(|_| true));
+    nemesis.victims = vec!["all".to_owned()];
+    Ok(())
+}
+
+pub fn kill_everything_with_old_disk(nemesis: &mut Nemesis) -> Result<()> {
+    let victim = back_up(nemesis, 1)?[0];
+    kill_everything(nemesis)?;
+    nemesis.name_victim(nemesis.cluster.nodes[victim].name.clone());
+    disks::restore(&nemesis.cluster.nodes[victim].folder)
+}
+
+pub fn restore_old_disks(nemesis: &mut Nemesis) -> Result<()> {
+    let victims = back_up(nemesis, 2)?;
+    harm(nemesis, &victims, |folder, _| disks::restore(folder))
+}
+
+/// Copies some storage nodes' disks, and lets the copies grow old.
+fn back_up(nemesis: &mut Nemesis, count: usize) -> Result<Vec<usize>> {
+    let victims = nemesis.any(count, Storage);
+    for &victim in &victims {
+        nemesis.signal(&[victim], Signal::STOP);
+        // A signal is not quite instant, and a write in progress still ends.
+        nemesis.pause(0.02..0.05);
+        disks::back_up(&nemesis.cluster.nodes[victim].folder)?;
+        nemesis.signal(&[victim], Signal::CONT);
+    }
+    nemesis.hold();
+    Ok(victims)
+}
+
+pub fn wipe_disks(nemesis: &mut Nemesis) -> Result<()> {
+    harm_disks(nemesis, |folder, _| disks::wipe(folder))
+}
+
+pub fn harm_disks(nemesis: &mut Nemesis, how: fn(&Path, &mut Rng) -> Result<()>) -> Result<()> {
+    let victims = nemesis.any(2, Storage);
+    harm(nemesis, &victims, how)
+}
+
+fn harm(nemesis: &mut Nemesis, victims: &[usize], how: fn(&Path, &mut Rng) -> Result<()>) -> Result<()> {
+    nemesis.kill(victims);
+    let mut rng = nemesis.rng.fork();
+    victims.iter().try_for_each(|&victim| how(&nemesis.cluster.nodes[victim].folder, &mut rng))?;
+    // Coming back before anyone has noticed is a case of its own.
+    if nemesis.rng.bool() {
+        nemesis.hold();
+    }
+    Ok(())
+}
+
+/// The cluster must become whole without them. Only then do empty ones take their places.
+pub fn lose_two_machines(nemesis: &mut Nemesis) -> Result<()> {
+    let machines = nemesis.machines_with(2, Storage);
+    nemesis.kill(&nemesis.nodes_on(&machines));
+    for victim in nemesis.all(|node| machines.contains(&node.machine) && node.role != Etcd) {
+        disks::wipe(&nemesis.cluster.nodes[victim].folder)?;
+    }
+    nemesis.hold();
+    nemesis.verify(REFILLED);
+    Ok(())
+}
+
+pub fn cut_off(nemesis: &mut Nemesis, role: Role, sent: u8, received: u8) -> Result<()> {
+    let machines = nemesis.machines_with(1, role);
+    nemesis.cut_off(&machines, sent, received)?;
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn cut_off_zone(nemesis: &mut Nemesis) -> Result<()> {
+    let zone = nemesis.any_zone();
+    nemesis.cut_off(&zone, 100, 100)?;
+    nemesis.hold();
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn cut_random_links(nemesis: &mut Nemesis) -> Result<()> {
+    for _ in 0..8 {
+        let (from, to) = (nemesis.rng.usize(..9), nemesis.rng.usize(..9));
+        nemesis.cluster.network.cut(&[from], &[to], 100)?;
+        nemesis.name_victim(format!("{from}>{to}"));
+    }
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn flap_zone(nemesis: &mut Nemesis) -> Result<()> {
+    let zone = nemesis.any_zone();
+    for _ in 0..6 {
+        nemesis.cluster.network.heal()?;
+        nemesis.pause(0.1..0.7);
+        nemesis.cut_off(&zone, 100, 100)?;
+        nemesis.pause(0.1..1.2);
+    }
+    Ok(())
+}
+
+pub fn scale_executors(nemesis: &mut Nemesis) -> Result<()> {
+    for executors in [30, 1, 6] {
+        nemesis.cluster.scale(executors)?;
+        nemesis.pause(1.5..2.5);
+    }
+    Ok(())
+}
+
+pub fn scale_to_zero(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.cluster.scale(0)?;
+    nemesis.hold();
+    nemesis.cluster.scale(6).map(drop)
+}
+
+pub fn deploy(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.cluster.deploy(nemesis.rng.u64(..1 << 32))?;
+    nemesis.hold();
+    Ok(())
+}
+
+/// Grows storage from six nodes to nine, and then drains any one of each zone.
+pub fn move_storage(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
+    nemesis.cluster.nodes.iter_mut().for_each(|node| node.member = true);
+    nemesis.cluster.start_the_dead()?;
+    meanwhile(nemesis)?;
+    nemesis.cluster.start_the_dead()?;
+    nemesis.hold();
+    let nodes = nemesis.any(usize::MAX, Storage);
+    let in_zone = |zone| nodes.iter().copied().find(|&place| nemesis.cluster.nodes[place].zone() == zone);
+    let leaving: Vec<usize> = (0..ZONES.len()).filter_map(in_zone).collect();
+    let names = leaving.iter().map(|&place| nemesis.cluster.nodes[place].name.as_str());
+    nemesis.cluster.hence(&["storage", "drain"].into_iter().chain(names).collect::<Vec<_>>())?;
+    for place in leaving {
+        let node = &mut nemesis.cluster.nodes[place];
+        node.kill();
+        node.member = false;
+        disks::wipe(&node.folder)?;
+        nemesis.victims.push(node.name.clone());
+    }
+    Ok(())
+}
+
+/// Outlasts the time after which a silent store's ranges are copied elsewhere.
+pub fn for_long(nemesis: &mut Nemesis, fault: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
+    fault(nemesis)?;
+    nemesis.pause(12.0..16.0);
+    Ok(())
+}
+
+/// Kills, pauses and cuts that overlap in any number. No disk is lost.
+pub fn mayhem(nemesis: &mut Nemesis) -> Result<()> {
+    for _ in 0..40 {
+        let role = [Storage, Storage, Storage, Controller, Etcd, Gateway, Executor][nemesis.rng.usize(..7)];
+        let (victim, machine) = (nemesis.any(1, role), nemesis.machines_with(1, role));
+        match nemesis.rng.u8(..8) {
+            0 | 1 => nemesis.kill(&victim),
+            2 | 3 => nemesis.signal(&victim, Signal::STOP),
+            4 => nemesis.cut_off(&machine, 100, 100)?,
+            5 => nemesis.cut_off(&machine, 0, 100)?,
+            _ => nemesis.heal()?,
+        }
+        nemesis.pause(0.0..0.8);
+    }
+    nemesis.victims.clear();
+    Ok(())
+}
+
+/// The node is expected to stop. It then gets its folder back, as the full disk left it.
+pub fn fill_disk(nemesis: &mut Nemesis) -> Result<()> {
+    let victim = nemesis.any(1, Storage)[0];
+    nemesis.kill(&[victim]);
+    let folder = nemesis.cluster.nodes[victim].folder.clone();
+    disks::move_to_small_disk(&folder)?;
+    nemesis.cluster.start_the_dead()?;
+    nemesis.cluster.nodes[victim].may_stop = true;
+    nemesis.hold();
+    disks::fill(&folder);
+    for_long(nemesis, |_| Ok(()))?;
+    nemesis.kill(&[victim]);
+    disks::move_back(&folder)
+}
