@@ -168,6 +168,16 @@ fn a_lost_write() {
 }
 
 #[test]
+fn a_lost_write_that_a_later_one_covers_up() {
+    let mut story = Story::default();
+    story.write(ANN, [0, 0], &[]);
+    story.write(ANN, [1, 0], &[]);
+    story.look([2, 0], Look::Notes { writer: ANN, first: 1, count: 2 }, json!([null, mark(ANN, 2)]));
+    story.history.operations[2].purpose = Purpose::Audit;
+    assert!(story.broken().contains(&"durability"));
+}
+
+#[test]
 fn an_effect_without_a_cause_that_it_read() {
     let broken = broken_by(|story| {
         story.write(ANN, [0, 0], &[]);

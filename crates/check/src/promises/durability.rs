@@ -1,19 +1,24 @@
-//! The audits come after every acknowledgement, so each must hold every acknowledged write.
-//! That the values are whole, too, is the business of the other checkers, which also see the audits.
+//! The audits come after every acknowledgement, so each must hold every acknowledged write. A clock
+//! shows only a writer's last write; the loss of an earlier one shows in its note.
 
 use crate::history::Purpose;
-use crate::judge::{Findings, Graph};
+use crate::judge::{Findings, Graph, Write};
+use crate::plan::{Look, Mark};
 
 pub fn check(graph: &Graph, findings: &mut Findings) {
     for audit in graph.observations.iter().filter(|seen| seen.operation.purpose == Purpose::Audit) {
-        let lost = graph.room(audit).oldest_missing(audit.vector());
-        findings.require(lost.is_none(), || {
-            let (when, write) = lost.expect("there is one");
-            format!(
-                "{write}, acknowledged at {:.4} s, is not in the audit's {}",
-                when as f64 / 1e6,
-                audit.attempt
-            )
-        });
+        let room = graph.room(audit);
+        let lost = |write: &Write| format!("{write} was acknowledged, but is not in the audit's {}", audit.attempt);
+        let missing = room.oldest_missing(audit.vector());
+        findings.require(missing.is_none(), || lost(missing.expect("there is one").1));
+        for &(look, value) in audit.views().flat_map(|view| &view.values) {
+            let Look::Notes { writer, first, .. } = look else { continue };
+            let notes: Vec<Option<Mark>> = serde_json::from_str(value.get()).unwrap_or_default();
+            for (number, note) in (first..).zip(notes) {
+                if let Some(write) = room.write(writer, number).filter(|write| write.acknowledged.is_some()) {
+                    findings.require(note == write.mark(), || lost(write));
+                }
+            }
+        }
     }
 }
