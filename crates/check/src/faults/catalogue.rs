@@ -72,9 +72,7 @@ pub const KINDS: &[Kind] = &[
     fault("freeze a zone", |nemesis| signal_zone(nemesis, Signal::STOP)),
     fault("kill everything", kill_everything).may_stop_service().short(),
     fault("kill everything, one disk old", kill_everything_with_old_disk).may_stop_service().loses_disks(),
-    fault("wipe two disks", wipe_disks)
-        .loses_disks()
-        .short(),
+    fault("wipe two disks", wipe_disks).loses_disks().short(),
     fault("corrupt two disks", |nemesis| harm_disks(nemesis, disks::corrupt)).loses_disks(),
     fault("tear two disks", |nemesis| harm_disks(nemesis, disks::tear)).loses_disks(),
     fault("restore two old disks", restore_old_disks).loses_disks().short(),
@@ -99,8 +97,11 @@ pub const KINDS: &[Kind] = &[
     fault("add and drain storage", |nemesis| move_storage(nemesis, |_| Ok(()))).loses_disks(),
     fault("wipe two disks as storage grows", |nemesis| move_storage(nemesis, wipe_disks)).loses_disks(),
     fault("fill a disk", fill_disk).needs_namespaces().loses_disks(),
-    fault("freeze a zone for long", |nemesis| for_long(nemesis, |nemesis| signal_zone(nemesis, Signal::STOP))),
+    fault("freeze a zone for long", |nemesis| {
+        for_long(nemesis, |nemesis| signal_zone(nemesis, Signal::STOP))
+    }),
     fault("cut off a zone for long", |nemesis| for_long(nemesis, cut_off_zone)).needs_namespaces(),
-    fault("kill storage without etcd for long", |nemesis| for_long(nemesis, kill_storage_without_etcd)).may_stop_service(),
+    fault("kill storage without etcd for long", |nemesis| for_long(nemesis, kill_storage_without_etcd))
+        .may_stop_service(),
     fault("mayhem", mayhem).needs_namespaces().may_stop_service(),
 ];

@@ -111,7 +111,8 @@ impl Cluster {
                 role,
                 machine,
                 member: machine < 9,
-                may_stop: false, process: None,
+                may_stop: false,
+                process: None,
             }
         };
         let places =

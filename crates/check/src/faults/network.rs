@@ -34,7 +34,9 @@ impl Network {
         }
         match output_of(unshare().args(["sh", "-c", "ip link add type veth && nft add table ip cuts"])) {
             Ok(_) => bail!(unshare().arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec()),
-            Err(reason) => eprintln!("Partitions and full disks are left out; they need unshare, ip and nft. {reason:#}"),
+            Err(reason) => {
+                eprintln!("Partitions and full disks are left out; they need unshare, ip and nft. {reason:#}")
+            }
         }
         Ok(())
     }

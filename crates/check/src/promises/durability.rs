@@ -8,7 +8,8 @@ use crate::plan::{Look, Mark};
 pub fn check(graph: &Graph, findings: &mut Findings) {
     for audit in graph.observations.iter().filter(|seen| seen.operation.purpose == Purpose::Audit) {
         let room = graph.room(audit);
-        let lost = |write: &Write| format!("{write} was acknowledged, but is not in the audit's {}", audit.attempt);
+        let lost =
+            |write: &Write| format!("{write} was acknowledged, but is not in the audit's {}", audit.attempt);
         let missing = room.oldest_missing(audit.vector());
         findings.require(missing.is_none(), || lost(missing.expect("there is one").1));
         for &(look, value) in audit.views().flat_map(|view| &view.values) {
