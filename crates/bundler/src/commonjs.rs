@@ -19,7 +19,7 @@ fn required(name: &str) -> String {
 }
 
 /// The code runs when it is first required. Only hoisted declarations are used, so that holds even
-/// in the middle of a cycle. Packages commonly ask `process.env` whether they are in production.
+/// in the middle of a cycle.
 pub fn wrap(file: &Compiled) -> Module {
     let Module { name, code, mappings } = &file.module;
     let (mut imports, mut cases) = (String::new(), String::new());
@@ -28,7 +28,7 @@ pub fn wrap(file: &Compiled) -> Module {
         cases += &format!("case {}: return __load{index}();\n", quote(specifier));
     }
     let code = format!(
-        r#"function __run(module, exports, require, global, process) {{ return function () {{
+        r#"function __run(module, exports, require, global) {{ return function () {{
 {code}
 }} }}
 {imports}
@@ -40,7 +40,7 @@ var __module;
 function __load() {{
   if (!__module) {{
     const {{ exports }} = (__module = {{ exports: {{}} }});
-    __run(__module, exports, __require, globalThis, {{ env: {{ NODE_ENV: "production" }} }}).call(exports);
+    __run(__module, exports, __require, globalThis).call(exports);
   }}
   return __module.exports;
 }}

@@ -9,7 +9,8 @@ use oxc::ast::ast::{
     StringLiteral,
 };
 use oxc::ast_visit::{VisitMut, walk_mut};
-use oxc::span::GetSpan;
+use oxc::parser::Parser;
+use oxc::span::{GetSpan, GetSpanMut, SourceType};
 
 use crate::Error;
 use crate::compile::{Format, Source};
@@ -122,6 +123,20 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
             import.options = None;
         }
         walk_mut::walk_import_expression(self, import);
+    }
+
+    /// Packages ask this without checking that there is a `process`.
+    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        if let Expression::StaticMemberExpression(member) = expression
+            && member.property.name == "NODE_ENV"
+            && member.object.is_specific_member_access("process", "env")
+            && let Ok(mut answer) =
+                Parser::new(self.allocator, "'production'", SourceType::mjs()).parse_expression()
+        {
+            *answer.span_mut() = member.span;
+            *expression = answer;
+        }
+        walk_mut::walk_expression(self, expression);
     }
 
     fn visit_static_member_expression(&mut self, member: &mut StaticMemberExpression<'a>) {

@@ -71,8 +71,8 @@ impl Engine {
         let load = || engine.run_top_level().map_err(|thrown| engine.report(engine.vm.catch(thrown).get()));
         match engine.vm.run(&*engine, &mut Usage::default(), engine.allowance(), None, load) {
             (_, Some(breach)) => Err(format!("the app's top level {}", engine.complaint(breach))),
-            (Err(report), None) => Err(report.to_string()),
-            (Ok(()), None) => Ok(engine),
+            (Some(Err(report)), None) => Err(report.to_string()),
+            _ => Ok(engine),
         }
     }
 
@@ -128,6 +128,9 @@ impl Engine {
         host: &mut dyn Host,
         work: impl FnOnce(&Engine) -> Attempt<Option<Js>>,
     ) -> (Step, Option<Call>) {
+        if self.vm.is_wrecked() {
+            return (Step::OverSlice, None);
+        }
         // SAFETY: this erases a lifetime. The pointer is used only under `run`, and cleared after it.
         let host = unsafe { std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(host.into()) };
         self.host.set(Some(host));
@@ -151,7 +154,7 @@ impl Engine {
         self.host.set(None);
         self.running.set(None);
         call.waits = self.waits.take();
-        let outcome = match (result, breach) {
+        let outcome = match (result.unwrap_or(Ok(None)), breach) {
             (_, Some(Breach::Slice)) => return (Step::OverSlice, None),
             (result, Some(breach)) => {
                 self.ran_out_of_memory.update(|before| before || breach == Breach::Memory);

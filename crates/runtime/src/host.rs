@@ -58,7 +58,8 @@ pub enum Step {
     /// For a missed read or a callee.
     Waiting,
     Done(Outcome),
-    /// It ran past [`Limits::slice`] and was dropped. It should run again where it holds nobody up.
+    /// It was dropped, and should run again where it holds nobody up. Either it ran past
+    /// [`Limits::slice`], or it was waiting in an engine that a runaway call has wrecked.
     OverSlice,
 }
 

@@ -98,6 +98,8 @@ impl Runtime {
     fn is_engine_worn(&self) -> bool {
         let (used, allowed) = (self.engine.vm.memory(), 2 * self.engine.app.limits.memory_bytes);
         let billed = || self.waiting.values().map(|(call, _)| call.used.memory).sum::<usize>();
-        self.engine.ran_out_of_memory.get() || (used > allowed && used > allowed + billed())
+        self.engine.vm.is_wrecked()
+            || self.engine.ran_out_of_memory.get()
+            || (used > allowed && used > allowed + billed())
     }
 }

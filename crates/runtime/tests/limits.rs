@@ -66,6 +66,33 @@ fn nothing_outlasts_the_cpu_limit() {
 }
 
 #[test]
+fn a_built_in_that_never_polls_is_left_by_force() {
+    for body in [
+        "new Array(2 ** 32 - 1).join('')",
+        "await 0; 'a'.repeat(1e6).indexOf('a'.repeat(1e5) + 'b')",
+        "registers.put(ctx, 'b', { toJSON: () => new Array(2 ** 32 - 1).reverse() })",
+        "throw Object.assign(new Error(), { message: new Array(2 ** 32 - 1) })",
+    ] {
+        let remember = "registers.put(ctx, 'a', [Array(1000).fill(1)]); await registers.get(ctx, 'a');";
+        let sliced = Limits { slice: Some(Duration::from_millis(5)), ..Limits::default() };
+        let over = Step::Done(Outcome::Threw("the function used more than 50ms of CPU time".into()));
+        for (limits, ending) in [(little_cpu(), over), (sliced, Step::OverSlice)] {
+            let mut app = app(&format!("{remember} {body}"), limits);
+            for _ in 0..2 {
+                app.host.cached = Some(Default::default());
+                let (waiting, _) = app.start("bystander", "{}");
+                app.host.cached = None;
+                assert_eq!(app.start("main", "{}").1, ending, "{body}");
+                // It may have to run again. That costs time, but it must not fail.
+                let allowed = [Step::OverSlice, Step::Done(Outcome::Returned("1000".into()))];
+                assert!(allowed.contains(&app.runtime.resume(waiting, &mut app.host)), "{body}");
+                assert_eq!(app.call("bystander", "{}"), "1000");
+            }
+        }
+    }
+}
+
+#[test]
 fn cpu_time_adds_up_over_steps() {
     let body =
         "for (let step = 0; ; step++) { for (let i = 0; i < 1000; i++); await counters.get(ctx, `${step}`) }";

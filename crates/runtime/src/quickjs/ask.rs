@@ -5,6 +5,7 @@ use std::{ptr, slice};
 
 use rquickjs_sys as sys;
 
+use super::escape::in_engine;
 use super::{Attempt, Fields, Js, Ref, Thrown, Type, Vm};
 
 pub enum Promise {
@@ -50,13 +51,14 @@ impl Vm {
     pub fn call(&self, function: Ref, this: Ref, arguments: &[Ref]) -> Attempt<Js> {
         // QuickJS copies the arguments before it changes them.
         let first = arguments.as_ptr().cast_mut().cast();
-        self.own(unsafe {
+        self.own(in_engine(|| unsafe {
             sys::JS_Call(self.context, function.raw(), this.raw(), arguments.len() as _, first)
-        })
+        }))
     }
 
     pub fn property(&self, object: Ref, name: &str) -> Attempt<Js> {
-        self.own(unsafe { sys::JS_GetProperty(self.context, object.raw(), self.atom(name)?.raw()) })
+        let name = self.atom(name)?;
+        self.own(in_engine(|| unsafe { sys::JS_GetProperty(self.context, object.raw(), name.raw()) }))
     }
 
     pub fn delete(&self, object: Ref, name: &str) -> Attempt<()> {
@@ -72,7 +74,9 @@ impl Vm {
     pub fn element(&self, array: Ref, index: u32) -> Attempt<Js> {
         match array.elements().and_then(|elements| elements.get(index as usize)) {
             Some(element) => Ok(self.keep(*element)),
-            None => self.own(unsafe { sys::JS_GetPropertyUint32(self.context, array.raw(), index) }),
+            None => {
+                self.own(in_engine(|| unsafe { sys::JS_GetPropertyUint32(self.context, array.raw(), index) }))
+            }
         }
     }
 
@@ -151,7 +155,7 @@ impl Vm {
     fn with_utf8<T>(&self, value: Ref, read: impl FnOnce(&[u8]) -> T) -> Attempt<T> {
         let mut length = 0;
         unsafe {
-            let text = sys::JS_ToCStringLen2(self.context, &raw mut length, value.raw(), false);
+            let text = in_engine(|| sys::JS_ToCStringLen2(self.context, &raw mut length, value.raw(), false));
             if text.is_null() {
                 return Err(Thrown);
             }
@@ -163,9 +167,9 @@ impl Vm {
 
     /// As `JSON.stringify(value)`.
     pub fn stringify(&self, value: Ref) -> Attempt<Js> {
-        self.own(unsafe {
+        self.own(in_engine(|| unsafe {
             sys::JS_JSONStringify(self.context, value.raw(), sys::JS_UNDEFINED, sys::JS_UNDEFINED)
-        })
+        }))
     }
 
     /// As `JSON.parse(text)`.

@@ -13,6 +13,7 @@ use std::ptr;
 
 use rquickjs_sys as sys;
 
+use super::escape::out_of_engine;
 use super::layout::{self, Alarm};
 
 /// Cycles are collected when the heap has grown by half, or by this much if that is more.
@@ -101,6 +102,10 @@ impl Heap {
         self.account.update(|account| account.map(|it| Account { ceiling: self.held(it) + SPARE, ..it }));
     }
 
+    pub fn has_refused(&self) -> bool {
+        self.account.get().is_some_and(|account| account.refused)
+    }
+
     /// Whether the running call has broken its limit. Collects cycles if that is due or could help,
     /// so the engine must be between instructions.
     pub fn is_exhausted(&self) -> bool {
@@ -187,14 +192,14 @@ fn with_header(size: usize) -> usize {
 }
 
 unsafe extern "C" fn allocate(heap: *mut c_void, size: sys::size_t) -> *mut c_void {
-    unsafe {
+    out_of_engine(|| unsafe {
         let (heap, size) = (&*heap.cast::<Heap>(), size as usize);
         if heap.admit(size) {
             heap.link(libc::malloc(with_header(size)).cast(), size)
         } else {
             ptr::null_mut()
         }
-    }
+    })
 }
 
 unsafe extern "C" fn allocate_zeroed(
@@ -202,18 +207,18 @@ unsafe extern "C" fn allocate_zeroed(
     count: sys::size_t,
     size: sys::size_t,
 ) -> *mut c_void {
-    unsafe {
+    out_of_engine(|| unsafe {
         let (heap, size) = (&*heap.cast::<Heap>(), count.saturating_mul(size) as usize);
         if heap.admit(size) {
             heap.link(libc::calloc(1, with_header(size)).cast(), size)
         } else {
             ptr::null_mut()
         }
-    }
+    })
 }
 
 unsafe extern "C" fn reallocate(heap: *mut c_void, memory: *mut c_void, size: sys::size_t) -> *mut c_void {
-    unsafe {
+    out_of_engine(|| unsafe {
         if memory.is_null() {
             return allocate(heap, size);
         }
@@ -227,12 +232,12 @@ unsafe extern "C" fn reallocate(heap: *mut c_void, memory: *mut c_void, size: sy
             heap.link(old, old_size);
         }
         heap.link(new.cast(), size)
-    }
+    })
 }
 
 unsafe extern "C" fn free(heap: *mut c_void, memory: *mut c_void) {
     if !memory.is_null() {
-        unsafe { libc::free((*heap.cast::<Heap>()).unlink(memory).cast()) };
+        out_of_engine(|| unsafe { libc::free((*heap.cast::<Heap>()).unlink(memory).cast()) });
     }
 }
 

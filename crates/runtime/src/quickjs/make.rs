@@ -313,6 +313,9 @@ impl Vm {
 
     /// `frozen` must be this `Vm`'s, and not yet released.
     pub fn release(&self, frozen: Frozen) {
+        if self.is_wrecked() {
+            return;
+        }
         let root = sys::JS_MKPTR(sys::JS_TAG_OBJECT, frozen.root.as_ptr());
         unsafe {
             layout::show(self.context, Ref::new(root));

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicPtr, AtomicU64, compiler_fence};
 use std::time::Duration;
 use std::{io, mem, ptr};
 
+use super::escape;
 use super::layout::Alarm;
 
 const SIGNAL: libc::c_int = libc::SIGVTALRM;
@@ -18,8 +19,8 @@ const SIGNAL: libc::c_int = libc::SIGVTALRM;
 const PERIOD: Duration = Duration::from_millis(2);
 /// A longer gap between signals is a paused virtual machine, and no fault of the function's.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(20);
-/// How far beyond a call's whole allowance one built-in may run before the process gives up.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// A run that is over its limit is left by force if it has not polled for this long.
+const PATIENCE: Duration = Duration::from_millis(100);
 
 /// Shared with the signal handler, on one thread. Times are in nanoseconds.
 struct Meter {
@@ -29,7 +30,7 @@ struct Meter {
     burned: AtomicU64,
     first_sample: AtomicU64,
     burned_at_poll: AtomicU64,
-    stuck_after: AtomicU64,
+    allowance: AtomicU64,
 }
 
 struct Timer(libc::timer_t);
@@ -57,7 +58,8 @@ impl Timer {
         unsafe {
             let mut action: libc::sigaction = mem::zeroed();
             action.sa_sigaction = sample as extern "C" fn(libc::c_int) as usize;
-            action.sa_flags = libc::SA_RESTART;
+            // The signal is not blocked in its handler, which may never return to unblock it.
+            action.sa_flags = libc::SA_RESTART | libc::SA_NODEFER;
             check(libc::sigaction(SIGNAL, &raw const action, ptr::null_mut()))?;
 
             let mut event: libc::sigevent = mem::zeroed();
@@ -94,23 +96,13 @@ extern "C" fn sample(_: libc::c_int) {
         if before == 0 {
             meter.first_sample.store(sample, Relaxed);
         }
-        if before - meter.burned_at_poll.load(Relaxed) > meter.stuck_after.load(Relaxed) {
-            give_up();
-        }
         // SAFETY: `Metering` clears the address before its context can go.
         unsafe { alarm.raise() };
+        let unheeded = before.saturating_sub(meter.burned_at_poll.load(Relaxed));
+        if before > meter.allowance.load(Relaxed) && unheeded > PATIENCE.as_nanos() as u64 {
+            escape::escape();
+        }
     });
-}
-
-/// A few built-ins, such as a search of one huge string for another, neither poll nor allocate.
-/// Nothing can stop one, but an executor may die at any time, and it serves only this app.
-fn give_up() -> ! {
-    const REASON: &str = "a function is stuck in a built-in that cannot be interrupted: exiting\n";
-    // SAFETY: both calls are safe in a signal handler.
-    unsafe {
-        libc::write(libc::STDERR_FILENO, REASON.as_ptr().cast(), REASON.len());
-        libc::_exit(1)
-    }
 }
 
 /// The CPU time of the run under way.
@@ -138,8 +130,7 @@ impl Metering {
         METER.with(|meter| {
             meter.burned.store(0, Relaxed);
             meter.burned_at_poll.store(0, Relaxed);
-            let stuck_after = allowance.saturating_add(PATIENCE).as_nanos();
-            meter.stuck_after.store(stuck_after.try_into().unwrap_or(u64::MAX), Relaxed);
+            meter.allowance.store(allowance.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
             compiler_fence(SeqCst);
             meter.alarm.store(alarm.address(), Relaxed);
         });

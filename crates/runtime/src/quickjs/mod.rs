@@ -7,6 +7,7 @@
 //! 2. What a [`Ref`] lends of an object's insides is let go of before any JavaScript runs.
 
 mod ask;
+mod escape;
 mod heap;
 mod layout;
 mod make;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use rquickjs_sys as sys;
 
 pub use ask::Promise;
+use escape::{in_engine, out_of_engine};
 use heap::Heap;
 pub use layout::{Characters, Fields, Mould};
 pub use make::{ErrorKind, Frozen, Resolvers};
@@ -118,6 +120,7 @@ impl Vm {
 
     /// Lets `work` run JavaScript, adding what it uses to `used`. Once that passes `limit`, or this
     /// run passes `slice`, no more JavaScript runs and no `catch` or `finally` can stop that.
+    /// There is no result if the run had to be left by force, which wrecks the `Vm`.
     pub fn run<T>(
         &self,
         embedder: &(dyn Embedder + 'static),
@@ -125,7 +128,8 @@ impl Vm {
         limit: Usage,
         slice: Option<Duration>,
         work: impl FnOnce() -> T,
-    ) -> (T, Option<Breach>) {
+    ) -> (Option<T>, Option<Breach>) {
+        assert!(!self.is_wrecked());
         let shared = &*self.shared;
         // SAFETY: the runtime is alive.
         unsafe {
@@ -136,17 +140,32 @@ impl Vm {
         shared.cpu.set(limit.cpu.saturating_sub(used.cpu));
         shared.slice.set(slice);
         shared.heap.open_account(used.memory, limit.memory);
-        let metering = meter::Metering::begin(shared.heap.alarm(), limit.cpu);
+        let allowance = shared.cpu.get().min(slice.unwrap_or(Duration::MAX));
+        let metering = meter::Metering::begin(shared.heap.alarm(), allowance);
 
-        let result = work();
+        let result = escape::escapably(work);
 
         used.cpu += metering.end();
-        if shared.breach.get().is_none() && shared.heap.is_exhausted() {
+        if result.is_none() {
+            // SAFETY: this sets one field. Values are no longer freed once it is null.
+            unsafe { sys::JS_SetContextOpaque(self.context, ptr::null_mut()) };
+            shared.breach.set(Some(match () {
+                () if shared.heap.has_refused() => Breach::Memory,
+                () if used.cpu > limit.cpu => Breach::Cpu,
+                () => Breach::Slice,
+            }));
+        } else if shared.breach.get().is_none() && shared.heap.is_exhausted() {
             shared.breach.set(Some(Breach::Memory));
         }
         used.memory = shared.heap.close_account();
         shared.embedder.set(None);
         (result, shared.breach.take())
+    }
+
+    /// A wrecked `Vm` cannot run. It and its values can only be dropped.
+    pub fn is_wrecked(&self) -> bool {
+        // SAFETY: the context's memory is still there.
+        unsafe { sys::JS_GetContextOpaque(self.context) }.is_null()
     }
 
     /// Whether the run has broken a limit and is unwinding.
@@ -189,7 +208,7 @@ impl Vm {
         let (mut context, mut first) = (ptr::null_mut(), None);
         loop {
             // SAFETY: the runtime is alive.
-            match unsafe { sys::JS_ExecutePendingJob(self.runtime, &raw mut context) } {
+            match in_engine(|| unsafe { sys::JS_ExecutePendingJob(self.runtime, &raw mut context) }) {
                 0 => return first,
                 1 => {}
                 _ => first = first.or(Some(self.catch(Thrown))),
@@ -211,7 +230,7 @@ impl Vm {
     /// Links a module and runs its top level. Returns a promise.
     pub fn evaluate(&self, module: &Js) -> Attempt<Js> {
         // SAFETY: the call takes over the reference that it is given.
-        self.own(unsafe { sys::JS_EvalFunction(self.context, module.clone().into_raw()) })
+        self.own(in_engine(|| unsafe { sys::JS_EvalFunction(self.context, module.clone().into_raw()) }))
     }
 
     pub fn exports(&self, module: &Js) -> Attempt<Js> {
@@ -241,14 +260,16 @@ impl Vm {
 unsafe extern "C" fn poll(context: *mut sys::JSContext, shared: *mut c_void) -> c_int {
     // SAFETY: `Vm::new` registered this address.
     let shared = unsafe { &*shared.cast::<Shared>() };
+    let exhausted = shared.breach.get().is_none() && out_of_engine(|| shared.heap.is_exhausted());
     let burned = meter::read();
     let breach = shared.breach.get().or_else(|| match () {
-        () if shared.heap.is_exhausted() => Some(Breach::Memory),
+        () if exhausted => Some(Breach::Memory),
         () if burned.estimate > shared.cpu.get() => Some(Breach::Cpu),
         () if shared.slice.get().is_some_and(|slice| burned.at_least > slice) => Some(Breach::Slice),
         () => None,
     });
     if breach.is_some() {
+        escape::disarm();
         shared.breach.set(breach);
         // The interruption is an error object, and is uncatchable only if there is room to make it.
         shared.heap.spare_a_little();
@@ -277,11 +298,9 @@ unsafe extern "C" fn call_native(
     number: c_int,
 ) -> sys::JSValue {
     // SAFETY: QuickJS keeps `this` and the arguments alive until this returns.
-    unsafe {
-        let result =
-            embedder(context).native(number as u16, Ref::new(this), Ref::slice(arguments, count as _));
-        result.map_or(sys::JS_EXCEPTION, Js::into_raw)
-    }
+    let (embedder, this, arguments) =
+        unsafe { (embedder(context), Ref::new(this), Ref::slice(arguments, count as _)) };
+    out_of_engine(|| embedder.native(number as u16, this, arguments)).map_or(sys::JS_EXCEPTION, Js::into_raw)
 }
 
 /// The bundler has resolved every import, so a name means the same in every module.
@@ -302,7 +321,7 @@ unsafe extern "C" fn load_module(
 ) -> *mut sys::JSModuleDef {
     // SAFETY: `name` ends in NUL, and the context holds on to every module that is compiled in it.
     unsafe {
-        let module = embedder(context).module(&CStr::from_ptr(name).to_string_lossy());
+        let module = out_of_engine(|| embedder(context).module(&CStr::from_ptr(name).to_string_lossy()));
         module.map_or(ptr::null_mut(), |module| module.as_module())
     }
 }

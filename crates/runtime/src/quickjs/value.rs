@@ -188,6 +188,8 @@ impl Drop for Js {
             unsafe {
                 match &mut *layout::references(self.payload) {
                     count @ 2.. => *count -= 1,
+                    // The engine is wrecked.
+                    _ if sys::JS_GetContextOpaque(self.context()).is_null() => {}
                     _ => sys::JS_FreeValue(self.context(), self.get().raw()),
                 }
             }
