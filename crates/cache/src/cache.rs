@@ -21,6 +21,9 @@ pub struct Limits {
     /// How many changes an entry may take with no read between. Each is far cheaper than a miss,
     /// but a key that is no longer read would take them for ever.
     pub unread_changes: u8,
+    /// Whether an entry takes none until it has been read. Much of what a shared cache is filled
+    /// with is only ever wanted by the one who missed it.
+    pub probation: bool,
 }
 
 /// The fills under way for one tag, and the changes that have come meanwhile.
@@ -160,7 +163,8 @@ impl<M: Memo> Cache<M> {
             return self.dropped.push(tag);
         }
         entry.weight = weight as u32;
-        entry.usage.set(Usage { read_at: self.advances, ..Usage::default() });
+        let changes_since_read = if self.limits.probation { u8::MAX } else { 0 };
+        entry.usage.set(Usage { read_at: self.advances, changes_since_read, spare: false });
         self.bytes += weight;
         self.evict();
         self.entries.get_or_insert_with(tag, || entry);

@@ -50,7 +50,7 @@ proptest! {
     #[test]
     fn a_hit_is_the_value_at_its_snapshot(events in events(), bytes in 1000..4000usize, unread_changes in 0..4u8) {
         let (mut cache, mut frontier, mut asked) = (Cache::<()>::new(0), 100, Vec::new());
-        cache.limits = Limits { bytes, unread_changes };
+        cache.limits = Limits { bytes, unread_changes, probation: false };
         cache.reset(Time(frontier));
         for event in events {
             match event {
@@ -87,7 +87,7 @@ proptest! {
 #[test]
 fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
     let (mut cache, key) = (Cache::<()>::new(0), key(1));
-    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8 };
+    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8, probation: false };
     cache.reset(Time(10));
     cache.expect(&key);
     cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));

@@ -115,8 +115,11 @@ impl Subscription {
         let new: Vec<_> = directory.relays.iter().filter(|relay| !self.relays.contains(relay)).collect();
         self.relays.extend(new);
         self.settings = directory.settings.clone();
-        cache.limits =
-            Limits { bytes: self.settings.cache_bytes as usize, unread_changes: self.settings.push_limit };
+        cache.limits = Limits {
+            bytes: self.settings.cache_bytes as usize,
+            unread_changes: self.settings.push_limit,
+            probation: false,
+        };
         self.directory = Some(directory);
     }
 

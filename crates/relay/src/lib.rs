@@ -12,6 +12,7 @@
 mod reads;
 mod recent;
 mod relay;
+mod source;
 mod stores;
 mod watchers;
 

@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use cache::{Cache, Limits};
 use causal::{Time, rules};
-use follow::{Follower, Identity, Uplink};
-use lattice::{Span, Tag};
+use follow::{Identity, Uplink};
+use lattice::Tag;
 use wire::map::{Map, Role};
 use wire::message::control::Report;
 use wire::message::read::{Read, Unable, Want};
@@ -11,19 +11,18 @@ use wire::message::watch::{Directory, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::reads::{Pending, Reader, Reads, Site, Slot};
-use crate::recent::{Recent, changes};
+use crate::recent::changes;
+use crate::source::Source;
 use crate::watchers::Watchers;
 
 const MAX_READS: usize = 1 << 16;
 /// With fewer executors than this, a cache in the relay would only repeat theirs.
-const WORTH_SHARING: usize = 4;
+const WORTH_SHARING: usize = 3;
 
 pub struct Relay {
     uplink: Uplink,
-    follower: Follower,
+    source: Source,
     directory: Arc<Directory>,
-    /// `None` until every ledger has been heard from.
-    recent: Option<Recent>,
     watchers: Watchers,
     reads: Reads,
     /// What one executor has missed, for the others.
@@ -38,9 +37,8 @@ impl Relay {
     pub fn new(identity: Identity, seed: u64) -> Relay {
         Relay {
             uplink: Uplink::new(identity, Role::Relay),
-            follower: Follower::new(None, vec![Span::ALL]),
+            source: Source::resting(None),
             directory: Arc::default(),
-            recent: None,
             watchers: Watchers::new(seed),
             reads: Reads::default(),
             shared: Cache::new(seed),
@@ -53,7 +51,7 @@ impl Relay {
     fn learn_map(&mut self, io: &mut dyn Io) {
         let Some(map) = self.uplink.map() else { return };
         let (bytes, unread_changes) = (map.settings.relay_cache_bytes as usize, map.settings.push_limit);
-        self.shared.limits = Limits { bytes, unread_changes };
+        self.shared.limits = Limits { bytes, unread_changes, probation: true };
         let directory = directory(map);
         if directory != *self.directory {
             self.directory = Arc::new(directory);
@@ -64,13 +62,18 @@ impl Relay {
     }
 
     fn subscribe(&mut self, peer: Peer, after: Option<Time>, tags: Vec<Tag>, io: &mut dyn Io) {
-        let Some(recent) = &self.recent else { return io.send(peer, Watch::NotReady.into()) };
-        let frontier = recent.frontier();
+        if let Some(start) = self.source.wake(after.is_some(), self.uplink.pulse().trim) {
+            self.shared.reset(start);
+        }
+        let Some((frontier, recent)) = self.source.frontier.zip(self.source.recent.as_ref()) else {
+            return io.send(peer, Watch::NotReady.into());
+        };
         io.send(peer, Watch::Directory(self.directory.clone()).into());
         let Some((after, gap)) = after.and_then(|after| Some((after, recent.after(after)?))) else {
             self.watchers.add(peer, frontier);
             return io.send(peer, Watch::Subscribed { after: frontier }.into());
         };
+        let frontier = recent.frontier();
         self.watchers.add(peer, frontier.max(after));
         self.watchers.watch(peer, tags.into_iter());
         // Rule 11: the executor's entries become valid past `after` only with the gap replayed.
@@ -106,7 +109,7 @@ impl Relay {
         if let Some(after) = reader.shared_after {
             for (want, slot) in wants.iter().zip(&slots) {
                 let fresh = slot.result.as_ref().ok().filter(|_| slot.asked != 0);
-                self.shared.fill(&want.key, fresh.map(|fill| (fill.clone(), after.max(self.start()))));
+                self.shared.fill(&want.key, fresh.map(|fill| (fill.clone(), after.max(self.source.start()))));
             }
         }
         let results = slots.into_iter().map(|slot| slot.result).collect();
@@ -116,29 +119,32 @@ impl Relay {
         );
     }
 
-    /// The time after which this relay has seen every record.
-    fn start(&self) -> Time {
-        self.recent.as_ref().map_or(Time::MAX, Recent::start)
-    }
-
-    fn follow(&mut self, io: &mut dyn Io) {
+    /// Passes on what the ledgers have closed. Returns when executors must next hear something.
+    fn follow(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
-        let sign_of_life = now + self.directory.settings.tick * 2;
-        if let Some(advance) = self.follower.advance() {
-            let wanted = |tag| self.watchers.any(tag) || self.shared.watches(tag);
-            let changes = changes(advance.records.iter(), wanted);
-            self.watchers.publish(advance.frontier, &changes, io);
-            self.shared.advance(advance.frontier, &changes);
-            self.shared.take_dropped();
-            self.recent.get_or_insert_with(|| Recent::new(advance.after)).push(advance);
-            self.next_sign_of_life = sign_of_life;
-        } else if now >= self.next_sign_of_life {
-            self.watchers.publish(self.shared.frontier(), &[], io);
-            self.next_sign_of_life = sign_of_life;
-        }
-        if self.follower.trimmed() {
+        if self.source.follower.trimmed() {
             self.start_over(io);
+        } else if self.source.rest_unless(self.watchers.peers().len() > 0, now) {
+            self.shared.reset(Time::ZERO);
         }
+        let advance = self.source.follower.advance();
+        self.source.frontier = self.source.frontier.max(advance.as_ref().map(|advance| advance.frontier));
+        let Some(recent) = &mut self.source.recent else { return Moment::NEVER };
+        match advance {
+            Some(advance) => {
+                let wanted = |tag| self.watchers.any(tag) || self.shared.watches(tag);
+                let changes = changes(advance.records.iter(), wanted);
+                self.watchers.publish(advance.frontier, &changes, io);
+                io.flush();
+                self.shared.advance(advance.frontier, &changes);
+                self.shared.take_dropped();
+                recent.push(advance);
+            }
+            None if now >= self.next_sign_of_life => self.watchers.publish(recent.frontier(), &[], io),
+            None => return self.next_sign_of_life,
+        }
+        self.next_sign_of_life = now + self.directory.settings.tick * 2;
+        self.next_sign_of_life
     }
 
     /// After a gap in the records nothing that was watched can be vouched for.
@@ -148,7 +154,7 @@ impl Relay {
             self.watchers.remove(peer);
         }
         self.shared.reset(Time::ZERO);
-        (self.follower, self.recent) = (Follower::new(None, vec![Span::ALL]), None);
+        self.source = Source::resting(None);
     }
 }
 
@@ -163,7 +169,7 @@ impl Machine for Relay {
                     self.reads.got(id, results, Site { map, node: self.uplink.node() }, io);
                 }
             }
-            Message::Publish(message) => self.follower.receive(message, io),
+            Message::Publish(message) => self.source.follower.receive(message, io),
             Message::Control(message) => {
                 let changed = self.uplink.receive(from, message, io);
                 if changed {
@@ -176,7 +182,7 @@ impl Machine for Relay {
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.watchers.remove(peer);
-        self.follower.lost(peer, io);
+        self.source.follower.lost(peer, io);
         if let Some(map) = self.uplink.map() {
             self.reads.lost(peer, Site { map, node: self.uplink.node() }, io);
         }
@@ -189,8 +195,7 @@ impl Machine for Relay {
             for pending in std::mem::take(&mut self.reads.finished) {
                 self.answer(pending, io);
             }
-            self.follow(io);
-            next = next.min(self.follower.poll(&map, io)).min(self.next_sign_of_life);
+            next = next.min(self.follow(io)).min(self.source.follower.poll(&map, io));
         }
         next.min(self.uplink.poll(io, || {
             let gauges = [
@@ -199,8 +204,8 @@ impl Machine for Relay {
                 ("cache_bytes", self.shared.bytes() as f64),
                 ("keys_read_total", self.wants_asked as f64),
                 ("keys_shared_total", self.wants_shared as f64),
-                ("frontier_ms", self.shared.frontier().as_millis() as f64),
-                ("slowest_ledger", self.follower.slowest().unwrap_or(0).into()),
+                ("frontier_ms", self.source.frontier.unwrap_or_default().as_millis() as f64),
+                ("slowest_ledger", self.source.follower.slowest().unwrap_or(0).into()),
             ];
             Report {
                 gauges: gauges.map(|(name, reading)| (name.into(), reading)).into(),
