@@ -15,6 +15,9 @@ mod workload;
 
 use std::time::Duration;
 
+/// The function runtime needs 2 MB, beneath the simulator's own frames.
+const STACK_BYTES: usize = 16 << 20;
+
 /// What a run that kept every promise went through.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Summary {
@@ -41,8 +44,12 @@ impl Failure {
 }
 
 /// Runs one seed. With `trace` it prints every message and fault, which changes nothing else.
+/// It has a thread of its own, so that nothing is left over from the seed before.
 pub fn run(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    std::panic::catch_unwind(|| simulation::Simulation::new(seed, trace).run()).unwrap_or_else(|panic| {
+    let simulate = move || simulation::Simulation::new(seed, trace).run();
+    let thread =
+        std::thread::Builder::new().name(format!("seed {seed}")).stack_size(STACK_BYTES).spawn(simulate);
+    thread.expect("a thread starts").join().unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Failure::new("no panic", text.unwrap_or_default()))

@@ -10,8 +10,6 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use hence_sim::{Failure, Summary};
 
-/// The function runtime needs 2 MB, beneath the simulator's own frames.
-const STACK_BYTES: usize = 16 << 20;
 const PROGRESS_EVERY: Duration = Duration::from_secs(30);
 /// One seed in this many is run twice, and must do the same both times.
 const REPLAY_EVERY: u64 = 50;
@@ -60,10 +58,7 @@ fn main() -> ExitCode {
                     .take_while(|&seed| seed < seeds.end)
                     .try_for_each(|seed| sender.send((seed, run(seed, trace))))
             };
-            thread::Builder::new()
-                .stack_size(STACK_BYTES)
-                .spawn_scoped(scope, work)
-                .expect("a thread starts");
+            scope.spawn(work);
         }
         drop(sender);
         for (seed, result) in results {

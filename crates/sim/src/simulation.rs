@@ -1,8 +1,11 @@
 //! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Signer, Time};
+use wire::Machine;
+use wire::message::admin::Status;
 use world::Random;
 
 use crate::cluster::{Cluster, Notice, SECRET};
@@ -79,8 +82,7 @@ impl Simulation {
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
-        self.cluster.start_auditor();
-        self.await_until(self.now() + TO_REPAIR, Self::is_verified)?;
+        self.await_until(self.now() + TO_REPAIR, Self::verify)?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
@@ -117,10 +119,38 @@ impl Simulation {
         self.cluster.inspect_replicas(&self.plan.habits.mix.keys(), snapshot)
     }
 
-    fn is_verified(&mut self) -> Result<(), String> {
-        let findings = self.cluster.auditors_findings().ok_or("the ledgers' auditor has not finished")?;
-        self.cluster.history.borrow_mut().complaints.extend(findings);
-        Ok(())
+    /// Does what `hence verify` does, which compares receipts and stored rows as well as values. A
+    /// copy that is on the move is reason to try again. Copies that differ are not.
+    fn verify(&mut self) -> Result<(), String> {
+        let (frontier, map) = (self.audit()?, Arc::new(self.cluster.map()));
+        let status = Status { map: map.clone(), roles: Vec::new(), executors: Vec::new(), frontier };
+        let stores = self.consult(store::Verify::new(status), store::Verify::outcome)?;
+        let ledgers = self.consult(ledger::Auditor::new(map.clone()), ledger::Auditor::outcome)?;
+        let differences = stores.problems.iter().filter(|problem| problem.contains("differ")).cloned();
+        self.cluster.history.borrow_mut().complaints.extend(differences.chain(ledgers));
+        if stores.ranges == map.ranges.len() {
+            Ok(())
+        } else {
+            Err(format!("verify finds {:?}", stores.problems))
+        }
+    }
+
+    /// Runs one of the operator's tools to its end.
+    fn consult<M: Machine + 'static, T>(
+        &mut self,
+        tool: M,
+        outcome: fn(&M) -> Option<T>,
+    ) -> Result<T, String> {
+        let (host, deadline) = (self.cluster.world.add_host("verify"), self.now() + TO_REPAIR);
+        self.cluster.world.start(host, host.address(1), tool);
+        while self.now() < deadline {
+            self.pass(LOOK_EVERY / 5);
+            if let Some(outcome) = self.cluster.world.inspect(host.address(1)).and_then(outcome) {
+                self.cluster.world.kill(host);
+                return Ok(outcome);
+            }
+        }
+        Err("verify does not finish".into())
     }
 
     /// Lets time pass until `condition` holds.

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{Stamp, View, rules};
 use lattice::{Op, Origin, Record};
@@ -14,6 +15,9 @@ use wire::message::replicate::{Entry, Receipt};
 
 use crate::context::Context;
 use crate::replica::Replica;
+
+/// Just after an outage, cluster time may have been set by heartbeats that were this long on the way.
+const STALEST_CLOCK: Duration = Duration::from_secs(30);
 
 pub enum Ruling {
     Accept,
@@ -59,7 +63,10 @@ impl Docket {
                     return Ok(Ruling::Now(Verdict::KeyExpired));
                 }
                 // Forgetting its receipt would make keys look expired that are not.
-                Some(_) if issued > cx.time() + life / 2 => return Ok(Ruling::Now(Verdict::KeyFromFuture)),
+                Some(_) if issued > cx.time() + life / 2 => {
+                    let sure = issued > cx.time() + STALEST_CLOCK;
+                    return Ok(Ruling::Now(if sure { Verdict::KeyFromFuture } else { Verdict::NotNow }));
+                }
                 Some(_) => {}
             }
         }

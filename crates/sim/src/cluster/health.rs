@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use causal::Time;
 use lattice::{Json, Key, Place, Selector, Span, Text, Value};
-use ledger::Auditor;
 use serde_json::json;
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Detail, Heartbeat};
@@ -77,19 +76,6 @@ impl Cluster {
         let excuses =
             mailbox.heartbeats.values().filter(alive).filter(|beat| !beat.report.waiting_for.is_empty());
         excuses.map(|beat| format!("{:?} {}: {:?}", beat.role, beat.node, beat.report.waiting_for)).collect()
-    }
-
-    /// Runs the ledgers' half of `hence verify`, which compares their copies of records and receipts.
-    pub fn start_auditor(&mut self) {
-        let host = self.world.add_host("auditor");
-        self.auditor = Some(host.address(1));
-        self.world.start(host, host.address(1), Auditor::new(self.map().into()));
-    }
-
-    pub fn auditors_findings(&mut self) -> Option<Vec<String>> {
-        let findings = self.world.drive(self.auditor?, |auditor: &mut Auditor, _| auditor.outcome())??;
-        self.world.kill(self.world.host_of(self.auditor.take()?));
-        Some(findings)
     }
 
     /// Asks every replica for the whole of each key. It fails unless all of them answer.

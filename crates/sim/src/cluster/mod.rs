@@ -72,10 +72,9 @@ pub struct Cluster {
     registry: registry::Memory,
     executors: Executors,
     mailbox: Rc<RefCell<Mailbox>>,
-    /// These three are outside the cluster, and no fault touches them.
+    /// These two are outside the cluster, and no fault touches them.
     operator: Address,
     inspector: Address,
-    auditor: Option<Address>,
     deploys: u32,
     last_pid: u32,
 }
@@ -111,7 +110,6 @@ impl Cluster {
             mailbox,
             operator,
             inspector,
-            auditor: None,
             deploys: 0,
             last_pid: 0,
         };

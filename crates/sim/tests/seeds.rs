@@ -1,0 +1,13 @@
+//! A few seeds, so that `cargo test` notices a broken protocol. `scripts/simulate` runs thousands.
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    for seed in 0..8 {
+        assert!(hence_sim::run(seed, false).unwrap().answers > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
+}
