@@ -72,10 +72,13 @@ impl Engine {
     /// As `console.log` prints it.
     pub fn show(&self, values: &[Ref]) -> String {
         let mut line = String::new();
-        for (index, value) in values.iter().enumerate().take_while(|_| !self.vm.is_stopping()) {
-            line = shorten(format!("{line}{}{}", if index == 0 { "" } else { " " }, self.report(*value)));
+        for value in values {
+            if line.len() <= LONGEST_TEXT {
+                line += &format!("{} ", self.report(*value));
+            }
         }
-        line
+        line.pop();
+        shorten(line)
     }
 
     fn show_data(&self, value: Ref) -> Attempt<String> {

@@ -221,6 +221,9 @@ fn ids_time_chance_and_logs_come_from_the_host() {
 fn there_is_no_way_out() {
     let names = "['process', 'require', 'fetch', 'setTimeout', 'os', 'std', 'performance', 'print']";
     assert_eq!(evaluate(&format!("return {names}.filter((name) => name in globalThis)")), "[]");
+    let hooks = "let ran = false; Error.prepareStackTrace = () => (ran = true);
+                 Error.stackTraceLimit = { valueOf: () => (ran = true) }; new Error().stack; return ran";
+    assert_eq!(evaluate(hooks), "false");
     assert!(evaluate("await import('os')").contains("there is no module named os"));
     assert!(evaluate("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)").starts_with("threw"));
 }

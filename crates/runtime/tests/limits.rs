@@ -57,6 +57,7 @@ fn nothing_outlasts_the_cpu_limit() {
         "const text = 'a'.repeat(1 << 22); for (;;) text.indexOf('b');",
         "return { toJSON() { for (;;); } }",
         "throw Object.defineProperty(new Error(), 'message', { get() { for (;;); } })",
+        "const large = Array(1e5).fill(1); for (;;) console.log(...Array(6e4).fill(large));",
         "for (;;) console.log({ get a() { for (;;); } })",
     ] {
         let limits = Limits { memory_bytes: 1 << 30, ..little_cpu() };
@@ -121,6 +122,7 @@ fn nothing_outgrows_the_memory_limit() {
         "const grow = async (all) => { await 0; return grow([all, {}]) }; await grow();",
         "const all = []; for (let i = 0; ; i++) { all.push(new Uint8Array(1 << 20)); await counters.get(ctx, `${i}`) }",
         "for (let i = 0; ; i++) counters.get(ctx, `${i}`);",
+        "registers.put(ctx, 'b', { a: [[1], { b: 'é' }] }); await registers.getMany(ctx, Array(3e5).fill('b'))",
         "for (;;) ctx.call(bystander, 'x'.repeat(1 << 20));",
         "let value = new Date(); for (let i = 0; i < 60; i++) value = [value, value]; return value",
     ] {

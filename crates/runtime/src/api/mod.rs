@@ -96,8 +96,10 @@ impl Engine {
         }
         vm.install(global.get(), "console", console)?;
         self.install(built_in("Math")?.get(), "random", Native::Random)?;
-        // It would run the app's code whenever an error is made, in the middle of any native.
-        vm.delete(built_in("Error")?.get(), "prepareStackTrace")?;
+        // These would run the app's code whenever an error is made, in the middle of any native.
+        for hook in ["prepareStackTrace", "stackTraceLimit"] {
+            vm.delete(built_in("Error")?.get(), hook)?;
+        }
 
         let promise = built_in("Promise")?;
         let all = vm.property(promise.get(), "all")?;

@@ -169,7 +169,7 @@ impl Vm {
     }
 
     /// Whether the run has broken a limit and is unwinding.
-    pub fn is_stopping(&self) -> bool {
+    fn is_stopping(&self) -> bool {
         self.shared.breach.get().is_some()
     }
 
