@@ -205,7 +205,7 @@ impl<M: Memo> Cache<M> {
             return false;
         }
         usage.changes_since_read += 1;
-        if self.advances.wrapping_sub(usage.read_at) <= HOT_ADVANCES {
+        if rules::holds(rules::CAUSALITY) && self.advances.wrapping_sub(usage.read_at) <= HOT_ADVANCES {
             self.retired.keep(tag, &change.key, &entry.value, entry.since, change.first);
         }
         if !entry.apply(change) {

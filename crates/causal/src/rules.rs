@@ -4,6 +4,10 @@
 //! a build made with `RUSTFLAGS="--cfg break_rules"` reads `HENCE_BROKEN_RULE`, and `HENCE_BROKEN_AT`,
 //! which as `file:line` narrows that to one of the places where the rule is kept.
 
+/// Not one rule but causality as a whole, to measure what it costs. Without it there are no tokens,
+/// leases or barriers, and a read takes whatever a cache or a store has (as without rule 10).
+pub const CAUSALITY: u8 = 0;
+
 #[cfg(not(break_rules))]
 #[inline(always)]
 pub const fn holds(_rule: u8) -> bool {
@@ -22,6 +26,6 @@ pub fn holds(rule: u8) -> bool {
         Some((file.into(), line.parse().ok()?))
     });
     let here = std::panic::Location::caller();
-    *BROKEN != Some(rule)
+    *BROKEN != Some(rule) && (*BROKEN, rule) != (Some(CAUSALITY), 10)
         || ONLY_AT.as_ref().is_some_and(|(file, line)| *line != here.line() || file != here.file())
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Time, rules};
 use compact_str::format_compact;
 use follow::{Identity, Uplink};
 use lattice::Text;
@@ -157,7 +157,7 @@ impl Gateway {
         let mut finished = std::mem::take(&mut self.router.finished);
         for (ticket, job, result) in finished.drain(..) {
             match result {
-                Ok(answer @ Answer { barrier: Some(time), .. }) => {
+                Ok(answer @ Answer { barrier: Some(time), .. }) if rules::holds(rules::CAUSALITY) => {
                     self.barriers.push(Held { ticket, job, answer, time })
                 }
                 result => self.answer(ticket, job, result, now, io),
@@ -204,7 +204,9 @@ impl Gateway {
         let signer = &self.directory.as_ref().expect("the call was checked against it").signer;
         let response = result.map(|answer| {
             let mut token = String::with_capacity(64);
-            signer.sign(&answer.token, &mut token);
+            if rules::holds(rules::CAUSALITY) {
+                signer.sign(&answer.token, &mut token);
+            }
             Served { outcome: answer.outcome, token, stats: answer.stats }
         });
         self.respond(ticket, response, took);

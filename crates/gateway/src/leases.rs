@@ -85,7 +85,7 @@ impl Leases {
 
     /// The floor for a request that starts now, if one may.
     pub fn floor(&self, now: Moment) -> Option<Time> {
-        (now < self.until).then_some(self.floor)
+        (now < self.until || !causal::rules::holds(causal::rules::CAUSALITY)).then_some(self.floor)
     }
 
     /// No gateway will start a request below this.
@@ -95,6 +95,9 @@ impl Leases {
 
     /// Renews if that is due, and returns when it next is.
     pub fn poll(&mut self, holder: u64, barrier_waits: bool, io: &mut dyn Io) -> Moment {
+        if !causal::rules::holds(causal::rules::CAUSALITY) {
+            return Moment::NEVER;
+        }
         let (now, period) = (io.now(), if barrier_waits { RENEWAL_WHILE_WAITING } else { RENEWAL });
         match self.asked {
             Some(asked) if now < asked + period => return asked + period,
