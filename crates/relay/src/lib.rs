@@ -9,7 +9,6 @@
 //! A relay holds nothing that matters. Its executors move to another, which replays the gap from its
 //! own recent records, and they keep their caches.
 
-mod direct;
 mod reads;
 mod recent;
 mod relay;
@@ -17,5 +16,4 @@ mod source;
 mod stores;
 mod watchers;
 
-pub use direct::Direct;
 pub use relay::Relay;

@@ -69,9 +69,6 @@ impl Relay {
             return io.send(peer, Watch::NotReady.into());
         };
         io.send(peer, Watch::Directory(self.directory.clone()).into());
-        if let Some(map) = self.uplink.map() {
-            io.send(peer, Watch::Map(self.uplink.node(), map.clone()).into());
-        }
         let Some((after, gap)) = after.and_then(|after| Some((after, recent.after(after)?))) else {
             self.watchers.add(peer, frontier);
             return io.send(peer, Watch::Subscribed { after: frontier }.into());
@@ -165,10 +162,6 @@ impl Machine for Relay {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Watch(Watch::Read { id, snapshot, wants }) => self.read(from, id, snapshot, wants, io),
-            Message::Watch(Watch::Add { id, tags }) => {
-                let after = self.watchers.watch(from, tags.into_iter());
-                io.send(from, Watch::Added { id, after }.into());
-            }
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
             Message::Watch(Watch::Subscribe { after, tags }) => self.subscribe(from, after, tags, io),
             Message::Read(Read::Got { id, results }) => {

@@ -56,9 +56,6 @@ impl Executor {
         let config = executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(Some(SLICE)) };
         let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
         tell_agent("ready");
-        if std::env::var_os("HENCE_DIRECT_MISSES").is_some() {
-            return Ok(driver.run(&mut relay::Direct::new(machine))?);
-        }
         Ok(driver.run(&mut machine)?)
     }
 

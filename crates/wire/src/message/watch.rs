@@ -33,16 +33,6 @@ pub enum Watch {
         changes: Vec<Arc<Change>>,
     },
     Forget(Vec<Tag>),
-    /// For an executor that reads from the stores itself.
-    Map(crate::map::NodeId, Arc<crate::map::Map>),
-    Add {
-        id: u64,
-        tags: Vec<Tag>,
-    },
-    Added {
-        id: u64,
-        after: Option<Time>,
-    },
 
     Read {
         id: u64,
