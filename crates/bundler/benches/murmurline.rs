@@ -68,11 +68,8 @@ fn main() {
         (0..users).map(|user| json!({ "user": format!("u{user}"), "post": ids[user * 2] }).to_string());
     let arguments: Vec<_> = arguments.collect();
     let mut next = 0;
-    for (function, without_memos) in
-        [("timeline", false), ("timeline", true), ("thread", false), ("react", false)]
-    {
-        app.host.without_memos = without_memos;
-        report(&format!("{function}{}", if without_memos { ", without memos" } else { "" }), CALLS, || {
+    for function in ["timeline", "thread", "react"] {
+        report(function, CALLS, || {
             next = (next + 7919) % users;
             assert!(matches!(app.run(function, &arguments[next]), Outcome::Returned(_)));
         });
@@ -96,5 +93,19 @@ fn main() {
             format!("timeline, {batch} after a sleep"),
             spent / (CALLS * batch)
         );
+    }
+    large_value();
+}
+
+fn large_value() {
+    let mut app = App::new(
+        "const row = (id) => ({ id, name: 'x'.repeat(60), tags: ['a', 'b'], score: id / 8 });
+         export const put = mutation((ctx) => registers.put(ctx, 'a', Array.from({ length: 375 }, (_, id) => row(id))));
+         export const get = query(async (ctx) => (await registers.get(ctx, 'a'))[7]);",
+    );
+    app.run("put", "{}");
+    for (name, without_memos) in [("42 KB value", false), ("42 KB value, without memo", true)] {
+        app.host.without_memos = without_memos;
+        report(name, 50, || drop(app.run("get", "{}")));
     }
 }
