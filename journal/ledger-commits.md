@@ -1,11 +1,11 @@
 # What a commit costs, and how seldom to make one
 
 **Problem.** In the first profile of the whole cluster at 16,000 requests/s, ledgers took 30 µs of CPU a request,
-though only 12% of requests write. `perf` put about half of that in `fdatasync` and most of the rest in waking
-threads. A commit is three syncs and four messages whatever it holds, and came to about 450 µs.
+though only 12% of requests write. Most of that is the kernel's, syncing and waking threads (72% of the
+benchmark's samples, even after the changes below). A commit is three syncs and four messages whatever it holds, and came to about 450 µs.
 
 All figures are from `cargo bench -p hence-ledger --bench commits` (one ledger, 200 B writes, CPU of all three
-members) on a shared 32-core virtual machine with a load average of 55 to 280. Counts of syncs are exact. CPU is
+members) on a shared 32-core virtual machine with a load average of 55 to 283. Counts of syncs are exact. CPU is
 rough, and latencies are rougher.
 
 ## Pacing
@@ -51,6 +51,6 @@ records from a backup. Run side by side, three times: 88.6, 78.1, 83.7 µs a wri
 | overwrite, `O_DIRECT`, `fdatasync` | 114 | 433 |
 | overwrite, `O_DIRECT` and `O_DSYNC` | 111 | 436 |
 
-**Wrong guess.** An earlier measurement, on a quiet host, had given 215 µs for appending against 32 µs for overwriting,
+**Wrong guess.** An earlier measurement had given 215 µs for appending against 32 µs for overwriting,
 and that is why segments are prepared and reused. With pauses between commits on a busy host, most of the gain was
 not there. `O_DIRECT` gains too little to be worth its alignment rules.

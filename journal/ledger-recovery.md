@@ -25,7 +25,9 @@ three *nodes*, of which at least one must have its disk. That is wrong only if a
 three old disks would fool the stricter rule too. It lets a cluster come up unaided after losing power and two disks.
 
 **Receipts are in time-ordered tables that are never merged.** An embedded store would have put a second engine
-outside the simulator, and made copying and expiry harder. A table costs about two bytes of memory a receipt. A fresh
+outside the simulator, and made copying and expiry harder. A table costs about two bytes of memory a receipt (at
+30,000 writes/s the benchmark grew by 19 and 21 MB in successive half minutes, for three members, and 14 MB of that is
+its own list of latencies; the disks grew by 48 bytes a receipt each). A fresh
 UUIDv7 key is newer than every table, and reads none; any other key probes each table's filter.
 
 **Receipts age by the monotonic clock.** By cluster time, a majority of wall clocks jumping an hour would drop them

@@ -11,6 +11,8 @@ use wire::Table;
 use super::{Chore, Disk};
 
 const OPEN_FILES: usize = 64;
+/// A commit may have to wait for whatever a chore has written and not synced.
+const SYNC_EVERY: u64 = 512 << 10;
 
 /// A real folder, with a thread for its chores.
 pub struct FolderDisk {
@@ -130,6 +132,9 @@ fn perform(folder: &Path, chore: Chore) -> io::Result<()> {
             let zeros = [0; 4096];
             for offset in (file.metadata()?.len()..length).step_by(zeros.len()) {
                 file.write_all_at(&zeros, offset)?;
+                if offset.is_multiple_of(SYNC_EVERY) {
+                    file.sync_data()?;
+                }
             }
             file.sync_data()?;
         }

@@ -47,10 +47,11 @@ impl Segments {
         {
             self.active = Some(Active { name, length: 0, capacity });
         }
+        // The first is not prepared, and nor is any other yet: during a failover disks are busy enough.
         let active = self.active.get_or_insert_with(|| Active {
             name: cx.files.new_name(cx.ledger, Kind::Log),
             length: 0,
-            capacity: 0,
+            capacity: capacity / 4,
         });
 
         self.buffer.clear();
