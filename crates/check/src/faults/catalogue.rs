@@ -67,6 +67,7 @@ pub const KINDS: &[Kind] = &[
     fault("kill all controllers", |nemesis| kill(nemesis, 5, Controller)).may_stop_service(),
     fault("kill all of etcd", |nemesis| kill(nemesis, 5, Etcd)),
     fault("freeze all of etcd", |nemesis| freeze(nemesis, 5, Etcd)),
+    fault("freeze etcd as a node returns", freeze_etcd_during_repair),
     fault("kill storage while etcd is down", kill_storage_without_etcd).may_stop_service(),
     fault("kill a zone", |nemesis| signal_zone(nemesis, Signal::KILL)).short(),
     fault("freeze a zone", |nemesis| signal_zone(nemesis, Signal::STOP)),

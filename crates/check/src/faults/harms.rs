@@ -1,6 +1,7 @@
 //! How each fault is brought about. A function does its harm and returns; healing is the same for all.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -57,6 +58,26 @@ pub fn restart_in_turn(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.pause(0.0..0.5);
         nemesis.cluster.start_the_dead()?;
         nemesis.pause(0.0..0.5);
+    }
+    Ok(())
+}
+
+/// Whatever moves back onto the node must not stop service by needing the registry halfway.
+pub fn freeze_etcd_during_repair(nemesis: &mut Nemesis) -> Result<()> {
+    kill(nemesis, 1, Storage)?;
+    nemesis.cluster.start_the_dead()?;
+    nemesis.pause(1.0..1.5);
+    let etcd = nemesis.all(|node| node.role == Etcd);
+    // Blinking looks for the moment at which a freeze holds someone up, and then stays frozen.
+    for _ in 0..12 {
+        nemesis.signal(&etcd, Signal::STOP);
+        nemesis.pause(0.4..0.5);
+        if nemesis.clients.longest_wait() > Duration::from_millis(250) {
+            nemesis.hold();
+            break;
+        }
+        nemesis.signal(&etcd, Signal::CONT);
+        nemesis.pause(0.02..0.1);
     }
     Ok(())
 }
