@@ -12,9 +12,6 @@ use crate::trace::Trace;
 use crate::{Executor, claim};
 
 const MAX_JOBS: usize = 4096;
-/// With more steps than this to run, a new request does better at its gateway, which can send it
-/// elsewhere or refuse it. Calls are still taken: their requests have been paid for.
-const MAX_READY: usize = 128;
 /// A job that cannot start in this long may have better luck on another executor.
 const GIVE_UP: Duration = Duration::from_secs(1);
 /// A wall clock this close to cluster time is believed.
@@ -25,11 +22,19 @@ impl Executor {
     pub(crate) fn accept(&mut self, mut job: Box<Job>, ours: bool, io: &mut dyn Io) {
         job.trace = job.scope.traced.then(|| Trace::new(self.remote.address, job.since));
         let id = self.work.new_id();
-        let swamped = job.is_request() && self.work.ready.len() > MAX_READY;
+        let is_request = job.is_request();
+        let swamped = is_request && self.load.is_swamped(self.work.ready.len());
+        let crowded = is_request
+            && self.load.is_slow(&job.root.function)
+            && self.load.slow_lane_is_full(self.remote.in_slow_lane(job.since));
         self.work.jobs.insert(id, job);
         if !ours || swamped || self.draining || self.work.jobs.len() > MAX_JOBS {
             return self.refuse(id, Refusal::Busy, io);
         }
+        if crowded {
+            return self.refuse(id, Refusal::Crowded, io);
+        }
+        self.load.arrivals += 1;
         self.waiting.push(id);
     }
 

@@ -8,6 +8,7 @@ use wire::message::watch::Watch;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::job::{Job, JobId, Stage, Work};
+use crate::load::Load;
 use crate::misses::Misses;
 use crate::programs::Programs;
 use crate::references::References;
@@ -44,6 +45,7 @@ pub struct Executor {
     pub(crate) references: References,
     pub(crate) misses: Misses,
     pub(crate) remote: Remote,
+    pub(crate) load: Load,
     /// Jobs in `Stage::Waiting`, oldest first.
     pub(crate) waiting: Vec<JobId>,
     pub(crate) draining: bool,
@@ -58,6 +60,7 @@ impl Executor {
             subscription: Subscription::new(config.relays),
             references: References::default(),
             misses: Misses::default(),
+            load: Load::default(),
             remote: Remote::new(config.address, config.slow_lane),
             app: config.app,
             waiting: Vec::new(),
@@ -172,6 +175,7 @@ impl Machine for Executor {
             self.references.drop_through(self.work.cache.frontier());
             self.next_patrol = io.now() + PATROL;
         }
+        self.load.arrivals = 0;
         self.admit_waiting(io);
         self.run_ready(io);
         self.send_misses(io);

@@ -18,6 +18,7 @@ mod commit;
 mod executor;
 mod host;
 mod job;
+mod load;
 mod misses;
 mod overlay;
 mod programs;

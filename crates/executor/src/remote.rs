@@ -71,6 +71,12 @@ impl Remote {
         }
     }
 
+    /// How many calls are there, and the age of the oldest.
+    pub fn in_slow_lane(&self, now: Moment) -> (usize, Duration) {
+        let calls = self.sent.values().filter(|sent| Some(sent.to) == self.slow_lane);
+        calls.fold((0, Duration::ZERO), |(count, oldest), sent| (count + 1, oldest.max(now.since(sent.at))))
+    }
+
     pub fn has(&self, call: CallId) -> bool {
         self.sent.contains_key(&call)
     }

@@ -1,9 +1,11 @@
 //! Enters functions, and passes what they return up to their callers.
 
+use std::time::Duration;
+
 use lattice::Write;
 use runtime::Step;
 use wire::Io;
-use wire::message::invoke::{Answer, Invoke, Outcome, Returned};
+use wire::message::invoke::{Answer, Invoke, Outcome, Refusal, Returned};
 use wire::message::span::Activity;
 
 use crate::Executor;
@@ -11,11 +13,14 @@ use crate::host::{MAX_WRITE_BYTES, TOO_MANY_WRITES};
 use crate::job::{CallId, JobId, RootKind, Wake};
 use crate::overlay::OwnWrites;
 
-/// After this many steps the turn ends, so that answers leave and new messages are seen.
+/// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
 const STEPS_A_TURN: usize = 64;
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 
 impl Executor {
     pub(crate) fn run_ready(&mut self, io: &mut dyn Io) {
+        let began = io.now();
+        let mut last = began;
         for _ in 0..STEPS_A_TURN {
             let Some(wake) = self.work.ready.pop_front() else { return };
             let Some((id, step)) = self.step(wake, io) else { continue };
@@ -23,10 +28,16 @@ impl Executor {
                 Step::Waiting => {}
                 Step::Done(outcome) => {
                     let Some(call) = self.work.calls.get_mut(&id) else { continue };
+                    self.load.ran_quickly(&call.function);
                     let writes = std::mem::take(&mut call.writes).into_own();
                     self.finish_call(id, outcome, writes, io);
                 }
-                Step::OverSlice => return self.move_to_slow_lane(id, io),
+                Step::OverSlice => self.move_to_slow_lane(id, io),
+            }
+            let now = io.now();
+            self.load.stepped(now.since(std::mem::replace(&mut last, now)));
+            if now.since(began) > LONGEST_TURN {
+                return;
             }
         }
     }
@@ -56,10 +67,16 @@ impl Executor {
 
     fn move_to_slow_lane(&mut self, id: CallId, io: &mut dyn Io) {
         self.drop_callees(id);
-        if let Some(call) = self.work.calls.get_mut(&id) {
-            call.writes = OwnWrites::inheriting(call.writes.inherited().to_vec());
-            self.send_to_slow_lane(id, io);
+        let Some(call) = self.work.calls.get_mut(&id) else { return };
+        self.load.ran_slowly(&call.function);
+        let job = call.job;
+        let is_request =
+            call.caller.is_none() && self.work.jobs.get(&job).is_some_and(|job| job.is_request());
+        if is_request && self.load.slow_lane_is_full(self.remote.in_slow_lane(io.now())) {
+            return self.refuse(job, Refusal::Crowded, io);
         }
+        call.writes = OwnWrites::inheriting(call.writes.inherited().to_vec());
+        self.send_to_slow_lane(id, io);
     }
 
     /// A call is over, here or elsewhere. `writes` are its own and its callees'.

@@ -1,7 +1,7 @@
 //! One app's requests that no executor has room for, and when to refuse more.
 //!
 //! A refusal costs a client far more than a short wait, so a burst or a hiccup is only queued. A
-//! queue that has stood for a second and is not shrinking means that there is too much load. It is
+//! long queue that has stood for a second and is not shrinking means too much load. The queue is
 //! then kept short by refusing arrivals, which keeps executors busy with requests that are still
 //! wanted. Each app has its own, so none can crowd out another.
 
@@ -14,9 +14,11 @@ use crate::Ticket;
 
 /// A queue that clients with a fixed number of connections may keep up for as long as they like.
 const TOLERATED: usize = 512;
+const TOLERATED_WAIT: Duration = Duration::from_millis(1500);
 const STANDING: Duration = Duration::from_secs(1);
-/// However short the queue, nobody is served by joining one whose head has waited this long.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// Under overload, arrivals are refused while the head has waited this long.
+const OVERLOADED_WAIT: Duration = Duration::from_millis(50);
+const STALE: Duration = Duration::from_millis(500);
 const TREND: Duration = Duration::from_millis(200);
 
 /// Both for all of an app's requests at one gateway, whether queued or running.
@@ -33,29 +35,45 @@ pub struct Backlog {
     long_since: Option<Moment>,
     /// Its length a moment ago, and when that was.
     sample: (usize, Moment),
-    overloaded: bool,
+    /// Until then it counts as long, however short, since clients are giving up in it.
+    impatient_until: Moment,
+    overloaded_until: Moment,
 }
 
 impl Backlog {
     /// Counts a request in, unless it is to be refused.
     pub fn admit(&mut self, bytes: usize, now: Moment) -> bool {
-        let length = self.queue.len();
-        if length < TOLERATED {
+        let (length, wait) =
+            (self.queue.len(), self.queue.front().map_or(Duration::ZERO, |&(_, arrived)| now.since(arrived)));
+        let is_long =
+            length >= TOLERATED || wait >= TOLERATED_WAIT || (length > 0 && now < self.impatient_until);
+        if !is_long {
             self.long_since = None;
-            self.overloaded &= length > 0;
         } else if now.since(self.sample.1) >= TREND {
-            let standing = now.since(*self.long_since.get_or_insert(now)) >= STANDING;
-            self.overloaded |= standing && length >= self.sample.0;
+            if now.since(*self.long_since.get_or_insert(now)) >= STANDING && length >= self.sample.0 {
+                self.overloaded_until = now + STANDING;
+            }
             self.sample = (length, now);
         }
-        let refused = (self.overloaded && length >= TOLERATED)
-            || self.queue.front().is_some_and(|&(_, arrived)| now.since(arrived) > LONGEST_WAIT)
-            || self.requests >= MAX_REQUESTS
-            || self.bytes + bytes > MAX_BYTES;
+        let excess = now < self.overloaded_until && (length >= TOLERATED || wait >= OVERLOADED_WAIT);
+        if excess {
+            self.overloaded_until = now + STANDING;
+        }
+        let refused = excess || self.requests >= MAX_REQUESTS || self.bytes + bytes > MAX_BYTES;
         if !refused {
             (self.requests, self.bytes) = (self.requests + 1, self.bytes + bytes);
         }
         !refused
+    }
+
+    /// Whether a request is left over from before the overload was recognised, and should make way.
+    pub fn is_stale(&self, arrived: Moment, now: Moment) -> bool {
+        now < self.overloaded_until && now.since(arrived) > STALE
+    }
+
+    /// A client has given up on a request that was still queued.
+    pub fn outwaited(&mut self, now: Moment) {
+        self.impatient_until = now + STANDING / 2;
     }
 
     /// Counts a request out.

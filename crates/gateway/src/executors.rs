@@ -13,6 +13,8 @@ use wire::{Address, Io, Moment, Peer, Table};
 
 /// At this load an executor is sent no more, and requests wait here, where any executor can get them.
 const WINDOW: usize = 64;
+/// `Busy` halves an executor's window, down to this, and each answer widens it by one.
+const LEAST_WINDOW: usize = 1;
 /// How much more load an affinity puts up with, to stay where its data is cached.
 const LOYALTY: usize = 12;
 /// Counts as load on an executor that is slow to answer a ping, or has lately been unable to serve.
@@ -37,6 +39,8 @@ const PING: u64 = u64::MAX;
 struct Executor {
     /// Sent, and not known to have been taken up.
     unconfirmed: VecDeque<u64>,
+    /// How much narrower than `WINDOW` its window is.
+    narrowed: usize,
     /// Requests that count on its answer.
     owed: u32,
     silent_since: Moment,
@@ -133,11 +137,11 @@ impl Executors {
             executor.ping(address, now, io);
             return None;
         }
-        if load >= WINDOW / 2 && !executor.unconfirmed.contains(&PING) {
+        if load > 0 && 2 * load + executor.narrowed >= WINDOW && !executor.unconfirmed.contains(&PING) {
             executor.ping(address, now, io);
         }
         let doubted = unanswered >= DOUBT_AFTER || now < executor.doubted_until;
-        (load < WINDOW).then_some(load + if doubted { DOUBT } else { 0 })
+        (load + executor.narrowed < WINDOW).then_some(load + if doubted { DOUBT } else { 0 })
     }
 
     /// Whether it is slow to answer a ping.
@@ -166,10 +170,11 @@ impl Executors {
         (executor.silent_since, executor.pinged, executor.lost) = (now, None, false);
         let id = match word {
             Word::Answer(id) => {
-                executor.rest = Duration::ZERO;
+                (executor.rest, executor.narrowed) = (Duration::ZERO, executor.narrowed.saturating_sub(1));
                 id
             }
             Word::Busy(id) => {
+                executor.narrowed = WINDOW - ((WINDOW - executor.narrowed) / 2).max(LEAST_WINDOW);
                 executor.rest(now);
                 id
             }
@@ -189,6 +194,7 @@ impl Executors {
         let Some(executor) = self.0.get_mut(&address) else { return false };
         (executor.lost, executor.pinged, executor.silent_since) = (true, None, now);
         executor.unconfirmed.clear();
+        executor.narrowed = 0;
         executor.rest(now);
         executor.owed > 0
     }

@@ -23,6 +23,7 @@ use crate::{Problem, Ticket};
 const ATTEMPT_BITS: u32 = 8;
 /// A request may be what kills its executors, and must not go through the whole fleet.
 const MAX_LOSSES: u32 = 12;
+const CROWDED_ATTEMPTS: u32 = 3;
 /// A request that is still being turned away at this age may do better at another gateway.
 const PERSIST_FOR: Duration = Duration::from_secs(5);
 const GIVE_UP_IN_QUEUE: Duration = Duration::from_secs(15);
@@ -51,7 +52,7 @@ struct Pending {
     on: Option<Address>,
     sent: Moment,
     failed_on: Option<Address>,
-    attempts: u8,
+    attempts: u32,
     losses: u32,
     /// How long its executor may ignore a ping. It doubles with each move, in case the executors are
     /// only starved of CPU, and running everything twice is what keeps them so.
@@ -83,7 +84,7 @@ pub struct Router {
 
 impl Pending {
     fn id(&self, ticket: Ticket) -> u64 {
-        ticket << ATTEMPT_BITS | u64::from(self.attempts)
+        ticket << ATTEMPT_BITS | u64::from(self.attempts % (1 << ATTEMPT_BITS))
     }
 
     fn choose(
@@ -108,7 +109,7 @@ impl Pending {
         if let Some(before) = self.on.replace(to) {
             executors.release(before);
         }
-        (self.attempts, self.sent) = (self.attempts.wrapping_add(1), now);
+        (self.attempts, self.sent) = (self.attempts + 1, now);
         let (id, time_left) = (self.id(ticket), self.job.deadline.since(now));
         executors.sent(to, id, now);
         let request = Request { id, roster: roster.version, time_left, ..self.job.request.clone() };
@@ -195,6 +196,11 @@ impl Router {
             }
             Err(_) if !is_latest => return,
             Err(Refusal::Busy) => return self.try_again(ticket, Moment(0)),
+            // Queueing it here would hold up the app's quick calls behind it.
+            Err(Refusal::Crowded) if pending.attempts < CROWDED_ATTEMPTS => {
+                return self.try_again(ticket, Moment(0));
+            }
+            Err(Refusal::Crowded) => Err(Problem::Overloaded),
             Err(Refusal::Unavailable)
                 if now.since(pending.job.arrived) < PERSIST_FOR || pending.attempts == 1 =>
             {
@@ -277,20 +283,25 @@ impl Router {
             }
         }
         let mut next = if self.pending.is_empty() { Moment::NEVER } else { self.next_watch };
-        let mut abandoned = Vec::new();
+        let mut shed = Vec::new();
         for (name, app) in &mut self.apps {
             while let Some(ticket) = app.backlog.front() {
                 match self.pending.get_mut(&ticket) {
                     None => {}
                     Some(pending) if pending.abandoned && now.since(pending.job.arrived) > ABANDONED_WAIT => {
-                        abandoned.push(ticket);
+                        app.backlog.outwaited(now);
+                        shed.push(ticket);
                     }
                     Some(pending) => {
                         let Some(executor) = pending.choose(&app.roster, &mut self.executors, now, io) else {
                             next = next.min(now + TRY_QUEUE_EVERY);
                             break;
                         };
-                        pending.send(ticket, executor, &app.roster, &mut self.executors, now, io);
+                        if app.backlog.is_stale(pending.job.arrived, now) {
+                            shed.push(ticket);
+                        } else {
+                            pending.send(ticket, executor, &app.roster, &mut self.executors, now, io);
+                        }
                     }
                 }
                 app.backlog.pop();
@@ -299,7 +310,7 @@ impl Router {
                 report(demand, io);
             }
         }
-        abandoned.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
+        shed.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
         self.pausing.first().map_or(next, |&(at, _)| next.min(at))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hence_gateway::Call;
+use hence_gateway::{Call, Gateway};
 use wire::message::invoke::Refusal;
 
 use crate::rig::{MILLISECOND, Rig, call};
@@ -119,7 +119,7 @@ fn every_attempt_has_the_same_key() {
 
 #[test]
 fn refusals_go_to_another_executor_and_in_the_end_to_the_client() {
-    for refusal in [Refusal::Busy, Refusal::Unavailable] {
+    for (refusal, expected) in [(Refusal::Busy, 504), (Refusal::Crowded, 429), (Refusal::Unavailable, 503)] {
         let mut rig = Rig::new(2, COST);
         rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.refusal = Some(refusal));
         let served = rig.offer(2, 500);
@@ -129,7 +129,7 @@ fn refusals_go_to_another_executor_and_in_the_end_to_the_client() {
         rig.world.drive(rig.executors[1], |executor: &mut Executor, _| executor.refusal = Some(refusal));
         let failed = rig.send(call("echo", None));
         rig.run(30_200);
-        assert!(matches!(rig.calls[failed].status, Some(503 | 504)));
+        assert_eq!(rig.calls[failed].status, Some(expected));
     }
 }
 
@@ -153,6 +153,22 @@ fn overload_is_refused_at_once_and_spares_other_apps() {
     let after = rig.offer(5, 100);
     rig.run(10);
     assert!(rig.slowest(after) < 10 * MILLISECOND);
+}
+
+#[test]
+fn a_short_queue_that_clients_give_up_in_is_overload_too() {
+    let mut rig = Rig::new(1, 10 * MILLISECOND);
+    rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.room = 3);
+    for number in 0..3000usize {
+        rig.send(call("echo", None));
+        rig.run(3);
+        if let Some(old) = number.checked_sub(200) {
+            rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.abandon(old as u64));
+        }
+    }
+    let in_time =
+        rig.calls[1000..].iter().filter(|sent| sent.status == Some(200) && sent.took < 600 * MILLISECOND);
+    assert!(in_time.count() > 480, "of the 600 that it can run in six seconds");
 }
 
 #[test]

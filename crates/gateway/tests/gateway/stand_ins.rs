@@ -100,12 +100,18 @@ impl Machine for Controller {
 }
 
 /// Runs requests one after another, each taking `cost`.
-#[derive(Default)]
 pub struct Executor {
     pub cost: Duration,
+    pub room: usize,
     pub refusal: Option<Refusal>,
     pub seen: Vec<Request>,
     queue: VecDeque<(Moment, Peer, Request)>,
+}
+
+impl Default for Executor {
+    fn default() -> Executor {
+        Executor { cost: Duration::ZERO, room: 128, refusal: None, seen: Vec::new(), queue: VecDeque::new() }
+    }
 }
 
 impl Machine for Executor {
@@ -113,7 +119,9 @@ impl Machine for Executor {
         match message {
             Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
             Message::Invoke(Invoke::Request(request)) => {
-                if let Some(refusal) = self.refusal.or((self.queue.len() >= 128).then_some(Refusal::Busy)) {
+                if let Some(refusal) =
+                    self.refusal.or((self.queue.len() >= self.room).then_some(Refusal::Busy))
+                {
                     return io.send(from, Invoke::Reply { id: request.id, reply: Err(refusal) }.into());
                 }
                 self.seen.push(request.clone());

@@ -106,6 +106,8 @@ pub enum Refusal {
     KeyFromFuture,
     /// This executor has too much to do, or is leaving. Another may take the request.
     Busy,
+    /// This executor has too many slow calls to take another, though it has room for quick ones.
+    Crowded,
     /// This executor cannot reach what the request needs. Another may.
     Unavailable,
     TimedOut,
