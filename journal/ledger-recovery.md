@@ -48,6 +48,14 @@ Three changes followed (`b96e82b`):
 - Nothing is moved by choice for 15 s after a mistake.
 - A newcomer copies the history *before* a voluntary move, so the move leaves only a moment's writes to copy.
 
+Later it found a second failure. etcd was frozen with every node healthy, and all writes stopped for the whole
+16 s: both ledgers had sealed themselves for a voluntary move just after the freeze began. Letting the same three
+members resume is not safe, as a proposal that got no answer may still take effect. So a member now seals for a move,
+or for silence, only in the very turn in which a controller says that the registry has answered it. That adds one
+registry read to such a failover. **It narrows the window and does not close it**: a registry that stops between that
+read and the swap, or a connection between members that breaks while it is down, still stops that ledger's writes
+until it is back.
+
 ## Evidence
 
 `cargo test -p hence-ledger` has a scripted race for each of rules 1 to 7 and 9, and seeded runs of 50 faults each.

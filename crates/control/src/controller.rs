@@ -47,18 +47,18 @@ impl Controller {
         while let Some(response) = self.registry.next(io.now()) {
             match (response, &mut self.office) {
                 (Response::Read(Ok(None)), None) => {
-                    self.keeper.finish(Err(std::io::Error::other("it holds no cluster")), io.now());
+                    self.keeper.finish(Err(std::io::Error::other("it holds no cluster")), io);
                 }
                 (Response::Read(Ok(newer)), office) => {
                     office.iter_mut().for_each(|office| office.desk.read_succeeded());
-                    self.keeper.finish(Ok(true), io.now());
+                    self.keeper.finish(Ok(true), io);
                     newer.into_iter().for_each(|map| self.learn(REGISTRY, map, io));
                 }
-                (Response::Read(Err(error)), _) => self.keeper.finish(Err(error), io.now()),
+                (Response::Read(Err(error)), _) => self.keeper.finish(Err(error), io),
                 (Response::Swap(map, result), Some(office)) => {
                     let won = matches!(result, Ok(true));
                     office.desk.swap_ended(won.then_some(map.version));
-                    self.keeper.finish(result, io.now());
+                    self.keeper.finish(result, io);
                     if won {
                         office.announce(&map, io);
                         self.learn(REGISTRY, map, io);
@@ -128,6 +128,7 @@ impl Machine for Controller {
                         io.send(from, grant.into());
                     }
                 }
+                Control::Knock => drop(self.keeper.knocks.insert(from)),
                 Control::Demand(demand) => office.fleet.demand(&demand),
                 _ => {}
             },

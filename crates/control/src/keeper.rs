@@ -1,14 +1,15 @@
 //! A controller's dealings with the registry over the map: one read or one swap at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::LedgerId;
 use registry::{Registry, Request};
-use wire::Moment;
 use wire::map::{Epoch, Map, Role};
+use wire::message::control::Control;
+use wire::{Io, Moment, Peer};
 
 /// Controllers tell each other of new maps. Reading is for when they cannot.
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -34,6 +35,8 @@ pub struct Keeper {
     read_due: Moment,
     trouble: Option<String>,
     proposals: BTreeMap<LedgerId, Proposal>,
+    /// Who wants to know whether the registry answers the next request.
+    pub knocks: BTreeSet<Peer>,
 }
 
 impl Keeper {
@@ -83,7 +86,8 @@ impl Keeper {
 
     /// Reads if it is time to, or if a read is `wanted` and the registry is well. Says if it did.
     pub fn read(&mut self, newer_than: u64, wanted: bool, registry: &mut dyn Registry, now: Moment) -> bool {
-        let reads = !self.busy && (now >= self.read_due || (wanted && self.current));
+        let reads =
+            !self.busy && (now >= self.read_due || ((wanted || !self.knocks.is_empty()) && self.current));
         if reads {
             self.busy = true;
             registry.submit(Request::Read { newer_than }, now);
@@ -92,7 +96,11 @@ impl Keeper {
     }
 
     /// Takes the end of a read, or of a swap, which is `Ok(false)` if it lost.
-    pub fn finish(&mut self, result: io::Result<bool>, now: Moment) {
+    pub fn finish(&mut self, result: io::Result<bool>, io: &mut dyn Io) {
+        let now = io.now();
+        for peer in std::mem::take(&mut self.knocks).into_iter().filter(|_| result.is_ok()) {
+            io.send(peer, Control::RegistryAnswers.into());
+        }
         self.busy = false;
         self.current = matches!(result, Ok(true));
         self.has_read |= self.current;

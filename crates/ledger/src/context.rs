@@ -6,6 +6,7 @@ use wire::{Io, Moment, Peer};
 
 use crate::Tuning;
 use crate::clock::Clock;
+use crate::knock::Knock;
 use crate::patience::Patience;
 use crate::replica::Files;
 
@@ -17,6 +18,7 @@ pub struct Context<'a> {
     pub files: &'a mut Files,
     pub clock: &'a mut Clock,
     pub patience: &'a mut Patience,
+    pub knock: &'a mut Knock,
     pub uplink: &'a Uplink,
     pub map: &'a Map,
     pub tuning: &'a Tuning,
@@ -33,6 +35,10 @@ impl Context<'_> {
 
     pub fn hear(&mut self, time: Time) {
         self.clock.hear(self.io.now(), time);
+    }
+
+    pub fn registry_answers(&mut self) -> bool {
+        self.knock.registry_answers(self.uplink, self.io)
     }
 
     /// This node's own connection to another.

@@ -24,6 +24,7 @@ mod backup;
 mod clock;
 mod context;
 mod disk;
+mod knock;
 mod leader;
 mod node;
 mod patience;

@@ -7,7 +7,7 @@ use causal::LedgerId;
 use follow::{Identity, Uplink};
 use wire::map::{Member, Role};
 use wire::message::append::{Append, Verdict};
-use wire::message::control::{Detail, Report};
+use wire::message::control::{Control, Detail, Report};
 use wire::message::oversee::Oversee;
 use wire::message::publish::Publish;
 use wire::message::replicate::Replicate;
@@ -16,6 +16,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 use crate::audit::Digest;
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::knock::Knock;
 use crate::leader::Asker;
 use crate::patience::Patience;
 use crate::replica::{Files, Replica};
@@ -31,6 +32,7 @@ pub struct LedgerNode {
     tuning: Tuning,
     clock: Clock,
     patience: Patience,
+    knock: Knock,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
     state: State,
 }
@@ -53,6 +55,7 @@ impl LedgerNode {
             tuning,
             clock: Clock::default(),
             patience: Patience::default(),
+            knock: Knock::default(),
             digests: VecDeque::new(),
             state: State::AwaitingMap(Box::new(disk)),
         }
@@ -72,7 +75,13 @@ impl LedgerNode {
         act: impl FnOnce(&mut Seat, &mut Context) -> io::Result<T>,
     ) -> Option<T> {
         let LedgerNode {
-            uplink, tuning, clock, patience, state: State::Running { me, files, seats }, ..
+            uplink,
+            tuning,
+            clock,
+            patience,
+            knock,
+            state: State::Running { me, files, seats },
+            ..
         } = self
         else {
             return None;
@@ -80,7 +89,18 @@ impl LedgerNode {
         let seat = seats.get_mut(usize::from(ledger))?;
         let result = act(
             seat,
-            &mut Context { ledger, me: *me, io, files, clock, patience, uplink, map: uplink.map()?, tuning },
+            &mut Context {
+                ledger,
+                me: *me,
+                io,
+                files,
+                clock,
+                patience,
+                knock,
+                uplink,
+                map: uplink.map()?,
+                tuning,
+            },
         );
         result.map_err(|error| self.halt(error, io)).ok()
     }
@@ -101,9 +121,10 @@ impl LedgerNode {
         let mut seats = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let (uplink, tuning, clock, patience) =
-                (&self.uplink, &self.tuning, &mut self.clock, &mut self.patience);
-            let mut cx = Context { ledger, me, io, files: &mut files, clock, patience, uplink, map, tuning };
+            let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut patience, ref mut knock, .. } =
+                *self;
+            let mut cx =
+                Context { ledger, me, io, files: &mut files, clock, patience, knock, uplink, map, tuning };
             seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
         }
         self.state = State::Running { me, files: Box::new(files), seats };
@@ -196,6 +217,7 @@ impl LedgerNode {
 impl Machine for LedgerNode {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
+            Message::Control(Control::RegistryAnswers) => self.knock.answered = true,
             Message::Control(control) => {
                 let new_map = self.uplink.receive(from, control, io);
                 self.clock.hear_wall(io.now(), self.uplink.pulse().wall);
@@ -229,6 +251,7 @@ impl Machine for LedgerNode {
         }
         let mut next = Moment::NEVER;
         self.each_seat(io, |seat, cx| seat.poll(cx).map(|due| next = next.min(due)));
+        self.knock.answered = false;
         self.advance_digest(io);
         if !self.digests.is_empty() {
             next = io.now();

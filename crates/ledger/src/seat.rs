@@ -15,6 +15,7 @@ use wire::{Moment, Peer};
 
 use crate::backup::Backup;
 use crate::context::Context;
+use crate::knock;
 use crate::leader::{Leader, Turn};
 use crate::placement::Trio;
 use crate::recovery::Recovery;
@@ -31,7 +32,6 @@ pub struct Seat {
     /// The newest that this node knows the registry to have held. `None` while the disk is of a
     /// later one than any map so far.
     epoch: Option<Epoch>,
-
     duty: Duty,
     pub replica: Replica,
     refill: Refill,
@@ -307,6 +307,7 @@ impl Seat {
             },
             Duty::Backing(backup) => match backup.deadline(patience, cx) {
                 deadline if cx.now() < deadline => return Ok(deadline),
+                _ if !cx.registry_answers() => return Ok(cx.now() + knock::AGAIN),
                 _ => self.suspect_silence(self.leading_node(), cx),
             },
             _ => {}

@@ -18,12 +18,15 @@ use crate::placement::{self, Trio};
 /// Ledgers take turns of this length, or they would all rush to the same new node.
 const TURN: Duration = Duration::from_millis(250);
 const LOOK: Duration = Duration::from_millis(100);
+const DECISION_STANDS: Duration = Duration::from_millis(500);
 /// How long a node that failed as an apprentice is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Balancer {
     next_look: Moment,
     apprentice: Option<Apprentice>,
+    /// A move that waits only for the registry to answer, and until when.
+    decided: Option<(Trio, Moment)>,
     shunned: BTreeMap<NodeId, Moment>,
 }
 
@@ -38,7 +41,12 @@ struct Apprentice {
 
 impl Balancer {
     pub fn new(cx: &Context) -> Balancer {
-        Balancer { next_look: cx.now() + cx.tuning.calm, apprentice: None, shunned: BTreeMap::new() }
+        Balancer {
+            next_look: cx.now() + cx.tuning.calm,
+            apprentice: None,
+            decided: None,
+            shunned: BTreeMap::new(),
+        }
     }
 
     pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
@@ -55,11 +63,23 @@ impl Balancer {
         marks: Marks,
         cx: &mut Context,
     ) -> Option<Trio> {
-        let now = cx.now();
-        if now < self.next_look {
-            return None;
+        if cx.now() >= self.next_look {
+            self.next_look = cx.now() + LOOK;
+            let decided = self.look(epoch, health, marks, cx).map(|trio| (trio, cx.now() + DECISION_STANDS));
+            self.decided = decided.or(self.decided);
         }
-        self.next_look = now + LOOK;
+        let (trio, _) = self.decided.filter(|&(_, until)| cx.now() < until)?;
+        cx.registry_answers().then_some(trio)
+    }
+
+    fn look(
+        &mut self,
+        epoch: &Epoch,
+        health: &BTreeMap<NodeId, Health>,
+        marks: Marks,
+        cx: &mut Context,
+    ) -> Option<Trio> {
+        let now = cx.now();
         let syncs = health.iter().map(|(&node, health)| (node, health.sync));
         let slow = placement::slow(syncs.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);

@@ -40,6 +40,8 @@ const LONE_BATCHES: u32 = 3;
 const BEFORE_TICK: Duration = Duration::from_micros(500);
 /// The slowest that a working network and disk are taken to be.
 const BYTES_PER_MILLISECOND: u64 = 10_000;
+/// A round that took longer met a pause, and says nothing of the next.
+const SLOWEST_ROUND: Duration = Duration::from_secs(2);
 
 pub struct Leader {
     epoch: Epoch,
@@ -168,19 +170,22 @@ impl Leader {
         let time = cx.time();
         self.close(time, tick);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
+        if let Some(trio) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx) {
+            return Ok(Turn::Move(trio));
+        }
 
         if let Some(round) = &self.round {
-            if cx.now() >= self.deadline(round, patience) {
+            if cx.now() >= self.deadline(round, patience) && cx.registry_answers() {
                 return Ok(Turn::Suspect(round.awaited.clone()));
             }
-        } else if let Some(trio) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx) {
-            return Ok(Turn::Move(trio));
         } else if cx.now() >= self.next_commit(cx) {
             self.commit(replica, cx)?;
         }
 
-        let next =
-            self.round.as_ref().map_or_else(|| self.next_commit(cx), |round| self.deadline(round, patience));
+        let next = self.round.as_ref().map_or_else(
+            || self.next_commit(cx),
+            |round| self.deadline(round, patience).max(cx.now() + tick),
+        );
         // A tick that must wait for the batch in flight needs no turn of its own.
         let next_tick = on_tick(time, tick) + tick;
         let held_up =
@@ -283,7 +288,7 @@ impl Leader {
         let Marks { saved, reserved, mut horizon } = replica.marks();
         let settings = &cx.map.settings;
         // Where commits are slow, a reservation must still have some time left once it is saved.
-        let wanted = cx.time() + cx.tuning.reservation + 2 * self.rounds.slowest();
+        let wanted = cx.time() + cx.tuning.reservation + 2 * self.rounds.slowest().min(SLOWEST_ROUND);
         let stored = if rules::holds(9) { cx.uplink.pulse().trim - cx.tuning.trim_slack } else { saved };
         horizon.join(Horizon { trimmed: stored.min(saved), ..horizon });
         if replica.has_all_receipts() {

@@ -25,6 +25,7 @@ pub struct Registry {
     pub map: Map,
     /// Nothing is trimmed unless a test says that the stores have it.
     pub trim: Time,
+    pub down: bool,
     pub reports: BTreeMap<NodeId, Report>,
 }
 
@@ -36,7 +37,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, reports } = &mut *self.registry.borrow_mut();
+        let Registry { map, trim, down, reports } = &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 self.listeners.insert(from);
@@ -50,6 +51,8 @@ impl Machine for Controller {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());
                 }
             }
+            Message::Control(_) if *down => {}
+            Message::Control(Control::Knock) => io.send(from, Control::RegistryAnswers.into()),
             Message::Control(Control::Propose(Change::NextEpoch { ledger, epoch }))
                 if epoch.number > map.ledgers[usize::from(ledger)].number =>
             {
@@ -96,7 +99,8 @@ impl Cluster {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
         };
-        let registry = Rc::new(RefCell::new(Registry { map, trim: Time::ZERO, reports: BTreeMap::new() }));
+        let registry =
+            Rc::new(RefCell::new(Registry { map, trim: Time::ZERO, down: false, reports: BTreeMap::new() }));
         let machine =
             Controller { registry: registry.clone(), listeners: BTreeSet::new(), heard: BTreeMap::new() };
         world.start(controller, controller.address(1), machine);

@@ -217,6 +217,23 @@ fn a_member_that_only_stutters_is_soon_borne_with() {
 }
 
 #[test]
+fn with_the_registry_down_no_epoch_is_given_up_that_could_go_on() {
+    let mut script = Script::new(4, Tuning::default());
+    script.registry.borrow_mut().down = true;
+    script.edit(|map| map.nodes.get_mut(&0).expect("it is in the map").draining = true);
+    script.wait(seconds(5));
+    for node in script.members() {
+        let host = script.host(node);
+        script.world.pause(host);
+        script.wait(seconds(2));
+        script.world.resume(host);
+        script.write(node.into());
+    }
+    script.registry.borrow_mut().down = false;
+    script.await_next_epoch();
+}
+
+#[test]
 fn a_ledger_outlives_a_zone_and_returns_to_it() {
     let mut script = Script::new(6, Tuning::default());
     let zones = |script: &Script| script.members().map(|node| node % 3).into_iter().collect::<BTreeSet<_>>();

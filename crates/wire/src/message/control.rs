@@ -19,6 +19,9 @@ pub enum Control {
 
     /// Asks for a change. There is no reply but the next map; ask again until one settles it.
     Propose(Change),
+    /// Asks whether a change could be made just now. There is a reply only if the registry answers.
+    Knock,
+    RegistryAnswers,
 
     /// A gateway starts no request below `floor`, and asks for its lease to run from `asked`.
     /// `holder` is random, and new each time the gateway starts. `council` is [`Map::council`].

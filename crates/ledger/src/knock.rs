@@ -1,0 +1,31 @@
+//! Asking whether the registry is there, before giving up an epoch that could still go on.
+//!
+//! A seal cannot be taken back, as a proposal that got no answer may yet take effect. So with the
+//! registry down, a move or a false suspicion would stop a sound ledger until it returned.
+
+use std::time::Duration;
+
+use follow::Uplink;
+use wire::message::control::Control;
+use wire::{Io, Moment};
+
+/// How soon to look again if there is no answer.
+pub const AGAIN: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Knock {
+    /// Set only for the turn in which an answer comes: an older one proves nothing.
+    pub answered: bool,
+    next: Moment,
+}
+
+impl Knock {
+    /// If this is false, the question has been asked, and the answer will bring another turn.
+    pub fn registry_answers(&mut self, uplink: &Uplink, io: &mut dyn Io) -> bool {
+        if !self.answered && io.now() >= self.next {
+            uplink.broadcast(Control::Knock, io);
+            self.next = io.now() + AGAIN;
+        }
+        self.answered
+    }
+}
