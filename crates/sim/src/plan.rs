@@ -17,6 +17,8 @@ pub struct Plan {
     pub controllers: usize,
     /// Whether controllers run on the storage nodes' computers, and so fail with them.
     pub shared_computers: bool,
+    /// Whether relays are nodes of their own, and so can fall far behind while stores keep up.
+    pub separate_relays: bool,
     pub gateways: usize,
     pub ledgers: usize,
     pub settings: Settings,
@@ -25,6 +27,8 @@ pub struct Plan {
     /// The longest turn of a healthy machine.
     pub turn: Duration,
     pub habits: Habits,
+    /// Rounds, faults and pauses are this many times longer, so that the longest timeouts are reached.
+    pub slow_motion: u32,
     /// How long each round of faults lasts. The cluster must be whole again after each.
     pub rounds: Vec<Duration>,
 }
@@ -33,6 +37,7 @@ impl Plan {
     pub fn draw(random: &mut Random, trace: bool) -> Plan {
         let millis = Duration::from_millis;
         let request_limit = millis(random.pick(&[700, 1500, 4000]));
+        let slow_motion = if random.one_in(8) { 4 } else { 1 };
         let keys_expire = random.one_in(3);
         let settings = Settings {
             tick: millis(random.pick(&[10, 25, 50, 50, 80])),
@@ -62,8 +67,8 @@ impl Plan {
         let requests_a_second = random.pick(&[20, 50, 50, 120]);
         let habits = Habits {
             sessions,
-            pause: Duration::ZERO..millis(2000 * sessions as u64 / requests_a_second),
-            patience: millis(random.pick(&[20, 400]))..millis(1500),
+            pause: Duration::ZERO..millis(2000 * sessions as u64 / requests_a_second) * slow_motion,
+            patience: millis(random.pick(&[20, 400]))..millis(1500) * slow_motion,
             keys_expire,
             mix: Mix::draw(random),
         };
@@ -72,6 +77,7 @@ impl Plan {
             storage_nodes: random.pick(&[5, 6, 6, 7]),
             controllers: random.pick(&[3, 3, 5]),
             shared_computers: random.one_in(2),
+            separate_relays: random.one_in(3),
             gateways: random.pick(&[2, 2, 3]),
             ledgers: random.pick(&[1, 2, 2, 3, 4]),
             settings,
@@ -79,7 +85,8 @@ impl Plan {
             network,
             turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
             habits,
-            rounds: (0..rounds).map(|_| random.millis(2000..7000)).collect(),
+            slow_motion,
+            rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
         }
     }
 }

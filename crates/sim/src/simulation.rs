@@ -65,7 +65,7 @@ impl Simulation {
 
     fn round(&mut self, length: Duration) -> Result<(), Failure> {
         self.workload.start(self.now());
-        self.nemesis = Some(Nemesis::new(self.random.fork(), &self.cluster));
+        self.nemesis = Some(Nemesis::new(self.random.fork(), self.plan.slow_motion, &self.cluster));
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
         self.faults += nemesis.strikes;
@@ -74,7 +74,7 @@ impl Simulation {
         self.pass(AFTERMATH);
         self.workload.stop();
         if nemesis.may_need_operator() {
-            self.pass(OPERATOR_ARRIVES);
+            self.wait(OPERATOR_ARRIVES);
             self.cluster.recover_ledgers();
             healed = self.now();
         }
@@ -82,7 +82,7 @@ impl Simulation {
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
-        self.await_until(self.now() + TO_REPAIR, Self::verify)?;
+        self.await_until(healed + TO_REPAIR, Self::verify)?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
@@ -101,7 +101,7 @@ impl Simulation {
         let began = self.now();
         self.workload.audit(began, &mut self.cluster.history.borrow_mut());
         while self.is_answered().is_err() && self.now() < began + TO_CONVERGE {
-            self.pass(LOOK_EVERY / 5);
+            self.wait(LOOK_EVERY / 5);
         }
         let history = self.cluster.history.borrow();
         let read = history.audit().ok_or("an audit has no answer")?.token.snapshot();
@@ -120,19 +120,16 @@ impl Simulation {
     }
 
     /// Does what `hence verify` does, which compares receipts and stored rows as well as values. A
-    /// copy that is on the move is reason to try again. Copies that differ are not.
+    /// copy that is on the move, or found damaged, is reason to try again. Copies that differ are not.
     fn verify(&mut self) -> Result<(), String> {
         let (frontier, map) = (self.audit()?, Arc::new(self.cluster.map()));
         let status = Status { map: map.clone(), roles: Vec::new(), executors: Vec::new(), frontier };
         let stores = self.consult(store::Verify::new(status), store::Verify::outcome)?;
         let ledgers = self.consult(ledger::Auditor::new(map.clone()), ledger::Auditor::outcome)?;
-        let differences = stores.problems.iter().filter(|problem| problem.contains("differ")).cloned();
-        self.cluster.history.borrow_mut().complaints.extend(differences.chain(ledgers));
-        if stores.ranges == map.ranges.len() {
-            Ok(())
-        } else {
-            Err(format!("verify finds {:?}", stores.problems))
-        }
+        let differences = stores.problems.iter().chain(&ledgers).filter(|problem| problem.contains("differ"));
+        self.cluster.history.borrow_mut().complaints.extend(differences.cloned());
+        let whole = stores.ranges == map.ranges.len() && ledgers.is_empty();
+        if whole { Ok(()) } else { Err(format!("verify finds {:?} and {ledgers:?}", stores.problems)) }
     }
 
     /// Runs one of the operator's tools to its end.
@@ -144,7 +141,7 @@ impl Simulation {
         let (host, deadline) = (self.cluster.world.add_host("verify"), self.now() + TO_REPAIR);
         self.cluster.world.start(host, host.address(1), tool);
         while self.now() < deadline {
-            self.pass(LOOK_EVERY / 5);
+            self.wait(LOOK_EVERY / 5);
             if let Some(outcome) = self.cluster.world.inspect(host.address(1)).and_then(outcome) {
                 self.cluster.world.kill(host);
                 return Ok(outcome);
@@ -169,10 +166,17 @@ impl Simulation {
                     format!("at {:?} {why}; {:?}", self.now(), self.cluster.excuses()),
                 ));
             }
-            self.cluster.tend();
-            self.pass(LOOK_EVERY);
+            self.wait(LOOK_EVERY);
         }
         Ok(())
+    }
+
+    /// Lets time pass in a healed cluster.
+    fn wait(&mut self, span: Duration) {
+        for _ in 0..span.as_micros().div_ceil(LOOK_EVERY.as_micros()) {
+            self.cluster.tend();
+            self.pass(span.min(LOOK_EVERY));
+        }
     }
 
     fn pass(&mut self, span: Duration) {

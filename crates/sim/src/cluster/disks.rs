@@ -7,6 +7,7 @@ pub struct Disks {
     pub ledger: ledger::MemoryDisk,
     pub store: store::MemoryDisk,
     failing: Rc<Cell<bool>>,
+    damaged: Rc<Cell<bool>>,
 }
 
 #[derive(Clone)]
@@ -18,6 +19,7 @@ impl Disks {
         self.ledger.crash(draw);
         self.store.fail(false);
         self.failing.set(false);
+        self.damaged.set(false);
     }
 
     /// Until they are reopened, a write is torn and returns an error.
@@ -31,12 +33,18 @@ impl Disks {
         self.failing.get()
     }
 
+    /// They have returned errors, or been damaged, since their node started.
+    pub fn excuse_a_halt(&self) -> bool {
+        self.failing.get() || self.damaged.get()
+    }
+
     pub fn wipe(&self) {
         self.ledger.wipe();
         self.store.wipe();
     }
 
     pub fn corrupt(&self, draw: u64) {
+        self.damaged.set(true);
         self.ledger.corrupt(draw);
         if draw.is_multiple_of(3) {
             self.store.corrupt();

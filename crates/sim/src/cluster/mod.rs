@@ -272,10 +272,12 @@ impl Cluster {
         self.hosts_on(&self.computers()).into_iter().filter(|host| !these.contains(host)).collect()
     }
 
-    /// A node's only good reason to stop is a disk that returns errors.
+    /// A node's only good reason to stop is a bad disk.
     fn halted(&mut self, host: Host, reason: String) {
         match self.nodes.iter().position(|node| node.host == host) {
-            Some(node) if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) => self.kill(node),
+            Some(node) if self.nodes[node].disks.as_ref().is_some_and(Disks::excuse_a_halt) => {
+                self.kill(node)
+            }
             None if reason == executors::DRAINED => self.kill_executor(host),
             _ => {
                 let complaint =
@@ -302,14 +304,19 @@ impl Node {
 
 /// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
-    const STORAGE: &[Role] = &[Role::Relay, Role::Ledger, Role::Store];
     const CONTROL: &[Role] = &[Role::Controller, Role::Agent];
+    let (relays, storage): (_, &[Role]) = if plan.separate_relays {
+        (3, &[Role::Ledger, Role::Store])
+    } else {
+        (0, &[Role::Relay, Role::Ledger, Role::Store])
+    };
     let first_controller = if plan.shared_computers { 0 } else { 10 * ZONES };
     let groups = [
-        ("storage", STORAGE, 0, plan.storage_nodes),
+        ("storage", storage, 0, plan.storage_nodes),
         ("control", CONTROL, first_controller, plan.controllers),
+        ("relay", &[Role::Relay], 15 * ZONES, relays),
         ("gateway", &[Role::Gateway], 20 * ZONES, plan.gateways),
-        ("storage", STORAGE, plan.storage_nodes, 2),
+        ("storage", storage, plan.storage_nodes, 2),
         ("control", CONTROL, 30 * ZONES + 1, 1),
     ];
     let mut nodes = Vec::new();

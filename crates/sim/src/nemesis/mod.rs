@@ -22,7 +22,7 @@ type Fault = fn(&mut Nemesis, &mut Cluster) -> Option<()>;
 const DESTROY: &str = "destroy";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 30] = [
+const KINDS: [(&str, Fault); 31] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -36,6 +36,7 @@ const KINDS: [(&str, Fault); 30] = [
     ("wiped disk", Nemesis::wipe_disks),
     (OLD_DISK, Nemesis::roll_back_disks),
     ("corrupt disk", Nemesis::corrupt_disks),
+    ("disk rot", Nemesis::rot_disks),
     (DESTROY, Nemesis::destroy),
     ("clock jump", Nemesis::jump_clocks),
     ("partition", Nemesis::partition),
@@ -69,6 +70,7 @@ pub struct Nemesis {
     random: Random,
     kinds: Vec<(&'static str, Fault)>,
     mean_gap: Duration,
+    slow_motion: u32,
     /// Computers.
     victims: Vec<usize>,
     /// A ledger whose members have all restarted waits to hear from each, so if one of them is gone
@@ -83,7 +85,7 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(mut random: Random, cluster: &Cluster) -> Nemesis {
+    pub fn new(mut random: Random, slow_motion: u32, cluster: &Cluster) -> Nemesis {
         let mut kinds = KINDS.to_vec();
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[2, 3, 4, 6, 10, 15, KINDS.len()]));
@@ -92,7 +94,8 @@ impl Nemesis {
         cluster.world.note(format_args!("a round of {names:?}; the victims are computers {victims:?}"));
         let mut nemesis = Nemesis {
             spares_other_ledgers: names.contains(&DESTROY) && !random.one_in(4),
-            mean_gap: Duration::from_millis(random.pick(&[100, 300, 800])),
+            mean_gap: Duration::from_millis(random.pick(&[100, 300, 800])) * slow_motion,
+            slow_motion,
             random,
             kinds,
             victims,
@@ -179,7 +182,7 @@ impl Nemesis {
     /// Too short to be noticed, about long enough, or long enough for leases and history to run out.
     fn length(&mut self) -> Duration {
         let longest = self.random.pick(&[50, 600, 600, 2000, 5000]);
-        self.random.millis(1..longest)
+        self.random.millis(1..longest) * self.slow_motion
     }
 
     fn undo(&mut self, cluster: &Cluster, action: Action) -> Option<()> {

@@ -45,6 +45,7 @@ fn can_do_without(victims: &[usize], cluster: &Cluster) -> bool {
         BTreeSet::from_iter(left(Role::Store).iter().map(|&node| cluster.nodes[node].computer % ZONES));
     left(Role::Controller).len() > controllers_lost
         && !left(Role::Gateway).is_empty()
+        && !left(Role::Relay).is_empty()
         && left(Role::Store).len() >= 3
         && zones.len() >= 2
 }
@@ -62,6 +63,11 @@ impl Nemesis {
     pub(super) fn corrupt_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
         let (node, draw) = (self.victim(cluster)?, self.random.bits());
         self.tamper(node, cluster, |disks| disks.corrupt(draw))
+    }
+
+    /// The node is not restarted, so it finds out only when it next reads that part.
+    pub(super) fn rot_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        cluster.nodes[self.victim(cluster)?].disks.as_ref().map(|disks| disks.corrupt(self.random.bits()))
     }
 
     pub(super) fn roll_back_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
