@@ -98,13 +98,16 @@ fn social(rig: &mut Rig, random: &mut Random, users: usize) {
             rig.get(vec![want(feeds, user(random.below(users)), Selector::Newest(40))]);
         }
     });
-    rig.measure("20 x (a post and 2 counters)", 50_000, |rig| {
-        for _ in 0..50_000 {
+    let mut pages = |rig: &mut Rig, count| {
+        for _ in 0..count {
             let ids = Vec::from_iter((0..20).map(|_| post(random.below(users * 20))));
             let all = |family| ids.iter().map(move |id| want(family, id.clone(), Selector::Whole));
             rig.get([posts, reactions, replies].into_iter().flat_map(all).collect());
         }
-    });
+    };
+    rig.measure("20 x (a post and 2 counters)", 50_000, |rig| pages(rig, 50_000));
+    rig.evict();
+    rig.measure("the same, from the disk", 200, |rig| pages(rig, 200));
     rig.measure("a set of 100 members", 50_000, |rig| {
         for _ in 0..50_000 {
             rig.get(vec![want(

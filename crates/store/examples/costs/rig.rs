@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,6 +74,7 @@ impl Io for Wire {
 
 pub struct Rig {
     store: Store,
+    folder: PathBuf,
     wire: Wire,
     closed: Time,
     unfolded: Vec<(Time, usize)>,
@@ -95,8 +97,7 @@ impl Rig {
         let waiting = std::thread::current();
         let identity = Identity { node: 1, pid: 0, controllers: vec![at] };
         let store = Store::on_disk(identity, folder.into(), move || waiting.unpark());
-        let mut rig = Rig {
-            store,
+        let mut rig = Rig { store, folder: folder.into(),
             wire: Wire::default(),
             closed: Time::ZERO,
             unfolded: Vec::new(),
@@ -148,6 +149,15 @@ impl Rig {
         let mut compacting = 0.0;
         while std::mem::replace(&mut compacting, thread_times()[1]) != compacting {
             std::thread::sleep(Duration::from_secs(1));
+        }
+    }
+
+    /// Empties the kernel's cache of the store's files.
+    pub fn evict(&self) {
+        for table in fs::read_dir(self.folder.join("rows-1/tables")).unwrap() {
+            let file = fs::File::open(table.unwrap().path()).unwrap();
+            // SAFETY: the descriptor is open, and no memory is passed.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
         }
     }
 

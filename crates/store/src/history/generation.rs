@@ -66,6 +66,20 @@ impl Generation {
         Generation { rows, base, end: base, whole, weight: 0, records, changes, logs, recent }
     }
 
+    /// The generation that begins with the rows of a fold up to `base`.
+    pub fn successor(&self, rows: Arc<dyn Rows>, base: Time, whole: Spans) -> Generation {
+        // With nothing whole it counts no members. That takes a lookup each, and was done here.
+        let mut next = Generation::new(rows, base, Spans::default());
+        next.extend(self.records(base, Time::MAX).iter().cloned(), self.end);
+        next.whole = whole;
+        for log in next.logs.iter_mut().filter(|log| log.key.family.kind() == Kind::Set) {
+            if let Some(Log { changes, memo: Some(memo), .. }) = self.log(&log.key) {
+                log.memo = Some(Box::new(memo.growth_after(changes.len() - log.changes.len())));
+            }
+        }
+        next
+    }
+
     /// Those in `after < time <= through`.
     pub fn records(&self, after: Time, through: Time) -> &[Arc<Record>] {
         let count = |time| self.records.partition_point(|record| record.stamp().time() <= time);

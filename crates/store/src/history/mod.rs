@@ -64,8 +64,7 @@ impl History {
 
     /// Begins a generation on the rows of a fold up to `base`.
     pub fn succeed(&mut self, rows: Arc<dyn Rows>, base: Time, whole: Spans, now: Moment) {
-        let mut next = Generation::new(rows, base, whole);
-        next.extend(self.newest.records(base, Time::MAX).iter().cloned(), self.frontier());
+        let next = self.newest.successor(rows, base, whole);
         self.older.push_back((std::mem::replace(&mut self.newest, next), now));
     }
 

@@ -43,6 +43,12 @@ pub(super) struct Memo {
 
 impl Memo {
     pub const BYTES_AN_ELEMENT: usize = 100;
+
+    /// A set's memo, once its first changes have been folded.
+    pub fn growth_after(&self, folded: usize) -> Memo {
+        let grown = folded.checked_sub(1).and_then(|last| self.running.get(last)).unwrap_or(&0);
+        Memo { running: self.running.iter().skip(folded).map(|growth| growth - grown).collect(), ..Memo::default() }
+    }
 }
 
 /// One key's changes up to the snapshot, in order.
