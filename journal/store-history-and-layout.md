@@ -22,7 +22,13 @@ Hot keys keep a running figure for each change, made by the first read that need
 
 | | 1,000 members | 1,000,000 members |
 |---|---|---|
-@HOT@
+| add or remove (all threads) | 4.4 | 10.8 |
+| `has` (serving thread) | 7.6 | 9.9 |
+| `size` | 2.7 | 2.5 |
+| a page of 50 | 57.1 | 56.2 |
+
+A counter with 10,000 adds a second reads in 1.5 µs, and a quiet one in 1.1. `has` on the large set first came
+out at 38 µs: each new generation counted the newest members again, in one turn. It now inherits the count.
 
 ## Layout
 
@@ -45,7 +51,7 @@ are in f05d536; the settings above are in 967bb7b.
 
 ## A member's concurrent inserts
 
-The bloat scenario found a member that held 78 bytes of stamps, one for each concurrent insert. Keeping only
+The bloat scenario found a member that held 78 bytes, one for each concurrent insert. Keeping only
 the newest one or two looks enough and is not: if several sessions each add a member and remove it again, seeing
 their own insert by reference, it would stay in the set. So stamps collapse only once they are older than the
 history, and the ledger makes a remove with references and so old a snapshot run again (rule 8). The list of

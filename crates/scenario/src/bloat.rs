@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lattice::{Place, Span};
+use lattice::{Count, Place, Span};
 use serde_json::json;
 use wire::Message;
 use wire::map::Role;
@@ -22,6 +22,7 @@ use crate::{Options, show, spread};
 /// The register's JSON. A counter's count and a set's size are charged as if they were metadata.
 const PAYLOAD: usize = 200;
 const BOUND: usize = 32;
+const LONE_WRITES: usize = 1000;
 
 async fn touch(session: &mut Session, id: &str) -> Result<String> {
     let arguments = json!({ "id": id });
@@ -34,7 +35,7 @@ pub async fn run(options: &Options) -> Result<()> {
     let crowd = Crowd::new(&cluster)?;
     cluster.scale(1).await?;
     let mut lone = crowd.session();
-    for _ in 0..1000 {
+    for _ in 0..LONE_WRITES {
         touch(&mut lone, "alone").await?;
     }
 
@@ -76,7 +77,11 @@ pub async fn run(options: &Options) -> Result<()> {
     show("token characters", format!("median {median}, longest {longest}"));
     ensure!(median < 64 && longest <= 256, "tokens are too long");
 
-    let mut most = [0, 0];
+    // The crowd's count is a larger number, and may take more bytes for that reason alone.
+    let digits =
+        |count: usize| postcard::to_stdvec(&Count::from_number(count as f64)).map(|bytes| bytes.len());
+    let larger_count = digits(counted)?.saturating_sub(digits(LONE_WRITES)?);
+    let mut grew = false;
     for key in ["register", "counter", "set", "contested"] {
         let alone = metadata(&cluster, &format!("alone/{key}")).await?;
         let crowded = metadata(&cluster, &format!("crowd/{key}")).await?;
@@ -84,11 +89,10 @@ pub async fn run(options: &Options) -> Result<()> {
             &format!("bytes of metadata a value or element: {key}"),
             format!("{crowded} (one writer: {alone})"),
         );
-        most = [most[0].max(alone), most[1].max(crowded)];
+        grew |= crowded > BOUND || crowded > alone + if key == "counter" { larger_count } else { 0 };
     }
     show("the contested member at its peak, before folding", peak);
-    let [alone, crowded] = most;
-    ensure!(crowded <= BOUND && crowded <= alone, "metadata grew with the writers");
+    ensure!(!grew, "metadata grew with the writers");
     Ok(())
 }
 

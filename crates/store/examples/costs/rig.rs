@@ -97,7 +97,9 @@ impl Rig {
         let waiting = std::thread::current();
         let identity = Identity { node: 1, pid: 0, controllers: vec![at] };
         let store = Store::on_disk(identity, folder.into(), move || waiting.unpark());
-        let mut rig = Rig { store, folder: folder.into(),
+        let mut rig = Rig {
+            store,
+            folder: folder.into(),
             wire: Wire::default(),
             closed: Time::ZERO,
             unfolded: Vec::new(),

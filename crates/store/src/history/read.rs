@@ -47,7 +47,10 @@ impl Memo {
     /// A set's memo, once its first changes have been folded.
     pub fn growth_after(&self, folded: usize) -> Memo {
         let grown = folded.checked_sub(1).and_then(|last| self.running.get(last)).unwrap_or(&0);
-        Memo { running: self.running.iter().skip(folded).map(|growth| growth - grown).collect(), ..Memo::default() }
+        Memo {
+            running: self.running.iter().skip(folded).map(|growth| growth - grown).collect(),
+            ..Memo::default()
+        }
     }
 }
 
