@@ -81,14 +81,14 @@ impl<M: Memo> Cache<M> {
     #[inline]
     pub fn prefetch(&self, family: Family, ids: &[&str]) {
         let tags: SmallVec<[Tag; 32]> = ids.iter().map(|id| Tag::of(family, id)).collect();
-        tags.iter().for_each(|tag| self.entries.prefetch(*tag));
+        self.entries.prefetch(&tags);
         if family.kind() == Kind::Register {
-            for entry in tags.iter().filter_map(|tag| self.entries.get(*tag)) {
-                if let Value::Register(Some(json)) = &entry.value {
-                    lattice::prefetch::<str>(json);
-                }
-            }
+            self.prefetch_values(&tags);
         }
+    }
+
+    fn prefetch_values(&self, tags: &[Tag]) {
+        tags.iter().filter_map(|tag| self.entries.get(*tag)).for_each(|entry| entry.value.prefetch());
     }
 
     /// The key's value in `snapshot`, in the form that another cache can take.
@@ -177,17 +177,18 @@ impl<M: Memo> Cache<M> {
         }
         self.retired.begin_advance();
         self.advances = self.advances.wrapping_add(1);
-        for (index, change) in changes.iter().enumerate() {
-            if let Some(later) = changes.get(index + 4) {
-                self.entries.prefetch(later.key.tag());
-            }
-            let tag = change.key.tag();
-            if let Some(expected) = self.expected.get_mut(&tag) {
-                expected.changes.push(change.clone());
-            }
-            if !self.apply(tag, change) {
-                self.remove(tag);
-                self.dropped.push(tag);
+        for changes in changes.chunks(16) {
+            let tags: SmallVec<[Tag; 16]> = changes.iter().map(|change| change.key.tag()).collect();
+            self.entries.prefetch(&tags);
+            self.prefetch_values(&tags);
+            for (tag, change) in tags.into_iter().zip(changes) {
+                if let Some(expected) = self.expected.get_mut(&tag) {
+                    expected.changes.push(change.clone());
+                }
+                if !self.apply(tag, change) {
+                    self.remove(tag);
+                    self.dropped.push(tag);
+                }
             }
         }
         self.frontier = self.frontier.max(frontier);

@@ -41,7 +41,15 @@ pub(crate) struct Usage {
 impl<M: Memo> Entry<M> {
     pub fn new(key: &Key, value: Value, since: Time) -> Self {
         let id = SmallVec::from_slice(key.id.as_bytes());
-        Entry { family: key.family, id, value, since, memo: M::default(), weight: 0, usage: Cell::default() }
+        Entry {
+            family: key.family,
+            id,
+            value: value.compacted(),
+            since,
+            memo: M::default(),
+            weight: 0,
+            usage: Cell::default(),
+        }
     }
 
     #[inline]

@@ -45,11 +45,12 @@ impl<T> Shards<T> {
         self.tables[shard(hash)].find(hash, |held| held.0 == tag).map(|held| &held.1)
     }
 
-    /// Starts loading the entry that probably has this tag.
+    /// Starts loading the entries that probably have these tags.
     #[inline]
-    pub fn prefetch(&self, tag: Tag) {
-        let hash = scatter(self.seed, tag);
-        self.tables[shard(hash)].iter_hash(hash).take(1).for_each(lattice::prefetch);
+    pub fn prefetch(&self, tags: &[Tag]) {
+        for hash in tags.iter().map(|&tag| scatter(self.seed, tag)) {
+            self.tables[shard(hash)].iter_hash(hash).take(1).for_each(lattice::prefetch);
+        }
     }
 
     pub fn get_mut(&mut self, tag: Tag) -> Option<&mut T> {

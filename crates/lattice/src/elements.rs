@@ -124,6 +124,9 @@ impl<T> Elements<T> {
     }
 
     pub(crate) fn weight(&self, weigh: impl Fn(&T) -> usize) -> usize {
+        if self.size == Some(0) {
+            return 0;
+        }
         let held: usize = self.held.iter().map(|(name, element)| 64 + name.len() + weigh(element)).sum();
         let tree = if self.held.is_empty() { 0 } else { 512 };
         size_of::<Self>() + tree + held + self.known.as_ref().map_or(0, Vec::len) * size_of::<Stretch>()

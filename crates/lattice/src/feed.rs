@@ -1,41 +1,57 @@
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
 
-use crate::Json;
-
 /// A window that holds fewer entries than this grows as entries are appended.
-const SMALL: usize = 8;
+const SMALL: u32 = 8;
+/// JSON text never holds this.
+const SEPARATOR: char = '\0';
 
 /// A feed's size and a window on its newest entries. Entries need no stamps: they are appended in
 /// stamp order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// They lie end to end in one buffer. A cached feed is usually cold when it is read or appended to,
+/// and an allocation for each entry would be a wait for main memory for each.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Feed {
     size: u64,
     /// How many entries to hold, if the feed has that many.
     width: u32,
-    /// Newest first.
-    window: VecDeque<Json>,
+    /// How many are in the window, and how many older ones are still in the buffer.
+    held: u32,
+    stale: u32,
+    /// Oldest first, each after a separator.
+    entries: String,
 }
 
 impl Feed {
     /// A feed of `size` entries, of which `newest` are the newest `width`, or else all.
-    pub fn new(size: u64, width: u32, newest: Vec<Json>) -> Feed {
+    pub fn new(size: u64, width: u32, newest: &[impl std::ops::Deref<Target = str>]) -> Feed {
         debug_assert_eq!(newest.len() as u64, size.min(width.into()));
-        Feed { size, width, window: newest.into() }
+        let mut entries = String::with_capacity(newest.iter().map(|entry| 1 + entry.len()).sum());
+        for entry in newest.iter().rev() {
+            entries.push(SEPARATOR);
+            entries.push_str(entry);
+        }
+        Feed { size, width, held: newest.len() as u32, stale: 0, entries }
     }
 
     pub fn size(&self) -> u64 {
         self.size
     }
 
-    /// Newest first.
-    pub fn newest(&self, limit: u32) -> impl ExactSizeIterator<Item = &Json> + Clone {
-        self.window.iter().take(limit as usize)
+    /// As JSON, newest first.
+    pub fn newest(&self, limit: u32) -> impl ExactSizeIterator<Item = &str> + Clone {
+        let mut rest = self.entries.as_str();
+        rest.as_bytes().rchunks(512).take(2).for_each(crate::prefetch);
+        (0..self.held.min(limit)).map(move |_| {
+            let at = memchr::memrchr(SEPARATOR as u8, rest.as_bytes()).unwrap_or(0);
+            let entry = rest.get(at + 1..).unwrap_or_default();
+            rest = &rest[..at];
+            entry
+        })
     }
 
     pub fn knows_newest(&self, limit: u32) -> bool {
-        self.window.len() as u64 >= self.size.min(limit.into())
+        u64::from(self.held) >= self.size.min(limit.into())
     }
 
     /// Holds on to at least `width` entries from now on.
@@ -43,19 +59,40 @@ impl Feed {
         self.width = self.width.max(width);
     }
 
-    pub fn append(&mut self, entry: &Json, keep: u64) {
+    pub fn append(&mut self, entry: &str, keep: u64) {
         self.size = keep.min(self.size + 1);
-        let room = (self.width as usize).max(SMALL).min(self.size as usize);
-        self.window.truncate(room.saturating_sub(1));
-        if room > 0 {
-            self.window.push_front(entry.clone());
+        let room = self.size.min(self.width.max(SMALL).into()) as u32;
+        let buffered = self.stale + self.held + 1;
+        self.held = room.min(self.held + 1);
+        self.stale = buffered - self.held;
+        if self.entries.capacity() - self.entries.len() <= entry.len() {
+            self.entries.reserve_exact(1 + entry.len() + self.entries.len() / 2);
+        }
+        self.entries.push(SEPARATOR);
+        self.entries.push_str(entry);
+        if self.stale > self.held / 3 {
+            let first =
+                memchr::memchr_iter(SEPARATOR as u8, self.entries.as_bytes()).nth(self.stale as usize);
+            self.entries.drain(..first.unwrap_or(self.entries.len()));
+            self.stale = 0;
         }
     }
 
     pub(crate) fn absorb(&mut self, other: Feed) {
-        self.widen(other.width);
-        if other.window.len() > self.window.len() {
-            self.window = other.window;
+        let width = self.width.max(other.width);
+        if other.held > self.held {
+            *self = other;
         }
+        self.width = width;
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        size_of::<Feed>() + self.entries.capacity()
+    }
+}
+
+impl PartialEq for Feed {
+    fn eq(&self, other: &Feed) -> bool {
+        self.size == other.size && self.newest(u32::MAX).eq(other.newest(u32::MAX))
     }
 }

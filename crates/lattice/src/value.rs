@@ -1,3 +1,5 @@
+use std::sync::{Arc, LazyLock};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Adds, Count, Elements, Feed, Json, Kind, Op, Origin, Text, Versions};
@@ -41,10 +43,13 @@ pub enum Value {
     Versions(Versions),
     Counter(Count),
     Max(Option<f64>),
-    Set(Box<Elements<Adds>>),
-    Map(Box<Elements<Json>>),
+    Set(Arc<Elements<Adds>>),
+    Map(Arc<Elements<Json>>),
     Feed(Box<Feed>),
 }
+
+static NO_MEMBERS: LazyLock<Arc<Elements<Adds>>> = LazyLock::new(|| Arc::new(Elements::all([])));
+static NO_FIELDS: LazyLock<Arc<Elements<Json>>> = LazyLock::new(|| Arc::new(Elements::all([])));
 
 impl Value {
     /// The value of a key that was never written.
@@ -54,9 +59,29 @@ impl Value {
             Kind::Versions => Value::Versions(Versions::default()),
             Kind::Counter => Value::Counter(Count::default()),
             Kind::Max => Value::Max(None),
-            Kind::Set => Value::Set(Box::new(Elements::all([]))),
-            Kind::Map => Value::Map(Box::new(Elements::all([]))),
+            Kind::Set => Value::Set(NO_MEMBERS.clone()),
+            Kind::Map => Value::Map(NO_FIELDS.clone()),
             Kind::Feed => Value::Feed(Box::default()),
+        }
+    }
+
+    /// The same value, in less memory if it can be. Most collections that are read are empty, and
+    /// those can all be one.
+    pub fn compacted(self) -> Value {
+        match &self {
+            Value::Set(set) if set.size() == Some(0) => Value::empty(Kind::Set),
+            Value::Map(map) if map.size() == Some(0) => Value::empty(Kind::Map),
+            _ => self,
+        }
+    }
+
+    /// Starts loading what it points to.
+    #[inline]
+    pub fn prefetch(&self) {
+        match self {
+            Value::Register(Some(json)) => crate::prefetch::<str>(json),
+            Value::Feed(feed) => crate::prefetch::<Feed>(feed),
+            _ => {}
         }
     }
 
@@ -69,15 +94,19 @@ impl Value {
             (Value::Max(held), Op::Raise(number)) if held.is_none_or(|held| *number > held) => {
                 *held = Some(*number);
             }
-            (Value::Set(set), Op::Insert(member) | Op::Remove(member)) => set.update(member, |adds| {
-                let mut adds = adds.unwrap_or_default();
-                match op {
-                    Op::Insert(_) => adds.insert(origin),
-                    _ => adds.remove(origin),
-                }
-                (!adds.is_empty()).then_some(adds)
-            }),
-            (Value::Map(map), Op::AssignField(field, value)) => map.update(field, |_| value.clone()),
+            (Value::Set(set), Op::Insert(member) | Op::Remove(member)) => {
+                Arc::make_mut(set).update(member, |adds| {
+                    let mut adds = adds.unwrap_or_default();
+                    match op {
+                        Op::Insert(_) => adds.insert(origin),
+                        _ => adds.remove(origin),
+                    }
+                    (!adds.is_empty()).then_some(adds)
+                })
+            }
+            (Value::Map(map), Op::AssignField(field, value)) => {
+                Arc::make_mut(map).update(field, |_| value.clone())
+            }
             (Value::Feed(feed), Op::Append { entry, keep }) => feed.append(entry, *keep),
             _ => {}
         }
@@ -104,8 +133,8 @@ impl Value {
     /// Adds what another read of the same key, in the same view, found.
     pub fn absorb(&mut self, other: Value) {
         match (self, other) {
-            (Value::Set(set), Value::Set(other)) => set.absorb(*other),
-            (Value::Map(map), Value::Map(other)) => map.absorb(*other),
+            (Value::Set(set), Value::Set(other)) => Arc::make_mut(set).absorb(Arc::unwrap_or_clone(other)),
+            (Value::Map(map), Value::Map(other)) => Arc::make_mut(map).absorb(Arc::unwrap_or_clone(other)),
             (Value::Feed(feed), Value::Feed(other)) => feed.absorb(*other),
             _ => {}
         }
@@ -120,7 +149,7 @@ impl Value {
             Value::Counter(_) | Value::Max(_) => 0,
             Value::Set(set) => set.weight(|_| 0),
             Value::Map(map) => map.weight(json),
-            Value::Feed(feed) => size_of::<Feed>() + feed.newest(u32::MAX).map(json).sum::<usize>(),
+            Value::Feed(feed) => feed.weight(),
         }
     }
 }

@@ -120,7 +120,7 @@ fn specified(kind: Kind, records: &[Arc<Record>]) -> Vec<String> {
 
 fn whole(kind: Kind) -> Value {
     match kind {
-        Kind::Feed => Value::Feed(Box::new(Feed::new(0, u32::MAX, Vec::new()))),
+        Kind::Feed => Value::Feed(Box::new(Feed::new(0, u32::MAX, &[] as &[Json]))),
         _ => Value::empty(kind),
     }
 }
@@ -128,8 +128,8 @@ fn whole(kind: Kind) -> Value {
 const EVERYTHING: Selector = Selector::Page { after: None, limit: u32::MAX };
 
 /// The least that a store may send for a selector.
-fn part<T: Clone>(all: &Elements<T>, selector: &Selector) -> Box<Elements<T>> {
-    Box::new(match selector {
+fn part<T: Clone>(all: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
+    Arc::new(match selector {
         Selector::Element(name) => Elements::one(name, all.get(name).cloned()),
         Selector::Page { after, limit } => {
             let page: Vec<_> =

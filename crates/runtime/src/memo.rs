@@ -38,8 +38,10 @@ impl Memo {
     /// Roughly the bytes that a full memo of `value` holds.
     pub fn weight(value: &Value) -> usize {
         let (first, count) = match value {
-            Value::Register(json) => (json.as_ref(), 1),
-            Value::Versions(versions) => (versions.values().next(), versions.values().len()),
+            Value::Register(json) => (json.as_deref(), 1),
+            Value::Versions(versions) => {
+                (versions.values().next().map(|json| &**json), versions.values().len())
+            }
             Value::Feed(feed) => (feed.newest(1).next(), feed.newest(u32::MAX).len()),
             _ => (None, 0),
         };
@@ -76,16 +78,13 @@ impl Engine {
     /// A new array, which its reader may sort, of the first of a value's entries.
     pub fn decode_list<'a>(
         &self,
-        entries: impl ExactSizeIterator<Item = &'a Json> + Clone,
+        entries: impl ExactSizeIterator<Item = &'a str> + Clone,
         memo: Option<&Memo>,
     ) -> Attempt<Js> {
         let count = entries.len();
         let memo =
             memo.filter(|_| entries.clone().next().is_some_and(|first| is_worth_keeping(first, count)));
-        let decode = || {
-            entries.clone().take(64).for_each(|entry| lattice::prefetch::<str>(entry));
-            self.vm.array_of(entries.map(|entry| self.codec.decode_frozen(&self.vm, entry)))
-        };
+        let decode = || self.vm.array_of(entries.map(|entry| self.codec.decode_frozen(&self.vm, entry)));
         let Some(memo) = memo else { return decode() };
         let enough = |kept: &Js| kept.get().elements().is_some_and(|elements| elements.len() >= count);
         let kept = memo.recall(self).filter(enough).map_or_else(|| memo.fill(self, decode), Ok)?;
@@ -95,11 +94,11 @@ impl Engine {
 
 /// Of `count` values like `json`. A string is decoded by copying it, so keeping one saves little.
 #[inline]
-fn is_worth_keeping(json: &Json, count: usize) -> bool {
+fn is_worth_keeping(json: &str, count: usize) -> bool {
     json.len() * count >= SMALLEST_KEPT && json.starts_with(['{', '['])
 }
 
-fn decoded_size(json: &Json) -> usize {
+fn decoded_size(json: &str) -> usize {
     // Punctuation inside strings is counted too, which errs on the safe side.
     let beyond_text = |byte| match byte {
         b'{' => 112,

@@ -69,11 +69,11 @@ impl State {
 }
 
 fn to_json(value: &Value, limit: u32) -> serde_json::Value {
-    let parse = |text: &Json| serde_json::from_str(text).unwrap_or_else(|_| json!(**text));
-    let number = |number: f64| parse(&number.to_string().as_str().into());
+    let parse = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| json!(text));
+    let number = |number: f64| parse(&number.to_string());
     match value {
-        Value::Register(held) => held.as_ref().map(parse).into(),
-        Value::Versions(versions) => versions.values().map(parse).collect(),
+        Value::Register(held) => held.as_deref().map(parse).into(),
+        Value::Versions(versions) => versions.values().map(|json| parse(json)).collect(),
         Value::Counter(count) => number(count.to_number()),
         Value::Max(held) => held.map(number).into(),
         Value::Set(set) => set.page(None, limit).map(|(member, _)| member.as_str()).collect(),

@@ -158,7 +158,7 @@ impl Engine {
             (Value::Register(Some(json)), _) => self.decode_one(json, memo),
             (Value::Counter(count), _) => Ok(Js::number(count.to_number())),
             (Value::Max(Some(number)), _) => Ok(Js::number(*number)),
-            (Value::Versions(versions), _) => self.decode_list(versions.values(), memo),
+            (Value::Versions(versions), _) => self.decode_list(versions.values().map(|json| &**json), memo),
             (Value::Feed(feed), Selector::Newest(limit)) => self.decode_list(feed.newest(*limit), memo),
             (Value::Feed(feed), _) => Ok(Js::number(feed.size() as f64)),
             (Value::Set(set), Selector::Element(member)) => Ok(Js::boolean(set.get(member).is_some())),

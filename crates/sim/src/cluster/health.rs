@@ -120,10 +120,10 @@ fn everything(family: Family) -> Selector {
 
 /// The value as a function would read it.
 fn as_read(value: &Value) -> serde_json::Value {
-    let parse = |json: &Json| serde_json::from_str(json).unwrap_or(json!("not JSON"));
+    let parse = |json: &str| serde_json::from_str(json).unwrap_or(json!("not JSON"));
     match value {
-        Value::Register(held) => json!(held.as_ref().map(parse)),
-        Value::Versions(versions) => versions.values().map(parse).collect(),
+        Value::Register(held) => json!(held.as_deref().map(parse)),
+        Value::Versions(versions) => versions.values().map(|json| parse(json)).collect(),
         Value::Counter(count) => json!(count.to_number() as i64),
         Value::Max(held) => json!(held.map(|number| number as i64)),
         Value::Set(set) => set.page(None, ALL).map(|(member, _)| member.as_str()).collect(),

@@ -179,7 +179,7 @@ impl Reading<'_> {
                 spent.is_ok() && newest.len() < wanted
             })?;
         }
-        spent.map(|()| Value::Feed(Box::new(Feed::new(size, width, newest))))
+        spent.map(|()| Value::Feed(Box::new(Feed::new(size, width, &newest))))
     }
 
     /// Does now what the next read of this set's size would have to.
@@ -191,7 +191,12 @@ impl Reading<'_> {
         let prefix = self.prefix();
         let stored = Collection::load(self.rows, &prefix)?;
         let mut named = Named::new(&stored, self.changes, self.memo);
-        if stored.is_small() && stored.size + named.memo.by_name.len() as u64 <= WHOLE_ELEMENTS {
+        // Whoever only counts a collection would hold all its elements for nothing.
+        let wants_elements = *selector != Selector::Size;
+        if wants_elements
+            && stored.is_small()
+            && stored.size + named.memo.by_name.len() as u64 <= WHOLE_ELEMENTS
+        {
             // Recent values may be large, and then only what was asked for is sent.
             let mut small = (*allowance).min(8 << 10);
             let before = small;

@@ -46,7 +46,7 @@ impl Element for Adds {
     }
 
     fn value(elements: Elements<Adds>) -> Value {
-        Value::Set(Box::new(elements))
+        Value::Set(elements.into())
     }
 
     fn weight(&self) -> usize {
@@ -68,7 +68,7 @@ impl Element for Json {
     }
 
     fn value(elements: Elements<Json>) -> Value {
-        Value::Map(Box::new(elements))
+        Value::Map(elements.into())
     }
 
     fn weight(&self) -> usize {

@@ -19,7 +19,7 @@ pub struct Want {
 }
 
 /// A value that answers the selector, and is the same in every snapshot from `since` to `through`.
-/// A small set or map comes whole, so that later reads of it hit.
+/// A small set or map comes whole, so that later reads of it hit, unless only its size is wanted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fill {
     pub value: Value,
