@@ -73,13 +73,13 @@ impl Store {
         let (id, outcome) = match (message, &mut self.replica) {
             (Survey::Begin { id, span, snapshot, purpose }, replica) => {
                 let begin = |replica: &mut Replica| {
-                    let memory = replica.memory();
+                    let copy_bytes = replica.copy_bytes();
                     let (history, _) = replica.serving().filter(|_| span.first <= span.last)?;
                     Some(self.surveys.begin(
                         (from, id),
                         (span, snapshot, purpose),
                         history,
-                        memory,
+                        copy_bytes,
                         &mut self.workers,
                         io.now(),
                     ))

@@ -57,7 +57,7 @@ impl Surveys {
         asker: (Peer, u64),
         (span, snapshot, purpose): (Span, Time, Purpose),
         history: &mut History,
-        memory: usize,
+        copy_bytes: usize,
         workers: &mut Workers,
         now: Moment,
     ) -> Result<(), Unable> {
@@ -72,11 +72,11 @@ impl Surveys {
         let records = generation.records(generation.base, snapshot).to_vec();
         let walk = Walk {
             purpose,
-            page_bytes: (memory / 256).min(if purpose == Purpose::Copy {
-                COPIED_PAGE_BYTES
+            page_bytes: if purpose == Purpose::Copy {
+                COPIED_PAGE_BYTES.min(copy_bytes)
             } else {
-                PAGE_BYTES
-            }),
+                PAGE_BYTES.min(copy_bytes)
+            },
             rows: generation.rows.clone(),
             backlog: Some(Backlog { spans: span.into(), records }),
             newer: Batch::new().into_iter().peekable(),

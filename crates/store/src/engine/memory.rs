@@ -115,6 +115,10 @@ impl Engine for Mounted {
         Ok(())
     }
 
+    fn least_batch_bytes(&self) -> usize {
+        1
+    }
+
     fn shed(&self, _from: &[u8], _to: &[u8]) -> Result<()> {
         self.check()
     }

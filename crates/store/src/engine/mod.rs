@@ -42,6 +42,9 @@ pub trait Engine: Send + Sync {
     /// On return all of the batch is synced. After a crash, all of it is there or none.
     fn commit(&self, batch: Batch) -> Result<()>;
 
+    /// Below this, the cost of a batch is mostly its syncs, however short memory is.
+    fn least_batch_bytes(&self) -> usize;
+
     /// Frees what can be freed cheaply in `from..to`, which may then hold any rows that it ever did.
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()>;
 }

@@ -204,6 +204,10 @@ impl Engine for Tree {
         Ok(())
     }
 
+    fn least_batch_bytes(&self) -> usize {
+        2 << 20
+    }
+
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()> {
         self.shared.tree.drop_range(from..to)?;
         self.shared.release_tables()

@@ -48,6 +48,7 @@ pub struct Replica {
     history: Option<History>,
     copies: Vec<Copy>,
     writer: Writer,
+    least_batch_bytes: usize,
     load: Load,
     /// When the frontier last moved. Until it has, the rows may be too old to catch up.
     advanced: Option<Moment>,
@@ -79,6 +80,7 @@ impl Replica {
             follower: None,
             history: Some(History::new(rows, base, whole)),
             copies: Vec::new(),
+            least_batch_bytes: engine.least_batch_bytes(),
             writer: Writer::new(engine, cluster, manifest),
             load: Load::default(),
             advanced: None,
@@ -98,8 +100,13 @@ impl Replica {
     }
 
     /// The bytes that the store may use. A quarter is the engine's cache, and half is history.
-    pub fn memory(&self) -> usize {
+    fn memory(&self) -> usize {
         self.map.settings.store_memory_bytes as usize
+    }
+
+    /// How much of a survey or a copy is held at a time.
+    pub fn copy_bytes(&self) -> usize {
+        (self.memory() / 128).max(self.least_batch_bytes)
     }
 
     pub fn adopt(&mut self, map: Arc<Map>) {
@@ -203,7 +210,7 @@ impl Replica {
             .needed
             .iter()
             .any(|span| !self.history.as_ref().is_some_and(|history| history.newest.whole.covers(span)));
-        let stretch_bytes = (memory / 128).max(1);
+        let stretch_bytes = self.copy_bytes();
         let mut next = self.writer.poll(
             write::Chores {
                 map: &self.map,
