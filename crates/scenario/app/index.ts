@@ -7,13 +7,15 @@ const members = set("members");
 const links = counter("links");
 
 const LINKS = 10;
+/** Each deploy of a rollout has another. */
+const VERSION = 0;
 
 /** Made on the first call, so it tells one executor process from all others. */
 let executor: string | undefined;
 
-export const touch = mutation(async (ctx, { id }: { id: string }) => {
+export const touch = mutation(async (ctx, { id, amount }: { id: string; amount: number }) => {
   text.put(ctx, `${id}/register`, "x".repeat(198));
-  total.add(ctx, `${id}/counter`, 1);
+  total.add(ctx, `${id}/counter`, amount);
   members.add(ctx, `${id}/set`, ctx.uuid());
   members.add(ctx, `${id}/contested`, "m");
   return (executor ??= ctx.uuid());
@@ -21,9 +23,11 @@ export const touch = mutation(async (ctx, { id }: { id: string }) => {
 
 export const touches = query(async (ctx, { id }: { id: string }) => total.get(ctx, `${id}/counter`));
 
+export const version = query(async () => VERSION);
+
 // A chain is ten counters, each visited by a function on another executor. `raise` adds one to all
 // of them, so in any whole snapshot they are equal.
-type Walk = { chain: number; link: number; spins: number };
+type Walk = { chain: number; link: number; spins: number; version?: number };
 
 export const raise: any = mutation(async (ctx, walk: Walk) => {
   links.add(ctx, name(walk), 1);
@@ -38,9 +42,10 @@ function name({ chain, link }: Walk) {
 
 /** Reads this link before or after the rest, by turns, so that reads are far apart in time. */
 async function onward(ctx: any, self: any, walk: Walk): Promise<number[]> {
+  if ((walk.version ?? VERSION) !== VERSION) throw new Error("one request ran two versions of the code");
   const early = walk.link % 2 === 0 ? await links.get(ctx, name(walk)) : undefined;
   for (let spin = 0; spin < walk.spins; spin++);
-  const next = { ...walk, link: walk.link + 1 };
+  const next = { ...walk, link: walk.link + 1, version: VERSION };
   const rest = next.link < LINKS ? await ctx.call(self, next, { affinity: name(next) }) : [];
   return [early ?? (await links.get(ctx, name(walk))), ...(rest as number[])];
 }

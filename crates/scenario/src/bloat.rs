@@ -21,11 +21,13 @@ use crate::{Options, show, spread};
 
 /// The register's JSON. A counter's count and a set's size are charged as if they were metadata.
 const PAYLOAD: usize = 200;
+/// Both counters start here, so that their counts take the same room.
+const FIRST_COUNT: usize = 1_000_000_000;
 const BOUND: usize = 32;
 const LONE_WRITES: usize = 1000;
 
-async fn touch(session: &mut Session, id: &str) -> Result<String> {
-    let arguments = json!({ "id": id });
+async fn touch(session: &mut Session, id: &str, amount: usize) -> Result<String> {
+    let arguments = json!({ "id": id, "amount": amount });
     session.call("touch", arguments, &fastrand::u32(..).to_string()).await
 }
 
@@ -35,15 +37,23 @@ pub async fn run(options: &Options) -> Result<()> {
     let crowd = Crowd::new(&cluster)?;
     cluster.scale(1).await?;
     let mut lone = crowd.session();
+<<<<<<< Updated upstream
     for _ in 0..LONE_WRITES {
         touch(&mut lone, "alone").await?;
+=======
+    for id in ["alone", "crowd"] {
+        touch(&mut lone, id, FIRST_COUNT).await?;
+    }
+    for _ in 0..1000 {
+        touch(&mut lone, "alone", 1).await?;
+>>>>>>> Stashed changes
     }
 
     cluster.scale(fleet).await?;
     let seen = Rc::new(RefCell::new((BTreeSet::new(), Vec::new())));
     let record = seen.clone();
     crowd.start(sessions, Duration::from_millis(10), async move |session| {
-        let writer = touch(session, "crowd").await?;
+        let writer = touch(session, "crowd", 1).await?;
         let (writers, token_lengths) = &mut *record.borrow_mut();
         writers.insert(writer);
         token_lengths.push(session.token.len());
@@ -65,7 +75,7 @@ pub async fn run(options: &Options) -> Result<()> {
 
     let history = cluster.status().await?.map.settings.history;
     tokio::time::sleep(history + Duration::from_secs(2)).await;
-    let counted: usize = lone.call("touches", json!({ "id": "crowd" }), "").await?;
+    let counted = lone.call::<usize>("touches", json!({ "id": "crowd" }), "").await? - FIRST_COUNT;
     ensure!(
         counted == token_lengths.len(),
         "WRONG: {} writes were counted as {counted}",
@@ -77,11 +87,15 @@ pub async fn run(options: &Options) -> Result<()> {
     show("token characters", format!("median {median}, longest {longest}"));
     ensure!(median < 64 && longest <= 256, "tokens are too long");
 
+<<<<<<< Updated upstream
     // The crowd's count is a larger number, and may take more bytes for that reason alone.
     let digits =
         |count: usize| postcard::to_stdvec(&Count::from_number(count as f64)).map(|bytes| bytes.len());
     let larger_count = digits(counted)?.saturating_sub(digits(LONE_WRITES)?);
     let mut grew = false;
+=======
+    let mut bounded = true;
+>>>>>>> Stashed changes
     for key in ["register", "counter", "set", "contested"] {
         let alone = metadata(&cluster, &format!("alone/{key}")).await?;
         let crowded = metadata(&cluster, &format!("crowd/{key}")).await?;
@@ -89,10 +103,17 @@ pub async fn run(options: &Options) -> Result<()> {
             &format!("bytes of metadata a value or element: {key}"),
             format!("{crowded} (one writer: {alone})"),
         );
+<<<<<<< Updated upstream
         grew |= crowded > BOUND || crowded > alone + if key == "counter" { larger_count } else { 0 };
     }
     show("the contested member at its peak, before folding", peak);
     ensure!(!grew, "metadata grew with the writers");
+=======
+        bounded &= crowded <= BOUND.min(alone);
+    }
+    show("the contested member at its peak, before folding", peak);
+    ensure!(bounded, "metadata grew with the writers");
+>>>>>>> Stashed changes
     Ok(())
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 use tokio::process::Command;
+use wire::map::Role;
 use wire::message::admin::{self, Admin, Reply, Status};
 use wire::message::fleet::{Seat, Stage};
 use wire::{Address, Message};
@@ -24,11 +25,11 @@ pub struct Cluster {
 impl Cluster {
     /// With the scenarios' own app.
     pub async fn start(options: &Options, up: &str) -> Result<Cluster> {
-        let folder = tempfile::tempdir()?;
-        let app = folder.path().join(APP);
-        std::fs::create_dir(&app)?;
-        std::fs::write(app.join("index.ts"), include_str!("../app/index.ts"))?;
-        Cluster::start_with(options, up, &app).await
+        Cluster::start_with(options, up, &own_app(0)?.path().join(APP)).await
+    }
+
+    pub async fn deploy(&self, app: &Path) -> Result<()> {
+        self.run([String::from("deploy"), app.display().to_string()]).await.map(drop)
     }
 
     pub async fn start_with(options: &Options, up: &str, app: &Path) -> Result<Cluster> {
@@ -46,7 +47,7 @@ impl Cluster {
             crate::show("the cluster's folder", cluster.folder.path().display());
         }
         cluster.hence(&format!("up --detach --port {} {up}", options.port)).await?;
-        cluster.run([String::from("deploy"), app.display().to_string()]).await?;
+        cluster.deploy(app).await?;
         cluster.target.key = Some(cluster.hence(&format!("key {name}")).await?);
 
         let status: serde_json::Value = serde_json::from_str(&cluster.hence("status --json").await?)?;
@@ -97,6 +98,14 @@ impl Cluster {
         self.await_executors(count).await.map(|()| began.elapsed())
     }
 
+    /// Returns how long it took until the other storage nodes were gone.
+    pub async fn drain_storage_to(&self, count: usize) -> Result<Duration> {
+        let (began, map) = (Instant::now(), self.status().await?.map);
+        let leaving = map.with_role(Role::Store).skip(count).map(|(node, _)| map.nodes[&node].name.as_str());
+        self.hence(&format!("storage drain {}", leaving.collect::<Vec<_>>().join(" "))).await?;
+        Ok(began.elapsed())
+    }
+
     pub async fn await_executors(&self, count: usize) -> Result<()> {
         let began = Instant::now();
         loop {
@@ -121,6 +130,15 @@ impl Drop for Cluster {
             eprintln!("the cluster in {} may still be running", self.folder.path().display());
         }
     }
+}
+
+/// A folder that holds the app's folder.
+pub fn own_app(version: u32) -> Result<TempDir> {
+    let folder = tempfile::tempdir()?;
+    let source = include_str!("../app/index.ts").replace("VERSION = 0", &format!("VERSION = {version}"));
+    std::fs::create_dir(folder.path().join(APP))?;
+    std::fs::write(folder.path().join(APP).join("index.ts"), source)?;
+    Ok(folder)
 }
 
 /// Says whether there was such a process.

@@ -12,7 +12,9 @@ mod cluster;
 mod evening;
 mod gaps;
 mod plot;
+mod rollout;
 mod shrink;
+mod storage;
 mod wake;
 
 use std::path::PathBuf;
@@ -53,6 +55,10 @@ enum Scenario {
     Gaps,
     /// 3,000 executors shrink to 300 under load, while half the storage nodes are drained
     Shrink,
+    /// Storage grows from 6 nodes to 24 and back, under load
+    Storage,
+    /// New code is deployed again and again, under load
+    Rollout,
     /// The first call to an app that has no executor
     Wake,
     /// Executors follow Murmurline's load through an evening, or another shape
@@ -68,6 +74,8 @@ fn main() -> Result<()> {
             Scenario::Bloat => bloat::run(&options).await,
             Scenario::Gaps => gaps::run(&options).await,
             Scenario::Shrink => shrink::run(&options).await,
+            Scenario::Storage => storage::run(&options).await,
+            Scenario::Rollout => rollout::run(&options).await,
             Scenario::Wake => wake::run(&options).await,
             Scenario::Evening(evening) => evening.run(&options).await,
         }

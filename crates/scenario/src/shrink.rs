@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::sleep;
-use wire::map::Role;
 
 use crate::chains::Chains;
 use crate::client::Crowd;
@@ -37,12 +36,7 @@ pub async fn run(options: &Options) -> Result<()> {
     chains.walk(&crowd, sessions, Duration::from_millis(50), 0);
     chains.walk(&crowd, sessions / 8, Duration::from_millis(50), LONG);
     sleep(steady).await;
-    let map = cluster.status().await?.map;
-    let leaving =
-        map.with_role(Role::Store).skip(storage / 2).map(|(node, _)| map.nodes[&node].name.as_str());
-    let (drain, began) = (format!("storage drain {}", leaving.collect::<Vec<_>>().join(" ")), Instant::now());
-    let drained = async { cluster.hence(&drain).await.map(|_| began.elapsed()) };
-    let (shrunk, drained) = tokio::try_join!(cluster.scale(most / 10), drained)?;
+    let (shrunk, drained) = tokio::try_join!(cluster.scale(most / 10), cluster.drain_storage_to(storage / 2))?;
     show(&format!("{most} to {} executors", most / 10), format!("{shrunk:.1?}"));
     show(&format!("{storage} to {} storage nodes", storage / 2), format!("{drained:.1?}"));
     sleep(steady).await;
