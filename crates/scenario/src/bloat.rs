@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lattice::{Count, Place, Span};
+use lattice::{Place, Span};
 use serde_json::json;
 use wire::Message;
 use wire::map::Role;
@@ -24,7 +24,6 @@ const PAYLOAD: usize = 200;
 /// Both counters start here, so that their counts take the same room.
 const FIRST_COUNT: usize = 1_000_000_000;
 const BOUND: usize = 32;
-const LONE_WRITES: usize = 1000;
 
 async fn touch(session: &mut Session, id: &str, amount: usize) -> Result<String> {
     let arguments = json!({ "id": id, "amount": amount });
@@ -37,16 +36,11 @@ pub async fn run(options: &Options) -> Result<()> {
     let crowd = Crowd::new(&cluster)?;
     cluster.scale(1).await?;
     let mut lone = crowd.session();
-<<<<<<< Updated upstream
-    for _ in 0..LONE_WRITES {
-        touch(&mut lone, "alone").await?;
-=======
     for id in ["alone", "crowd"] {
         touch(&mut lone, id, FIRST_COUNT).await?;
     }
     for _ in 0..1000 {
         touch(&mut lone, "alone", 1).await?;
->>>>>>> Stashed changes
     }
 
     cluster.scale(fleet).await?;
@@ -87,15 +81,7 @@ pub async fn run(options: &Options) -> Result<()> {
     show("token characters", format!("median {median}, longest {longest}"));
     ensure!(median < 64 && longest <= 256, "tokens are too long");
 
-<<<<<<< Updated upstream
-    // The crowd's count is a larger number, and may take more bytes for that reason alone.
-    let digits =
-        |count: usize| postcard::to_stdvec(&Count::from_number(count as f64)).map(|bytes| bytes.len());
-    let larger_count = digits(counted)?.saturating_sub(digits(LONE_WRITES)?);
-    let mut grew = false;
-=======
     let mut bounded = true;
->>>>>>> Stashed changes
     for key in ["register", "counter", "set", "contested"] {
         let alone = metadata(&cluster, &format!("alone/{key}")).await?;
         let crowded = metadata(&cluster, &format!("crowd/{key}")).await?;
@@ -103,17 +89,10 @@ pub async fn run(options: &Options) -> Result<()> {
             &format!("bytes of metadata a value or element: {key}"),
             format!("{crowded} (one writer: {alone})"),
         );
-<<<<<<< Updated upstream
-        grew |= crowded > BOUND || crowded > alone + if key == "counter" { larger_count } else { 0 };
-    }
-    show("the contested member at its peak, before folding", peak);
-    ensure!(!grew, "metadata grew with the writers");
-=======
         bounded &= crowded <= BOUND.min(alone);
     }
     show("the contested member at its peak, before folding", peak);
     ensure!(bounded, "metadata grew with the writers");
->>>>>>> Stashed changes
     Ok(())
 }
 

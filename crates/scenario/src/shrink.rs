@@ -36,7 +36,8 @@ pub async fn run(options: &Options) -> Result<()> {
     chains.walk(&crowd, sessions, Duration::from_millis(50), 0);
     chains.walk(&crowd, sessions / 8, Duration::from_millis(50), LONG);
     sleep(steady).await;
-    let (shrunk, drained) = tokio::try_join!(cluster.scale(most / 10), cluster.drain_storage_to(storage / 2))?;
+    let (shrunk, drained) =
+        tokio::try_join!(cluster.scale(most / 10), cluster.drain_storage_to(storage / 2))?;
     show(&format!("{most} to {} executors", most / 10), format!("{shrunk:.1?}"));
     show(&format!("{storage} to {} storage nodes", storage / 2), format!("{drained:.1?}"));
     sleep(steady).await;

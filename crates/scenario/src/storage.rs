@@ -13,7 +13,8 @@ use crate::{Options, show};
 pub async fn run(options: &Options) -> Result<()> {
     let (fewest, most, sessions) = if options.small { (3, 6, 8) } else { (6, 24, 32) };
     // With no caches, reads go to the stores whose ranges are moving.
-    let cluster = Cluster::start(options, &format!("--storage {fewest} --cache-mb 0 --relay-cache-mb 0")).await?;
+    let cluster =
+        Cluster::start(options, &format!("--storage {fewest} --cache-mb 0 --relay-cache-mb 0")).await?;
     cluster.scale(12).await?;
     let (crowd, chains) = (Crowd::new(&cluster)?, Chains::new(2000));
     chains.walk(&crowd, sessions, Duration::from_millis(20), 0);
