@@ -12,10 +12,11 @@ import { inbox, lastPosted, outbox, posts, pulledAuthors, subscribers, unfollowe
 const MOST_SUBSCRIBERS = 10_000;
 
 // An id is a time and then 62 random bits, in base 36, so that ids sort by time.
+const TIME_DIGITS = 9;
 const digits = (number: number, width: number) => Math.floor(number).toString(36).padStart(width, "0");
 const randomDigits = () => digits(Math.random() * 36 ** 6, 6);
-const newId = (time: number) => digits(time, 9) + randomDigits() + randomDigits();
-const timeOf = (id: string) => parseInt(id.slice(0, 9), 36);
+const newId = (time: number) => digits(time, TIME_DIGITS) + randomDigits() + randomDigits();
+const timeOf = (id: string) => parseInt(id.slice(0, TIME_DIGITS), 36);
 
 export async function startFollowing(ctx: MutationContext, user: string, authors: string[]) {
   const [unfollowed, audiences] = await Promise.all([
@@ -58,19 +59,22 @@ export async function newestFor(ctx: QueryContext, user: string, count: number) 
   const [ids, authors] = await Promise.all([inbox.newest(ctx, user, count), pulledAuthors.members(ctx, user)]);
   if (authors.length === 0) return ids;
 
-  // Only posts newer than the last of a full inbox can matter, and most authors have none.
-  const oldest = ids[count - 1] ?? "";
-  const since = oldest ? timeOf(oldest) : 0;
+  // Nothing older than a full inbox can matter, and most authors have posted nothing since.
+  let since = ids.length === count ? timeOf(ids[count - 1]) : 0;
   const times = await lastPosted.getMany(ctx, authors);
-  const active = authors.filter((_, index) => times[index]! >= since);
+  const postedSince = () => authors.filter((_, index) => times[index]! >= since);
+  let active = postedSince();
   if (active.length === 0) return ids;
-
-  for (const pulled of await Promise.all(active.map((author) => outbox.newest(ctx, author, count)))) {
-    for (const id of pulled) {
-      if (id <= oldest) break;
-      // Someone who follows twice may both subscribe and pull.
-      if (!ids.includes(id)) ids.push(id);
-    }
+  if (active.length > count) {
+    // Nor can anything older than the latest posts of `count` different authors.
+    since = Float64Array.from(times, (time) => time ?? 0).sort().at(-count)!;
+    active = postedSince();
   }
-  return ids.sort().reverse().slice(0, count);
+
+  const oldest = digits(since, TIME_DIGITS);
+  for (const pulled of await Promise.all(active.map((author) => outbox.newest(ctx, author, count)))) {
+    for (let index = 0; index < pulled.length && pulled[index] > oldest; index++) ids.push(pulled[index]);
+  }
+  // Someone who follows twice may both subscribe and pull.
+  return [...new Set(ids)].sort().reverse().slice(0, count);
 }

@@ -3,7 +3,8 @@
 #[path = "../../runtime/tests/support/mod.rs"]
 mod support;
 
-use runtime::Limits;
+use lattice::{Family, Kind, Op, Text, Write};
+use runtime::{Host, Limits};
 use serde_json::{Value, json};
 use support::App;
 
@@ -108,6 +109,22 @@ fn subscribers_and_pullers_see_the_same() {
     }
     app.call("unfollow", json!({ "user": "late", "target": "star" }));
     assert_eq!(app.timeline("late")[0], "50");
+}
+
+#[test]
+fn a_reader_may_pull_more_authors_than_fit_a_page() {
+    let mut app = Murmurline::new();
+    let stars: Vec<_> = (0..40).map(|star| format!("star{star}")).collect();
+    let subscribers = Family::new("app", "subscribers", Kind::Set);
+    for fan in 0..CROWD {
+        let (op, ids) = (Op::Insert(fan.to_string().into()), stars.iter().map(Text::from).collect());
+        app.0.host.write(0, Write { family: subscribers, op, ids }).unwrap();
+    }
+    app.follow("reader", &stars.iter().map(String::as_str).collect::<Vec<_>>());
+    for n in 0..120usize {
+        app.post(&stars[if n < 90 { n * 7 % 37 } else { n % 2 }], &n.to_string());
+        assert!(app.timeline("reader").into_iter().eq((0..=n).rev().take(20).map(|n| n.to_string())));
+    }
 }
 
 #[test]
