@@ -56,6 +56,11 @@ registry read to such a failover. **It narrows the window and does not close it*
 read and the swap, or a connection between members that breaks while it is down, still stops that ledger's writes
 until it is back.
 
+The very next run hit that window, and the log showed why it could: two ledgers were moving every 2.5 s without end.
+Each began its copy in its own turn, but both finished together, and left their shared node for the same free one.
+The same run took 14.4 s to pass `hence verify` after a healing. A move is now made only in its ledger's turn, and one
+that merely evens the load waits until no node has come or gone for 30 s.
+
 ## Evidence
 
 `cargo test -p hence-ledger` has a scripted race for each of rules 1 to 7 and 9, and seeded runs of 50 faults each.

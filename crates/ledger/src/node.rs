@@ -221,6 +221,7 @@ impl Machine for LedgerNode {
             Message::Control(control) => {
                 let new_map = self.uplink.receive(from, control, io);
                 self.clock.hear_wall(io.now(), self.uplink.pulse().wall);
+                self.patience.note_down(&self.uplink.pulse().down, io.now());
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));
                     self.each_seat(io, |seat, cx| seat.learn(&cx.map.ledgers[usize::from(cx.ledger)], cx));

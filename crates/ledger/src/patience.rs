@@ -20,6 +20,9 @@ pub struct Patience {
     suspects: BTreeMap<NodeId, Moment>,
     mistakes: u32,
     last_mistake: Moment,
+    /// The nodes that the controllers call down, and when that last changed.
+    down: Vec<NodeId>,
+    down_changed: Option<Moment>,
 }
 
 impl Patience {
@@ -39,6 +42,17 @@ impl Patience {
         if self.suspects.remove(&node).is_some_and(|suspected| now.since(suspected) < ALIBI) {
             (self.mistakes, self.last_mistake) = (MAX_MISTAKES.min(self.mistakes(now) + 1), now);
         }
+    }
+
+    pub fn note_down(&mut self, down: &[NodeId], now: Moment) {
+        if self.down != down {
+            (self.down, self.down_changed) = (down.to_vec(), Some(now));
+        }
+    }
+
+    /// Whether no node has gone down or come back for this long.
+    pub fn is_settled(&self, span: Duration, now: Moment) -> bool {
+        self.down_changed.is_none_or(|changed| now.since(changed) >= span)
     }
 
     /// Whether the network or the hosts have lately been too erratic to move anything by choice.

@@ -128,12 +128,14 @@ pub fn choose<K: Ord>(
     chosen.try_into().ok()
 }
 
-/// A better trio that differs by one member, or else by which of them leads.
+/// A better trio that differs by one member, or else by which of them leads. Unless `for_balance`,
+/// it is better only if it has fewer unfit members or more zones.
 pub fn improve(
     map: &Map,
     ledger: LedgerId,
     members: Trio,
     slow: &[NodeId],
+    for_balance: bool,
     usable: impl Fn(NodeId) -> bool,
 ) -> Option<Trio> {
     let nodes = Nodes::new(map, ledger);
@@ -147,7 +149,9 @@ pub fn improve(
     let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
     let best =
         swaps.filter(|trio| nodes.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
-    if let Some(trio) = best.filter(|trio| cost(trio) < cost(&members)) {
+    let (unfit_members, zones, load) = cost(&members);
+    let to_beat = (unfit_members, zones, if for_balance { load } else { 0 });
+    if let Some(trio) = best.filter(|trio| cost(trio) < to_beat) {
         return Some(trio);
     }
 
@@ -158,5 +162,8 @@ pub fn improve(
         led.filter(|&(other, _): &(LedgerId, _)| other != ledger).count()
     };
     let turns = [members, [second, third, leader], [third, leader, second]];
-    turns.into_iter().min_by_key(|trio| (unfit(trio[0]), leads(trio[0]))).filter(|trio| *trio != members)
+    turns
+        .into_iter()
+        .min_by_key(|trio| (unfit(trio[0]), for_balance.then(|| leads(trio[0]))))
+        .filter(|trio| *trio != members)
 }

@@ -15,10 +15,13 @@ use wire::message::replicate::{Batch, Health, Marks, Standing, Step};
 use crate::context::Context;
 use crate::placement::{self, Trio};
 
-/// Ledgers take turns of this length, or they would all rush to the same new node.
-const TURN: Duration = Duration::from_millis(250);
+/// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
+const TURN: Duration = Duration::from_millis(500);
+/// A move that only evens the load waits this many times the usual calm after any node has come or
+/// gone. Every move is a pause, and a moment in which the registry must not fail.
+const SETTLING: u32 = 15;
 const LOOK: Duration = Duration::from_millis(100);
-const DECISION_STANDS: Duration = Duration::from_millis(500);
+const DECISION_STANDS: Duration = Duration::from_millis(300);
 /// How long a node that failed as an apprentice is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
@@ -83,9 +86,16 @@ impl Balancer {
         let syncs = health.iter().map(|(&node, health)| (node, health.sync));
         let slow = placement::slow(syncs.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
+        let calm = health.values().all(|health| health.whole) && !cx.patience.is_troubled(now);
+        // A slow member holds up every write, so it waits neither for a turn nor for the copying.
+        let urgent = !slow.is_empty();
+        let may_act = urgent || (calm && has_the_turn(cx));
+        let for_balance = cx.patience.is_settled(SETTLING * cx.tuning.calm, now);
 
-        if self.apprentice.is_none() {
-            let trio = self.plan(members, &slow, health.values().all(|health| health.whole), cx)?;
+        if self.apprentice.is_none() && may_act {
+            self.shunned.retain(|_, until| now < *until);
+            let usable = |node| !self.shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node);
+            let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
             let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
             cx.send(node, Step::Epoch(epoch.clone()));
             self.apprentice =
@@ -100,31 +110,22 @@ impl Balancer {
             self.apprentice = None;
             return None;
         }
-        // A slow member holds up every write, so its replacement copies the history afterwards.
-        if standing
-            .is_some_and(|it| !slow.is_empty() || it.health.whole && goal.is_some_and(|goal| it.last >= goal))
-        {
+        let caught_up = |it: Standing| it.health.whole && goal.is_some_and(|goal| it.last >= goal);
+        if may_act && standing.is_some_and(|it| urgent || caught_up(it)) {
             // Other ledgers may have moved meanwhile, and perhaps to the same node.
             self.apprentice = None;
-            return placement::improve(cx.map, cx.ledger, members, &slow, |other| other == node);
+            return placement::improve(cx.map, cx.ledger, members, &slow, for_balance, |other| other == node);
         }
         (apprentice.goal, apprentice.told) = (standing.and(Some(told)), marks.saved);
-        cx.send(
-            node,
-            Step::CatchUp(Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks }),
-        );
+        let saved = Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks };
+        cx.send(node, Step::CatchUp(saved));
         None
     }
+}
 
-    fn plan(&mut self, members: Trio, slow: &[NodeId], all_whole: bool, cx: &Context) -> Option<Trio> {
-        let now = cx.now();
-        let turn = cx.time().as_millis() / TURN.as_millis() as u64 % cx.map.ledgers.len() as u64;
-        let calm = all_whole && !cx.patience.is_troubled(now);
-        if slow.is_empty() && !(calm && turn == u64::from(cx.ledger)) {
-            return None;
-        }
-        self.shunned.retain(|_, until| now < *until);
-        let usable = |node| !self.shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node);
-        placement::improve(cx.map, cx.ledger, members, slow, usable)
-    }
+/// The end of each turn is left free, for a move to reach the map before the next ledger looks.
+fn has_the_turn(cx: &Context) -> bool {
+    let round = TURN.as_millis() as u64 * cx.map.ledgers.len() as u64;
+    let into_round = Duration::from_millis(cx.time().as_millis() % round);
+    into_round.checked_sub(TURN * cx.ledger.into()).is_some_and(|into_turn| into_turn < TURN - LOOK)
 }

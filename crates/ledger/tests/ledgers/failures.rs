@@ -186,6 +186,21 @@ fn members_spread_onto_new_nodes_and_leave_draining_ones() {
 }
 
 #[test]
+fn ledgers_that_share_nodes_do_not_chase_each_other_off_them() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, 2, Tuning::default());
+        (3..6).for_each(|_| cluster.add_node());
+        for &host in &cluster.hosts {
+            cluster.world.set_delay(host, cluster.controller, millis(1)..millis(40));
+            cluster.world.set_turn_time(host.address(1), millis(0)..millis(20));
+        }
+        cluster.world.run_for(seconds(30));
+        let moves: u64 = cluster.map().ledgers.iter().map(|epoch| epoch.number - 1).sum();
+        assert!((3..=4).contains(&moves), "seed {seed} took {moves} moves");
+    }
+}
+
+#[test]
 fn a_sound_epoch_lasts_until_the_newcomer_has_the_history() {
     let mut script = Script::new(4, small());
     for key in 0..50 {
