@@ -1,4 +1,5 @@
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -92,6 +93,13 @@ pub(crate) fn node_socket(address: Address) -> io::Result<Socket> {
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(UNACKNOWLEDGED))?;
     Ok(socket)
+}
+
+/// Whether the other end has closed, even if what it sent before that is still unread.
+pub fn has_hung_up(socket: &Socket) -> bool {
+    let mut asked = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+    // SAFETY: `asked` is one valid entry.
+    unsafe { libc::poll(&mut asked, 1, 0) == 1 }
 }
 
 /// Lets this process open as many files as it is allowed to ask for, and returns that number.

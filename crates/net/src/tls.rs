@@ -2,13 +2,16 @@
 //!
 //! A certificate says only "I belong to this cluster", so addresses may change without a new one.
 //! None expires: a node whose wall clock is wrong must not drop out.
+//!
+//! The curves are named, as both libraries default to P-384, whose handshakes cost milliseconds.
 
 use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -46,7 +49,7 @@ pub struct Credentials {
 
 impl Authority {
     pub fn generate() -> Result<Authority, BadCredentials> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         Ok(Authority { certificate: Self::parameters().self_signed(&key)?.pem(), key: key.serialize_pem() })
     }
 
@@ -59,8 +62,10 @@ impl Authority {
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let (key, issuer) =
-            (KeyPair::generate()?, Issuer::new(Self::parameters(), KeyPair::from_pem(&self.key)?));
+        let (key, issuer) = (
+            KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?,
+            Issuer::new(Self::parameters(), KeyPair::from_pem(&self.key)?),
+        );
         let certificate = parameters.signed_by(&key, &issuer)?.pem();
         Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
     }
@@ -134,8 +139,9 @@ impl Acceptor {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
-fn provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+fn provider() -> Arc<CryptoProvider> {
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 fn parse(

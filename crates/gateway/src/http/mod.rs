@@ -4,6 +4,7 @@
 //! when connections or memory run short, those that have sat the longest and proved the least go.
 
 mod connection;
+mod lobby;
 mod request;
 mod response;
 
@@ -11,12 +12,13 @@ use std::io;
 use std::time::Duration;
 
 use net::tls::Acceptor;
-use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Stream};
+use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
 use slab::Slab;
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::{Call, Gateway, Problem, Ticket};
 use connection::Connection;
+use lobby::Lobby;
 use request::{Request, unescape};
 use response::{Head, JSON};
 
@@ -33,6 +35,7 @@ pub struct Server {
     gateway: Gateway,
     listener: Listener,
     https: Option<Acceptor>,
+    lobby: Lobby,
     poller: Poller,
     scratch: Scratch,
     connections: Slab<Connection>,
@@ -53,15 +56,17 @@ impl Server {
         poller: &Poller,
     ) -> io::Result<Server> {
         listener.watch(poller, LISTENER)?;
+        // A quarter are left for executors and the rest of the node.
+        let files = net::raise_file_limit().min(1 << SLOT_BITS) as usize;
         Ok(Server {
             gateway,
             listener,
             https,
+            lobby: Lobby::new(files / 8),
             poller: poller.clone(),
             scratch: Scratch::default(),
             connections: Slab::new(),
-            // The other files are for executors.
-            max_connections: (net::raise_file_limit() / 4 * 3).min(1 << SLOT_BITS) as usize,
+            max_connections: files / 8 * 5,
             held_bytes: 0,
             resumable: Vec::new(),
             serial: 0,
@@ -71,21 +76,25 @@ impl Server {
 
     fn accept(&mut self, now: Moment) {
         for _ in 0..ACCEPTS_A_TURN {
-            let Some(socket) = self.listener.accept() else { return };
-            if self.connections.len() >= self.max_connections {
-                let room = self.max_connections - self.max_connections.div_ceil(32);
-                self.evict(
-                    |connection| connection.ticket().is_none(),
-                    |server| server.connections.len() <= room,
-                );
+            match self.listener.accept() {
+                Some(socket) if self.https.is_some() => self.lobby.enter(socket, now),
+                Some(socket) => self.open(socket, now),
+                None => return,
             }
-            let token = FIRST_HOST_TOKEN + self.connections.vacant_key() as u64;
-            if self.connections.len() < self.max_connections
-                && let Ok(stream) =
-                    Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
-            {
-                self.connections.insert(Connection::new(stream, now));
-            }
+        }
+    }
+
+    fn open(&mut self, socket: Socket, now: Moment) {
+        if self.connections.len() >= self.max_connections {
+            let room = self.max_connections - self.max_connections.div_ceil(32);
+            self.evict(|connection| connection.ticket().is_none(), |server| server.connections.len() <= room);
+        }
+        let token = FIRST_HOST_TOKEN + self.connections.vacant_key() as u64;
+        if self.connections.len() < self.max_connections
+            && let Ok(stream) =
+                Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
+        {
+            self.connections.insert(Connection::new(stream, now));
         }
     }
 
@@ -215,6 +224,9 @@ impl Machine for Server {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
+        for socket in self.lobby.admit(now) {
+            self.open(socket, now);
+        }
         let mut resumable = std::mem::take(&mut self.resumable);
         resumable.sort_unstable();
         resumable.dedup();
@@ -242,6 +254,10 @@ impl Machine for Server {
                 self.step(slot, |connection, _, _, _| connection.time_out(now));
             }
         }
-        if self.resumable.is_empty() { deadline.min(self.listener.poll(now)) } else { now }
+        if self.resumable.is_empty() && self.lobby.is_empty() {
+            deadline.min(self.listener.poll(now))
+        } else {
+            now
+        }
     }
 }
