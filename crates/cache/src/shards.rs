@@ -14,10 +14,12 @@ pub struct Shards<T> {
     hand: (usize, usize),
 }
 
+/// Keys with one id are mostly read together, so they start from the same bucket and lie side by
+/// side. The top seven bits, by which a table tells neighbours apart, still differ.
 #[inline]
 fn scatter(seed: u64, tag: Tag) -> u64 {
-    let product = u128::from(tag.0 ^ seed) * 0x9e37_79b9_7f4a_7c15;
-    (product >> 64) as u64 ^ product as u64
+    let product = u128::from(tag.of_id_alone() ^ seed) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64 ^ (tag.0 & 0x7f << 57)
 }
 
 /// Uses bits that the tables themselves do not.

@@ -77,10 +77,18 @@ impl Span {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tag(pub u64);
 
+const ID_BITS: u64 = u32::MAX as u64;
+
 impl Tag {
     #[inline]
     pub fn of(family: Family, id: &str) -> Tag {
-        Tag(Place::of(id).0 ^ family.0)
+        Tag(Place::of(id).0 ^ (family.0 & !ID_BITS))
+    }
+
+    /// The part that all keys with one id share.
+    #[inline]
+    pub fn of_id_alone(self) -> u64 {
+        self.0 & ID_BITS
     }
 }
 

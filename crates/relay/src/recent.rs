@@ -7,6 +7,10 @@ use follow::Advance;
 use hashbrown::HashTable;
 use lattice::{Change, Key, Record, Tag};
 
+use crate::watchers::Watchers;
+
+/// How many of a fan-out's keys are looked for in memory at once.
+const AHEAD: usize = 32;
 const KEEP: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 32 << 20;
 
@@ -61,14 +65,20 @@ impl Recent {
 /// Regroups records by key, leaving out the keys that nobody wants.
 pub fn changes<'a>(
     records: impl Iterator<Item = &'a Arc<Record>>,
+    watchers: &Watchers,
     mut wanted: impl FnMut(Tag) -> bool,
 ) -> Vec<Arc<Change>> {
     let mut changes: Vec<Change> = Vec::new();
     let mut positions = HashTable::<(Tag, usize)>::new();
+    let mut tags = Vec::new();
     for record in records {
         for write in &record.writes {
-            for id in &write.ids {
-                let tag = Tag::of(write.family, id);
+            tags.clear();
+            tags.extend(write.ids.iter().map(|id| Tag::of(write.family, id)));
+            for (index, (id, &tag)) in write.ids.iter().zip(&tags).enumerate() {
+                if index % AHEAD == 0 {
+                    watchers.prefetch(&tags[index..tags.len().min(index + AHEAD)]);
+                }
                 if !wanted(tag) {
                     continue;
                 }

@@ -75,9 +75,10 @@ impl Relay {
         };
         let frontier = recent.frontier();
         self.watchers.add(peer, frontier.max(after));
-        self.watchers.watch(peer, tags.into_iter());
+        self.watchers.watch(peer, &tags);
         // Rule 11: the executor's entries become valid past `after` only with the gap replayed.
-        let changes = changes(gap, |tag| rules::holds(11) && self.watchers.watches(peer, tag));
+        let changes =
+            changes(gap, &self.watchers, |tag| rules::holds(11) && self.watchers.watches(peer, tag));
         io.send(peer, Watch::Subscribed { after }.into());
         io.send(peer, Watch::Changes { frontier, changes }.into());
     }
@@ -87,7 +88,8 @@ impl Relay {
             let results = vec![Err(Unable::Behind); wants.len()];
             return io.send(peer, Watch::Filled { id, watched_after: None, results }.into());
         };
-        let watched_after = self.watchers.watch(peer, wants.iter().map(|want| want.key.tag()));
+        let tags: Vec<Tag> = wants.iter().map(|want| want.key.tag()).collect();
+        let watched_after = self.watchers.watch(peer, &tags);
         let sharing = self.watchers.peers().len() >= WORTH_SHARING;
         let mut slots = Vec::with_capacity(wants.len());
         for want in wants.iter() {
@@ -133,7 +135,7 @@ impl Relay {
         match advance {
             Some(advance) => {
                 let wanted = |tag| self.watchers.any(tag) || self.shared.watches(tag);
-                let changes = changes(advance.records.iter(), wanted);
+                let changes = changes(advance.records.iter(), &self.watchers, wanted);
                 self.watchers.publish(advance.frontier, &changes, io);
                 io.flush();
                 self.shared.advance(advance.frontier, &changes);

@@ -61,9 +61,10 @@ impl Watchers {
     }
 
     /// Returns the time after which the peer will get every change to these, if it is subscribed.
-    pub fn watch(&mut self, peer: Peer, tags: impl Iterator<Item = Tag>) -> Option<Time> {
+    pub fn watch(&mut self, peer: Peer, tags: &[Tag]) -> Option<Time> {
         let id = *self.ids.get(&peer)?;
-        for tag in tags {
+        self.prefetch(&tags[..tags.len().min(64)]);
+        for &tag in tags {
             let ids = self.by_tag.get_or_insert_with(tag, SmallVec::new);
             if let Err(at) = ids.binary_search(&id) {
                 ids.insert(at, id);
@@ -83,6 +84,10 @@ impl Watchers {
                 self.by_tag.remove(tag);
             }
         }
+    }
+
+    pub fn prefetch(&self, tags: &[Tag]) {
+        self.by_tag.prefetch(tags);
     }
 
     pub fn any(&self, tag: Tag) -> bool {

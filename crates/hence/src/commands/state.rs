@@ -1,7 +1,7 @@
 //! Looking at an app's state, straight from the stores.
 
 use anyhow::{Context, Result, anyhow};
-use lattice::{Family, Json, Key, Kind, Selector, Value};
+use lattice::{Family, Key, Kind, Selector, Value};
 use serde_json::json;
 use wire::message::read::Want;
 

@@ -22,7 +22,7 @@ const SLICE: Duration = Duration::from_millis(20);
 const ORPHAN_LIFE: Duration = Duration::from_secs(2);
 /// Huge pages make a busy executor quicker, but double the size of an idle one, of which a machine
 /// may have thousands. So an executor earns them by running this many calls.
-const CALLS_BEFORE_HUGE_PAGES: u64 = 10_000;
+const CALLS_BEFORE_HUGE_PAGES: u64 = 2000;
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input gives a line or closes. Agents do this; so could another scheduler.

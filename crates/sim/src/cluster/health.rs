@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::Time;
-use lattice::{Json, Key, Place, Selector, Span, Text, Value};
+use lattice::{Key, Place, Selector, Span, Text, Value};
 use serde_json::json;
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Detail, Heartbeat};
