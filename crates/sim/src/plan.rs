@@ -31,6 +31,8 @@ pub struct Plan {
     pub slow_motion: u32,
     /// How long each round of faults lasts. The cluster must be whole again after each.
     pub rounds: Vec<Duration>,
+    /// Whether the run ends with one lasting fault, through which service must go on.
+    pub trial: bool,
 }
 
 impl Plan {
@@ -86,6 +88,7 @@ impl Plan {
             turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
             habits,
             slow_motion,
+ trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
         }
     }

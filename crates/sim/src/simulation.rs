@@ -9,7 +9,7 @@ use wire::message::admin::Status;
 use world::Random;
 
 use crate::cluster::{Cluster, Notice, SECRET};
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Nemesis, begin_trial};
 use crate::plan::Plan;
 use crate::workload::Workload;
 use crate::{Failure, Summary, check};
@@ -22,6 +22,8 @@ const TO_REPAIR: Duration = Duration::from_secs(30);
 const AFTERMATH: Duration = Duration::from_millis(500);
 /// By then a ledger that needs an operator has said so.
 const OPERATOR_ARRIVES: Duration = Duration::from_secs(3);
+/// From a trial's fault until all is answered and visible. Clients may wait on a frozen gateway first.
+const TO_SERVE_THROUGH: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Simulation {
@@ -30,6 +32,7 @@ pub struct Simulation {
     cluster: Cluster,
     workload: Workload,
     nemesis: Option<Nemesis>,
+    on_trial: bool,
     faults: usize,
 }
 
@@ -40,7 +43,7 @@ impl Simulation {
         let cluster = Cluster::found(&plan, &mut random);
         cluster.world.note(format_args!("{plan:?}"));
         let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());
-        Simulation { plan, random, cluster, workload, nemesis: None, faults: 0 }
+        Simulation { plan, random, cluster, workload, nemesis: None, on_trial: false, faults: 0 }
     }
 
     pub fn run(mut self) -> Result<Summary, Failure> {
@@ -51,6 +54,9 @@ impl Simulation {
             self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
             self.round(length)?;
         }
+        if self.plan.trial {
+ self.trial()?;
+ }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
         Ok(Summary {
@@ -84,6 +90,32 @@ impl Simulation {
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
         self.await_until(healed + TO_REPAIR, Self::verify)?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
+    }
+
+    /// Service must go on while a fault lasts, and new writes must become visible.
+    fn trial(&mut self) -> Result<(), Failure> {
+        self.cluster.restore_all();
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        self.workload.start(self.now());
+        let warming = self.random.millis(100..1500);
+        self.pass(warming);
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+
+        begin_trial(&mut self.random, &mut self.cluster);
+        self.on_trial = true;
+        let deadline = self.now() + TO_SERVE_THROUGH;
+        self.pass(AFTERMATH);
+        self.workload.stop();
+        while let Err(why) = self.is_answered().and_then(|()| self.audit()) {
+            if self.now() > deadline {
+                let excuses = self.cluster.excuses();
+                return Err(Failure::new("availability", format!("at {:?} {why}; {excuses:?}", self.now())));
+            }
+            self.pass(LOOK_EVERY);
+        }
+        self.on_trial = false;
+        self.cluster.heal();
+        self.await_until(self.now() + TO_CONVERGE, |this| this.audit().map(drop))
     }
 
     fn is_answered(&mut self) -> Result<(), String> {
@@ -171,10 +203,12 @@ impl Simulation {
         Ok(())
     }
 
-    /// Lets time pass in a healed cluster.
+    /// Lets time pass, and looks after the cluster unless it is on trial.
     fn wait(&mut self, span: Duration) {
         for _ in 0..span.as_micros().div_ceil(LOOK_EVERY.as_micros()) {
-            self.cluster.tend();
+            if !self.on_trial {
+ self.cluster.tend();
+}
             self.pass(span.min(LOOK_EVERY));
         }
     }

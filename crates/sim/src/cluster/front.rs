@@ -35,7 +35,7 @@ impl Machine for Front {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        for Call { send, function, arguments, session, key, affinity } in self.calls.drain(..) {
+        for Call { send, function, arguments, session, key, affinity, .. } in self.calls.drain(..) {
             let call = gateway::Call {
                 app: APP,
                 function: &function,
@@ -59,9 +59,10 @@ impl Machine for Front {
 }
 
 impl Cluster {
-    /// Sends a call to any gateway. A dead one refuses the connection, which is as good as a 503.
+    /// A dead gateway refuses the connection, which is as good as a 503.
     pub fn submit(&mut self, call: Call) {
-        let (send, gateway) = (call.send, self.world.random().pick(&addresses(&self.nodes, Role::Gateway)));
+        let (send, gateways) = (call.send, addresses(&self.nodes, Role::Gateway));
+        let gateway = gateways[call.gateway % gateways.len()];
         self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
         if self.world.drive(gateway, |front: &mut Front, _| front.calls.push(call)).is_none() {
             self.mailbox.borrow_mut().notices.push_back(Notice::Response { send, response: Err(503) });

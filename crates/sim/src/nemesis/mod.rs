@@ -7,6 +7,7 @@
 
 mod network;
 mod processes;
+mod trials;
 mod victims;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use world::{Host, Random};
 
 use crate::cluster::{Cluster, DisksImage};
+pub use trials::begin_trial;
 
 /// `None` if the fault has no target just now.
 type Fault = fn(&mut Nemesis, &mut Cluster) -> Option<()>;

@@ -41,6 +41,8 @@ pub struct Habits {
 #[derive(Debug)]
 pub struct Call {
     pub send: usize,
+    /// Modulo their number. A request that is sent again goes to the next.
+    pub gateway: usize,
     pub function: String,
     pub arguments: String,
     pub session: String,
@@ -69,6 +71,7 @@ enum Action {
 struct Open {
     session: Option<usize>,
     last_send: usize,
+    gateway: usize,
 }
 
 pub struct Workload {
@@ -259,8 +262,9 @@ impl Workload {
     ) {
         let send = history.sends.len();
         let Request { program, key, .. } = &history.requests[request];
+        let gateway = self.open.get(&request).map_or_else(|| self.random.below(6), |open| open.gateway + 1);
         self.calls.push(Call {
-            send,
+            send, gateway,
             function: format!("{:?}", program.function),
             arguments: serde_json::to_string(program).expect("programs serialize"),
             session: tokens
@@ -272,7 +276,7 @@ impl Workload {
             affinity: session.filter(|_| !self.random.one_in(3)).map(|session| format!("user-{session}")),
         });
         history.sends.push(Send { request, at: now, answers_before: history.answers.len(), tokens });
-        self.open.insert(request, Open { session, last_send: send });
+        self.open.insert(request, Open { session, last_send: send, gateway });
         let patience = self.random.span(&self.habits.patience);
         self.plan(now + patience, Action::Resend { send });
     }

@@ -1,0 +1,33 @@
+//! Faults that must not stop service, however long they last. One is left in place while clients
+//! go on, and only then healed.
+
+use std::time::Duration;
+
+use world::Random;
+
+use super::victims;
+use crate::cluster::Cluster;
+
+/// Does one such harm to a whole cluster.
+pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
+    let mut computers = victims::choose(random, cluster);
+    if random.one_in(2) {
+        random.shuffle(&mut computers);
+        computers.truncate(1);
+    }
+    let (nodes, hosts) = (cluster.nodes_on(&computers), cluster.hosts_on(&computers));
+    let trial = random.pick(&["dead", "frozen", "off", "cut off", "slow", "frozen executor", "no registry"]);
+    cluster.world.note(format_args!("a trial: {trial}; computers {computers:?}"));
+    match trial {
+        "dead" => nodes.into_iter().for_each(|node| cluster.kill(node)),
+        "frozen" => hosts.into_iter().for_each(|host| cluster.world.pause(host)),
+        "off" => nodes.into_iter().for_each(|node| cluster.cut_power(node)),
+        "cut off" => cluster.world.partition(&hosts, &cluster.hosts_but(&hosts)),
+        "slow" => nodes.into_iter().take(1).for_each(|node| {
+            let roles: Vec<_> = cluster.nodes[node].roles.keys().copied().collect();
+            cluster.set_pace(node, Some((random.pick(&roles), Duration::from_millis(random.pick(&[100, 700])))));
+        }),
+        "frozen executor" => cluster.executors().into_iter().take(1).for_each(|host| cluster.world.pause(host)),
+        _ => cluster.stop_registry(),
+    }
+}
