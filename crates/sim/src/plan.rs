@@ -88,7 +88,7 @@ impl Plan {
             turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
             habits,
             slow_motion,
- trial: slow_motion == 1 && random.one_in(3),
+            trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
         }
     }

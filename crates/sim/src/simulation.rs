@@ -55,8 +55,8 @@ impl Simulation {
             self.round(length)?;
         }
         if self.plan.trial {
- self.trial()?;
- }
+            self.trial()?;
+        }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
         Ok(Summary {
@@ -207,8 +207,8 @@ impl Simulation {
     fn wait(&mut self, span: Duration) {
         for _ in 0..span.as_micros().div_ceil(LOOK_EVERY.as_micros()) {
             if !self.on_trial {
- self.cluster.tend();
-}
+                self.cluster.tend();
+            }
             self.pass(span.min(LOOK_EVERY));
         }
     }

@@ -28,10 +28,12 @@ const NOTICE: Duration = Duration::from_secs(1);
 /// A process that dies younger than this is not replaced until it would have been this old.
 const SHORTEST_LIFE: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(2);
+/// Once a ping has gone unanswered. If it is an app's only executor, the app is down meanwhile.
+const PING_AGAIN: Duration = Duration::from_secs(1);
 /// Counted, not timed, so that an agent that was itself frozen blames nobody. An executor that
 /// uses CPU time may only be overloaded, and is given longer.
 const PINGS_UNTIL_FROZEN: u32 = 4;
-const PINGS_UNTIL_STUCK: u32 = 30;
+const PINGS_UNTIL_STUCK: u32 = 60;
 
 struct Executor {
     app: Text,
@@ -249,7 +251,7 @@ impl Crew {
                     io.send(Peer::At(address), Invoke::Ping.into());
                     executor.unanswered_pings += 1;
                     executor.cpu_at_ping = executor.cpu;
-                    PING_EVERY
+                    if executor.unanswered_pings > 1 { PING_AGAIN } else { PING_EVERY }
                 }
                 (Some(id), ..) => {
                     tracing::warn!("killing the executor at {address}, which does not respond");

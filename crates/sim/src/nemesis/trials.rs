@@ -25,9 +25,12 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
         "cut off" => cluster.world.partition(&hosts, &cluster.hosts_but(&hosts)),
         "slow" => nodes.into_iter().take(1).for_each(|node| {
             let roles: Vec<_> = cluster.nodes[node].roles.keys().copied().collect();
-            cluster.set_pace(node, Some((random.pick(&roles), Duration::from_millis(random.pick(&[100, 700])))));
+            cluster
+                .set_pace(node, Some((random.pick(&roles), Duration::from_millis(random.pick(&[100, 700])))));
         }),
-        "frozen executor" => cluster.executors().into_iter().take(1).for_each(|host| cluster.world.pause(host)),
+        "frozen executor" => {
+            cluster.executors().into_iter().take(1).for_each(|host| cluster.world.pause(host))
+        }
         _ => cluster.stop_registry(),
     }
 }

@@ -264,7 +264,8 @@ impl Workload {
         let Request { program, key, .. } = &history.requests[request];
         let gateway = self.open.get(&request).map_or_else(|| self.random.below(6), |open| open.gateway + 1);
         self.calls.push(Call {
-            send, gateway,
+            send,
+            gateway,
             function: format!("{:?}", program.function),
             arguments: serde_json::to_string(program).expect("programs serialize"),
             session: tokens
