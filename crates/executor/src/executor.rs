@@ -9,6 +9,7 @@ use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::job::{Job, JobId, Stage, Work};
 use crate::load::Load;
+use crate::memory::Memory;
 use crate::misses::Misses;
 use crate::programs::Programs;
 use crate::references::References;
@@ -46,6 +47,7 @@ pub struct Executor {
     pub(crate) misses: Misses,
     pub(crate) remote: Remote,
     pub(crate) load: Load,
+    pub(crate) memory: Memory,
     /// Jobs in `Stage::Waiting`, oldest first.
     pub(crate) waiting: Vec<JobId>,
     pub(crate) draining: bool,
@@ -61,6 +63,7 @@ impl Executor {
             references: References::default(),
             misses: Misses::default(),
             load: Load::default(),
+            memory: Memory::new(config.limits),
             remote: Remote::new(config.address, config.slow_lane),
             app: config.app,
             waiting: Vec::new(),
@@ -137,6 +140,7 @@ impl Executor {
         }
         self.patrol_misses(io);
         self.patrol_remote(io);
+        self.patrol_memory(io);
     }
 }
 

@@ -9,8 +9,6 @@ use crate::claim;
 use crate::job::{Call, CallId, Work};
 use crate::overlay::OwnWrites;
 
-pub const MAX_WRITE_BYTES: usize = 8 << 20;
-pub const TOO_MANY_WRITES: &str = "a request may write at most 8 MiB";
 const MAX_DEPTH: u32 = 32;
 const MAX_CALLS: u32 = 20_000;
 
@@ -79,7 +77,7 @@ impl Host for Work {
 
     fn write(&mut self, call: CallId, write: Write) -> Result<(), String> {
         let call = self.calls.get_mut(&call).filter(|call| call.may_write).ok_or("a query cannot write")?;
-        call.writes.extend([write], MAX_WRITE_BYTES).then_some(()).ok_or_else(|| TOO_MANY_WRITES.into())
+        Ok(call.writes.extend([write])?)
     }
 
     fn call(

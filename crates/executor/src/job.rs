@@ -70,6 +70,7 @@ pub struct Run {
     pub referenced: Referenced,
     /// Its misses, kept because the cache may not keep them.
     pub fetched: Parts,
+    pub fetched_bytes: usize,
     /// Misses that have not been sent yet, and the calls that wait for misses.
     pub wants: Vec<Want>,
     pub missing: Vec<CallId>,

@@ -19,6 +19,7 @@ mod executor;
 mod host;
 mod job;
 mod load;
+mod memory;
 mod misses;
 mod overlay;
 mod programs;

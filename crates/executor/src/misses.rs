@@ -177,6 +177,7 @@ impl Executor {
         run.iter_mut().for_each(|run| run.fetched.reserve(results.len()));
         for (Want { key, .. }, fill) in read.wants.iter().zip(results.into_iter().flatten()) {
             if let Some(run) = &mut run {
+                run.fetched_bytes += fill.value.weight();
                 let (name, mut value) = ((key.tag(), key.family, key.id.as_str()), fill.value.clone());
                 if let Some(mut earlier) = run.fetched.take(name) {
                     earlier.absorb(value);
@@ -207,7 +208,7 @@ impl Executor {
     }
 
     fn read_too_much(&mut self, job: JobId, io: &mut dyn Io) {
-        let outcome = Outcome::Threw("a read was too large to hold: ask for a smaller page".into());
+        let outcome = Outcome::Threw("a read was too large to hold: ask for fewer keys or a smaller page".into());
         self.fail_run(job, outcome, io);
     }
 }

@@ -11,6 +11,25 @@ use lattice::{Family, Key, Op, Origin, Record, Selector, Tag, Value, Write};
 use smallvec::SmallVec;
 use wire::Table;
 
+const MAX_WRITE_BYTES: usize = 8 << 20;
+/// A record carries a fan-out's entry once, but every store must make room for it in each feed.
+const MAX_SPREAD_BYTES: usize = 64 << 20;
+
+/// The size of some writes: in a record, and once each key has its own copy.
+#[derive(Clone, Copy, Default)]
+struct Weight {
+    carried: usize,
+    spread: usize,
+    ids: usize,
+}
+
+impl Weight {
+    fn and(self, write: &Write) -> Weight {
+        let spread = self.spread + write.op.weight() * write.ids.len();
+        Weight { carried: self.carried + write.weight(), spread, ids: self.ids + write.ids.len() }
+    }
+}
+
 /// Where in a list of writes each tag appears: the write, and which of its ids.
 #[derive(Default)]
 struct Index {
@@ -78,7 +97,7 @@ impl Referenced {
 pub struct OwnWrites {
     writes: Vec<Write>,
     inherited: usize,
-    weight: usize,
+    weight: Weight,
     index: Index,
     /// Values with the overlay folded in up to a mark, so that a loop of writes and reads on one
     /// key does not fold from the start each time.
@@ -87,7 +106,7 @@ pub struct OwnWrites {
 
 impl OwnWrites {
     pub fn inheriting(writes: Vec<Write>) -> OwnWrites {
-        let weight = writes.iter().map(Write::weight).sum();
+        let weight = writes.iter().fold(Weight::default(), Weight::and);
         OwnWrites { inherited: writes.len(), weight, writes, ..OwnWrites::default() }
     }
 
@@ -108,14 +127,23 @@ impl OwnWrites {
         self.writes
     }
 
-    /// Adds all of the writes, or none if they would take the total past `limit`.
-    pub fn extend(&mut self, writes: impl AsRef<[Write]> + IntoIterator<Item = Write>, limit: usize) -> bool {
-        let weight = self.weight + writes.as_ref().iter().map(Write::weight).sum::<usize>();
-        if weight <= limit {
-            self.weight = weight;
-            self.writes.extend(writes);
+    /// Adds all of the writes, or none if they would take the total past a limit.
+    pub fn extend(&mut self, writes: impl AsRef<[Write]> + IntoIterator<Item = Write>) -> Result<(), &'static str> {
+        let weight = writes.as_ref().iter().fold(self.weight, Weight::and);
+        if weight.carried > MAX_WRITE_BYTES {
+            return Err("a request may write at most 8 MiB");
         }
-        weight <= limit
+        if weight.spread > MAX_SPREAD_BYTES {
+            return Err("a request may write at most 64 MiB, counting an entry once for each of its feeds");
+        }
+        self.weight = weight;
+        self.writes.extend(writes);
+        Ok(())
+    }
+
+    /// Roughly the memory that it takes. Large values are shared with the caller's copy.
+    pub fn bytes(&self) -> usize {
+        self.writes.len() * size_of::<Write>() + self.weight.ids * size_of::<lattice::Text>()
     }
 
     /// Whether the key is written by a referenced record, or here before `mark`.

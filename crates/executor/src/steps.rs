@@ -9,7 +9,6 @@ use wire::message::invoke::{Answer, Invoke, Outcome, Refusal, Returned};
 use wire::message::span::Activity;
 
 use crate::Executor;
-use crate::host::{MAX_WRITE_BYTES, TOO_MANY_WRITES};
 use crate::job::{CallId, JobId, RootKind, Wake};
 use crate::overlay::OwnWrites;
 
@@ -97,9 +96,9 @@ impl Executor {
         }
         let Some(caller) = call.caller else { return self.finish_job(call.job, outcome, writes, io) };
         if let Some(held) = self.work.calls.get_mut(&caller)
-            && !held.writes.extend(writes, MAX_WRITE_BYTES)
+            && let Err(excess) = held.writes.extend(writes)
         {
-            outcome = Outcome::Threw(TOO_MANY_WRITES.into());
+            outcome = Outcome::Threw(excess.into());
         }
         // First in line: the caller must not see a callee's writes before it has seen it return.
         self.work.ready.push_front(Wake::Settle { caller, callee: id, outcome });

@@ -88,7 +88,7 @@ impl Directory {
     }
 }
 
-fn check_arguments(text: &str) -> Result<Json, Problem> {
+pub(crate) fn check_arguments(text: &str) -> Result<Json, Problem> {
     if text.is_empty() {
         return Ok("{}".into());
     }

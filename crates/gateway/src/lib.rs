@@ -9,6 +9,8 @@ mod backlog;
 mod call;
 mod code;
 mod executors;
+#[doc(hidden)]
+pub mod fuzz;
 mod gateway;
 mod http;
 mod leases;

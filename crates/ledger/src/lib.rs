@@ -38,4 +38,6 @@ mod tuning;
 pub use audit::Auditor;
 pub use disk::{Chore, Disk, FolderDisk, Image, MemoryDisk};
 pub use node::LedgerNode;
+#[doc(hidden)]
+pub use replica::fuzz;
 pub use tuning::Tuning;

@@ -4,7 +4,8 @@
 //! [`Registry`]: [`Threaded`] over a real backend, or a client of [`Memory`] in a simulation.
 //! Neither is ever on a request's path.
 
-mod document;
+#[doc(hidden)]
+pub mod document;
 mod etcd;
 mod file;
 mod memory;

@@ -11,7 +11,7 @@ use causal::Time;
 use lattice::Place;
 use wire::map::{Map, NodeId, Role};
 use wire::message::read::{Fill, Read, Unable, Want};
-use wire::{Address, Io, Moment, Peer, Table};
+use wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::stores::Stores;
 
@@ -21,6 +21,24 @@ const GIVE_UP: Duration = Duration::from_secs(2);
 const LAST_RESORT: Duration = Duration::from_millis(100);
 const AVOID_SILENT: Duration = Duration::from_secs(1);
 const AVOID_BEHIND: Duration = Duration::from_millis(250);
+/// One read's values must fit a frame, and a function must not be able to fill the relay's memory.
+const ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
+
+/// What is left of one answer's room.
+#[derive(Clone, Copy)]
+pub struct Room(Option<usize>);
+
+impl Room {
+    pub const WHOLE: Room = Room(Some(ANSWER_BYTES));
+
+    pub fn take(&mut self, fill: &Fill) {
+        self.0 = self.0.and_then(|left| left.checked_sub(codec::size(fill)));
+    }
+
+    pub fn is_overfull(self) -> bool {
+        self.0.is_none()
+    }
+}
 
 /// Whom a read is for.
 #[derive(Clone, Copy)]
@@ -36,6 +54,7 @@ pub struct Pending {
     pub reader: Reader,
     pub wants: Arc<[Want]>,
     pub slots: Vec<Slot>,
+    room: Room,
     snapshot: Time,
     begun: Moment,
 }
@@ -94,13 +113,13 @@ impl Reads {
         &mut self,
         (reader, snapshot): (Reader, Time),
         wants: Arc<[Want]>,
-        slots: Vec<Slot>,
+        (slots, room): (Vec<Slot>, Room),
         site: Site,
         io: &mut dyn Io,
     ) {
         self.next_id += 1;
         let (read, all) = (self.next_id, 0..wants.len());
-        self.pending.insert(read, Pending { reader, wants, slots, snapshot, begun: io.now() });
+        self.pending.insert(read, Pending { reader, wants, slots, room, snapshot, begun: io.now() });
         self.ask(read, all, true, site, io);
     }
 
@@ -108,6 +127,10 @@ impl Reads {
     /// to wait for.
     fn ask(&mut self, read: u64, slots: impl Iterator<Item = usize>, any: bool, site: Site, io: &mut dyn Io) {
         let Some(pending) = self.pending.get_mut(&read) else { return };
+        if pending.room.is_overfull() {
+            pending.slots.iter_mut().for_each(|slot| slot.result = Err(Unable::TooLarge));
+            return self.finished.extend(self.pending.remove(&read));
+        }
         let now = io.now();
         let mut groups: Vec<(NodeId, Address, Vec<usize>)> = Vec::new();
         // Wants come in runs that share a range, and ranges share their stores.
@@ -182,6 +205,7 @@ impl Reads {
             slot.unanswered -= 1;
             // `Expired` outranks the other failures: it tells the executor that waiting is no use.
             if !slot.settled() && (result.is_ok() || !matches!(slot.result, Err(Unable::Expired))) {
+                result.iter().for_each(|fill| pending.room.take(fill));
                 slot.result = result;
             }
         }

@@ -10,7 +10,7 @@ use wire::message::read::{Read, Unable, Want};
 use wire::message::watch::{Directory, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
-use crate::reads::{Pending, Reader, Reads, Site, Slot};
+use crate::reads::{Pending, Reader, Reads, Room, Site, Slot};
 use crate::recent::changes;
 use crate::source::Source;
 use crate::watchers::Watchers;
@@ -91,10 +91,10 @@ impl Relay {
         let tags: Vec<Tag> = wants.iter().map(|want| want.key.tag()).collect();
         let watched_after = self.watchers.watch(peer, &tags);
         let sharing = self.watchers.peers().len() >= WORTH_SHARING;
-        let mut slots = Vec::with_capacity(wants.len());
+        let (mut slots, mut room) = (Vec::with_capacity(wants.len()), Room::WHOLE);
         for want in wants.iter() {
-            let known =
-                self.shared.share(&want.key, snapshot).filter(|fill| fill.value.answers(&want.selector));
+            let known = if room.is_overfull() { None } else { self.shared.share(&want.key, snapshot) };
+            let known = known.filter(|fill| fill.value.answers(&want.selector)).inspect(|fill| room.take(fill));
             self.wants_asked += 1;
             self.wants_shared += u64::from(known.is_some());
             if sharing {
@@ -104,7 +104,7 @@ impl Relay {
         }
         let reader =
             Reader { peer, id, watched_after, shared_after: sharing.then(|| self.shared.frontier()) };
-        self.reads.begin((reader, snapshot), wants, slots, Site { map, node: self.uplink.node() }, io);
+        self.reads.begin((reader, snapshot), wants, (slots, room), Site { map, node: self.uplink.node() }, io);
     }
 
     fn answer(&mut self, Pending { reader, wants, slots, .. }: Pending, io: &mut dyn Io) {

@@ -60,6 +60,11 @@ impl Runtime {
         self.carry_on(call, host, |engine| engine.settle_callee(callee, &outcome))
     }
 
+    /// What a waiting call holds, in bytes.
+    pub fn memory(&self, call: CallId) -> usize {
+        self.waiting.get(&call).map_or(0, |(call, _)| call.used.memory)
+    }
+
     /// Forgets a waiting call. None of its code runs again.
     pub fn abandon(&mut self, call: CallId) {
         self.waiting.remove(&call);

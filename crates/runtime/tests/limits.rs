@@ -73,6 +73,9 @@ fn a_built_in_that_never_polls_is_left_by_force() {
         "await 0; 'a'.repeat(1e6).indexOf('a'.repeat(1e5) + 'b')",
         "registers.put(ctx, 'b', { toJSON: () => new Array(2 ** 32 - 1).reverse() })",
         "throw Object.assign(new Error(), { message: new Array(2 ** 32 - 1) })",
+        "feed('g', new Proxy({}, { ownKeys: () => new Array(2 ** 32 - 1).join('') }))",
+        "const trap = (_, key) => key == 'toJSON' && 'a'.repeat(1e6).indexOf('a'.repeat(1e5) + 'b');
+         Object.setPrototypeOf(Array.prototype, new Proxy({}, { has: trap, get: trap })); return []",
     ] {
         let remember = "registers.put(ctx, 'a', [Array(1000).fill(1)]); await registers.get(ctx, 'a');";
         let sliced = Limits { slice: Some(Duration::from_millis(5)), ..Limits::default() };
@@ -90,6 +93,19 @@ fn a_built_in_that_never_polls_is_left_by_force() {
                 assert_eq!(app.call("bystander", "{}"), "1000");
             }
         }
+    }
+}
+
+#[test]
+fn a_result_cannot_take_for_ever_to_look_at() {
+    let keys = "Array.from({ length: 2000 }, (_, i) => ['key' + i])";
+    for function in [
+        "() => ({ get then() { for (;;) new Array(2 ** 32 - 1).join('') } })",
+        &format!("() => Array(1e6).fill(Object.fromEntries({keys}))"),
+    ] {
+        let limits = Limits { cpu: Duration::from_millis(200), ..Limits::default() };
+        let mut app = App::load(&bundle(&format!("export const main = query({function})")), limits);
+        assert!(app.call("main", "{}").contains("CPU time"), "{function}");
     }
 }
 

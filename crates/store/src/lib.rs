@@ -14,6 +14,8 @@
 mod client;
 mod engine;
 mod fold;
+#[doc(hidden)]
+pub mod fuzz;
 mod history;
 mod layout;
 mod machine;

@@ -25,6 +25,11 @@ pub fn encode(message: &Message, buffer: &mut Vec<u8>) {
     buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
+/// The bytes that a part of a message takes in a frame.
+pub fn size(part: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(part, postcard::ser_flavors::Size::default()).expect("messages serialize")
+}
+
 /// The first message in `bytes` and the length of its frame, or `None` if that is not all here yet.
 pub fn decode(bytes: &[u8]) -> Result<Option<(Message, usize)>, BadFrame> {
     let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };

@@ -5,7 +5,7 @@
 
 mod connection;
 mod lobby;
-mod request;
+pub(crate) mod request;
 mod response;
 
 use std::io;

@@ -42,6 +42,8 @@ impl Executor {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         super::allow_huge_pages(false);
         super::prepare_process(1024);
+        // If the machine runs out of memory, this is the process that it can best do without.
+        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
         if cluster.description.local.is_some() {
             Presence::open(&cluster.dir)?.take(Slot::Executor(std::process::id()))?;
         }

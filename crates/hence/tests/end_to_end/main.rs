@@ -9,6 +9,7 @@ mod calls;
 mod developing;
 mod families;
 mod harness;
+mod hostile;
 mod machines;
 mod operating;
 mod sessions;

@@ -55,7 +55,7 @@ impl fmt::Display for Name {
 }
 
 impl Name {
-    fn parse(text: &str) -> Option<Name> {
+    pub(super) fn parse(text: &str) -> Option<Name> {
         let (stem, extension) = text.split_once('.')?;
         let mut numbers = stem.split('-');
         let name = Name {

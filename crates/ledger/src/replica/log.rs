@@ -258,6 +258,6 @@ impl Extent {
     }
 }
 
-fn batches(name: Name, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Batch)> {
+pub(super) fn batches(name: Name, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Batch)> {
     name.frames(bytes).map_while(|(range, body)| Some((range, postcard::from_bytes(body).ok()?)))
 }

@@ -3,6 +3,7 @@
 //! Either may have gaps. A replica that has none above the horizon is **whole**.
 
 mod files;
+pub mod fuzz;
 mod log;
 mod receipts;
 mod segments;

@@ -92,9 +92,16 @@ impl Table {
     /// `None` if any of the file is torn or damaged.
     pub fn load(name: Name, cx: &mut Context) -> io::Result<Option<Table>> {
         let bytes = cx.files.read_whole(name)?;
-        let frames: Vec<&[u8]> = name.frames(&bytes).map(|(_, body)| body).collect();
-        let [.., summary, []] = frames[..] else { return Ok(None) };
-        Ok(postcard::from_bytes(summary).ok().map(|summary| Table { name, held_since: cx.now(), summary }))
+        Ok(Table::decode(name, &bytes, cx.now()))
+    }
+
+    pub(super) fn decode(name: Name, bytes: &[u8], now: Moment) -> Option<Table> {
+        let frames: Vec<&[u8]> = name.frames(bytes).map(|(_, body)| body).collect();
+        let [.., summary, []] = frames[..] else { return None };
+        let summary: Summary = postcard::from_bytes(summary).ok()?;
+        let in_file = matches!(summary.offsets[..], [0, .., end] if end <= bytes.len() as u64);
+        let sound = in_file && summary.offsets.is_sorted() && !summary.filter.is_empty();
+        sound.then_some(Table { name, held_since: now, summary })
     }
 
     pub fn may_hold(&self, key: Hashed) -> bool {
@@ -104,8 +111,13 @@ impl Table {
 
     /// The receipts filed under `key` and some others, oldest first. `None` if they are damaged.
     pub fn block(&self, key: Hashed, files: &mut Files) -> io::Result<Option<Vec<Receipt>>> {
+        self.read(self.bounds(key), files)
+    }
+
+    /// Where the block for `key` starts and ends.
+    pub(super) fn bounds(&self, key: Hashed) -> &[u64] {
         let block = key.block(self.summary.offsets.len() - 1);
-        self.read(&self.summary.offsets[block..=block + 1], files)
+        &self.summary.offsets[block..=block + 1]
     }
 
     /// Every receipt, oldest first. `None` if any is damaged.

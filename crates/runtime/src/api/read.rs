@@ -59,7 +59,7 @@ impl Engine {
             let answer = self.with_host(|host| self.ask(host, &question, id))?;
             if answer.is_none() {
                 missing.push((index, Text::from(id)));
-                self.vm.charge(miss_weight(id))?;
+                self.vm.charge(miss_weight(id, &question.selector))?;
             }
             index += 1;
             Ok(answer.unwrap_or(Js::UNDEFINED))
@@ -109,7 +109,7 @@ impl Engine {
                 read.missing.push((index, id));
                 continue;
             };
-            self.vm.refund(miss_weight(&id));
+            self.vm.refund(miss_weight(&id, &read.question.selector));
             match &read.answers {
                 Some(answers) => self.vm.set_element(answers.get(), index, answer)?,
                 None => return Ok(Some(answer)),
@@ -178,6 +178,7 @@ impl Engine {
     }
 }
 
-fn miss_weight(id: &str) -> usize {
-    BYTES_A_MISS + 2 * id.len()
+fn miss_weight(id: &str, selector: &Selector) -> usize {
+    let element = if let Selector::Element(name) = selector { name.len() } else { 0 };
+    BYTES_A_MISS + 2 * (id.len() + element)
 }

@@ -11,6 +11,7 @@ use crate::quickjs::{Characters, Ref, Thrown, Type, Vm};
 
 /// Anything deeper may be a cycle.
 const DEEPEST_WALK: usize = 64;
+const MOST_SKIPPED: usize = 1 << 20;
 const LARGEST_KEPT_BUFFER: usize = 64 << 10;
 
 pub enum Unencodable {
@@ -64,7 +65,7 @@ impl Codec {
 
     fn encode_plain(&self, vm: &Vm, value: Ref, most_bytes: usize) -> Result<Json, Stop> {
         let mut walk =
-            Walk { vm, shapes: &mut self.shapes.borrow_mut(), out: self.buffer.take(), most_bytes };
+            Walk { vm, shapes: &mut self.shapes.borrow_mut(), out: self.buffer.take(), most_bytes, skipped: 0 };
         walk.out.clear();
         let json = walk.value(value, 0).and_then(|()| walk.reserve(0)).map(|()| {
             debug_assert!(str::from_utf8(&walk.out).is_ok());
@@ -83,6 +84,8 @@ struct Walk<'a> {
     shapes: &'a mut Shapes,
     out: Vec<u8>,
     most_bytes: usize,
+    /// The bytes of the keys of undefined fields. They take time but no room, and a walk cannot be stopped.
+    skipped: usize,
 }
 
 impl Walk<'_> {
@@ -121,6 +124,11 @@ impl Walk<'_> {
                     self.reserve(label.len())?;
                     self.out.extend_from_slice(label);
                     self.value(value, depth)?;
+                } else {
+                    self.skipped += label.len();
+                    if self.skipped > MOST_SKIPPED {
+                        return Err(Stop::NotPlain);
+                    }
                 }
             }
             b"{}"

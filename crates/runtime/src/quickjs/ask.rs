@@ -6,6 +6,7 @@ use std::{ptr, slice};
 use rquickjs_sys as sys;
 
 use super::escape::in_engine;
+use super::make::Known;
 use super::{Attempt, Fields, Js, Ref, Thrown, Type, Vm};
 
 pub enum Promise {
@@ -85,13 +86,7 @@ impl Vm {
         let (mut table, mut count) = (ptr::null_mut(), 0);
         let flags = (sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY) as _;
         unsafe {
-            check(sys::JS_GetOwnPropertyNames(
-                self.context,
-                &raw mut table,
-                &raw mut count,
-                object.raw(),
-                flags,
-            ))?;
+            check(in_engine(|| sys::JS_GetOwnPropertyNames(self.context, &raw mut table, &raw mut count, object.raw(), flags)))?;
             let key = |index| self.display(self.key_value((*table.add(index)).atom)?.get());
             let keys = (0..count as usize).map(key).collect();
             sys::JS_FreePropertyEnum(self.context, table, count);
@@ -127,12 +122,12 @@ impl Vm {
         value.plain_elements(self.known.array_prototype)
     }
 
-    /// Whether someone has given all objects or all arrays a `toJSON`.
+    /// Whether someone may have given all objects or all arrays a `toJSON`. It runs no JavaScript.
     pub fn plain_values_have_to_json(&self) -> Attempt<bool> {
-        let has = |object: Ref| {
-            check(unsafe { sys::JS_HasProperty(self.context, object.raw(), self.known.to_json) })
-        };
-        Ok(has(self.known.array_prototype)? || has(self.known.object_prototype)?)
+        let Known { array_prototype, object_prototype, to_json, .. } = self.known;
+        // Anything else above arrays could be a proxy. Nothing can be put above objects.
+        Ok(!array_prototype.has_prototype(object_prototype)
+            || check(unsafe { sys::JS_HasProperty(self.context, array_prototype.raw(), to_json) })?)
     }
 
     /// A string's text, borrowed if it is ASCII. `None` if it is not a string, or has a lone surrogate.

@@ -355,11 +355,15 @@ impl<'a> Ref<'a> {
     }
 
     #[inline]
-    fn is_instance(self, class: u16, prototype: Ref) -> bool {
+    pub(super) fn has_prototype(self, prototype: Ref) -> bool {
         // SAFETY: the object is alive, and so is its shape.
-        self.object().is_some_and(|object| unsafe {
-            (*object).class == class && (*(*object).shape).prototype == prototype.raw().u.ptr
-        })
+        self.object().is_some_and(|object| unsafe { (*(*object).shape).prototype == prototype.raw().u.ptr })
+    }
+
+    #[inline]
+    fn is_instance(self, class: u16, prototype: Ref) -> bool {
+        // SAFETY: the object is alive.
+        self.object().is_some_and(|object| unsafe { (*object).class == class }) && self.has_prototype(prototype)
     }
 
     /// Of an ordinary object with this prototype.

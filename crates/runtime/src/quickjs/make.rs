@@ -8,6 +8,7 @@ use rquickjs_sys as sys;
 use smallvec::SmallVec;
 
 use super::ask::check;
+use super::escape::in_engine;
 use super::{Attempt, Js, Mould, Ref, Thrown, Vm, layout};
 
 /// Each length has a mould of its own, as large as the array.
@@ -262,7 +263,8 @@ impl Vm {
     pub fn resolved(&self, value: Js) -> Attempt<Js> {
         match unsafe { sys::JS_IsPromise(value.get().raw()) } {
             true => Ok(value),
-            false => self.own(unsafe { sys::JS_NewSettledPromise(self.context, false, value.get().raw()) }),
+            // This looks up `then`, which may be a getter.
+            false => self.own(in_engine(|| unsafe { sys::JS_NewSettledPromise(self.context, false, value.get().raw()) })),
         }
     }
 

@@ -21,6 +21,8 @@ const PERIOD: Duration = Duration::from_millis(2);
 const LONGEST_SAMPLE: Duration = Duration::from_millis(20);
 /// A run that is over its limit is left by force if it has not polled for this long.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// One that can be neither stopped nor left for this long would keep its thread for ever.
+const LAST_RESORT: Duration = Duration::from_secs(10);
 
 /// Shared with the signal handler, on one thread. Times are in nanoseconds.
 struct Meter {
@@ -101,8 +103,21 @@ extern "C" fn sample(_: libc::c_int) {
         let unheeded = before.saturating_sub(meter.burned_at_poll.load(Relaxed));
         if before > meter.allowance.load(Relaxed) && unheeded > PATIENCE.as_nanos() as u64 {
             escape::escape();
+            if unheeded > LAST_RESORT.as_nanos() as u64 {
+                end_the_process();
+            }
         }
     });
+}
+
+/// An executor may die at any time, and is replaced.
+fn end_the_process() -> ! {
+    let reason = "a function is far past its limit of CPU time, and cannot be stopped\n";
+    // SAFETY: both calls are safe in a signal handler.
+    unsafe {
+        libc::write(libc::STDERR_FILENO, reason.as_ptr().cast(), reason.len());
+        libc::_exit(1)
+    }
 }
 
 /// The CPU time of the run under way.

@@ -179,7 +179,11 @@ impl Reading<'_> {
                 spent.is_ok() && newest.len() < wanted
             })?;
         }
-        spent.map(|()| Value::Feed(Box::new(Feed::new(size, width, &newest))))
+        spent?;
+        if newest.len() < wanted {
+            return Err(layout::malformed().into());
+        }
+        Ok(Value::Feed(Box::new(Feed::new(size, width, &newest))))
     }
 
     /// Does now what the next read of this set's size would have to.

@@ -101,6 +101,10 @@ impl<'a> Collection<'a> {
         };
         let mut packed = Packed(&head);
         let (size, bytes) = (packed.number()?, packed.number()?);
+        // Every element weighs something.
+        if size > bytes {
+            return Err(malformed());
+        }
         Ok(Collection { rows, prefix, size, bytes, inline: Rest::of(&head, packed) })
     }
 
@@ -189,8 +193,8 @@ pub fn fold<T: Element>(
         let weigh = |value: Option<&[u8]>| {
             value.map_or(0, |value| (name.len() + T::stored_weight(value.len())) as u64)
         };
-        size = size + u64::from(after.is_some()) - u64::from(before.is_some());
-        bytes = bytes + weigh(after.as_deref()) - weigh(before);
+        size = (size + u64::from(after.is_some())).checked_sub(before.is_some().into()).ok_or_else(malformed)?;
+        bytes = (bytes + weigh(after.as_deref())).checked_sub(weigh(before)).ok_or_else(malformed)?;
         changes.push((name, after));
     }
 

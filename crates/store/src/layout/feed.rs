@@ -33,13 +33,14 @@ impl Head {
     pub fn load(rows: &dyn Rows, prefix: &Prefix) -> Result<Head> {
         let Some(head) = rows.get(&prefix.0)? else { return Ok(Head::default()) };
         let mut packed = Packed(&head);
-        Ok(Head {
+        let head = Head {
             size: packed.number()?,
             stored: packed.number()?,
             blocks: packed.number()?..packed.number()?,
             oldest: packed.number()?,
             tail: Rest::of(&head, packed),
-        })
+        };
+        if head.blocks.start <= head.blocks.end { Ok(head) } else { Err(malformed()) }
     }
 
     /// Shows `visit` the entries, newest first, until it returns false.
@@ -92,7 +93,7 @@ pub fn fold<'a>(
             let oldest = if number < on_disk { block(rows, prefix, number)? } else { filled[0].clone() };
             head.oldest = Packed(&oldest).count() as u64;
         }
-        if head.stored - head.oldest < head.size {
+        if head.stored.checked_sub(head.oldest).ok_or_else(malformed)? < head.size {
             break;
         }
         head.stored -= std::mem::take(&mut head.oldest);

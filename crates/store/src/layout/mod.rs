@@ -130,6 +130,6 @@ pub fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
-fn malformed() -> Fault {
+pub fn malformed() -> Fault {
     Fault::Damaged("a row is missing or malformed".into())
 }

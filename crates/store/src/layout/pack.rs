@@ -3,6 +3,9 @@
 use super::malformed;
 use crate::engine::{Bytes, Result};
 
+/// Each is a count or a size. Below this, sums of them cannot overflow.
+const LARGEST_NUMBER: u64 = 1 << 60;
+
 pub fn put_number(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
@@ -25,7 +28,7 @@ impl Packed<'_> {
     pub fn number(&mut self) -> Result<u64> {
         let number;
         (number, self.0) = postcard::take_from_bytes(self.0).map_err(|_| malformed())?;
-        Ok(number)
+        if number <= LARGEST_NUMBER { Ok(number) } else { Err(malformed()) }
     }
 }
 

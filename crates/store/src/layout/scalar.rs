@@ -3,6 +3,7 @@
 //! only its family is listed in the shared one.
 
 use std::collections::hash_map::Entry;
+use std::mem::discriminant;
 
 use lattice::{Family, Kind, Place, Value};
 use wire::Table;
@@ -28,7 +29,8 @@ fn decode(
     (place, family, id): (Place, Family, &str),
     entry: Option<&[u8]>,
 ) -> Result<Value> {
-    let decode = |bytes: &[u8]| postcard::from_bytes(bytes).map_err(|_| malformed());
+    let is_its_kind = |value: &Value| discriminant(value) == discriminant(&Value::empty(family.kind()));
+    let decode = |bytes: &[u8]| postcard::from_bytes(bytes).ok().filter(is_its_kind).ok_or_else(malformed);
     match entry {
         None => Ok(Value::empty(family.kind())),
         Some([]) => decode(&rows.get(&Prefix::new(place, family, id).part(&[]))?.ok_or_else(malformed)?),

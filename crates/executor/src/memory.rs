@@ -1,0 +1,58 @@
+//! A bound on all that running jobs hold.
+//!
+//! Each call has a limit, but a request may have thousands of calls waiting, each with its own heap
+//! and its own copy of the writes so far. So they are added up now and then, and past the bound the
+//! heaviest jobs are refused. That depends on what else is running, so it is never an outcome.
+
+use std::time::Duration;
+
+use runtime::Limits;
+use wire::message::invoke::Refusal;
+use wire::{Io, Moment, Table};
+
+use crate::Executor;
+use crate::job::{Call, Job, JobId};
+
+const WEIGH_EVERY: Duration = Duration::from_millis(25);
+/// The bound, in calls that use all that one may.
+const FULL_CALLS: usize = 8;
+
+pub struct Memory {
+    bound: usize,
+    next_weighing: Moment,
+}
+
+impl Memory {
+    pub fn new(limits: Limits) -> Memory {
+        Memory { bound: FULL_CALLS * limits.memory_bytes, next_weighing: Moment(0) }
+    }
+}
+
+impl Executor {
+    pub(crate) fn patrol_memory(&mut self, io: &mut dyn Io) {
+        if io.now() < self.memory.next_weighing {
+            return;
+        }
+        self.memory.next_weighing = io.now() + WEIGH_EVERY;
+        let mut weights = Vec::from_iter(self.weigh_jobs());
+        let mut total: usize = weights.iter().map(|(_, bytes)| bytes).sum();
+        weights.sort_unstable_by_key(|&(id, bytes)| (bytes, id));
+        while total > self.memory.bound
+            && let Some((heaviest, bytes)) = weights.pop()
+        {
+            self.refuse(heaviest, Refusal::Crowded, io);
+            total -= bytes;
+        }
+    }
+
+    fn weigh_jobs(&mut self) -> Table<JobId, usize> {
+        let mut weights = Table::default();
+        for (&id, call) in &self.work.calls {
+            let Some(job) = self.work.jobs.get(&call.job) else { continue };
+            let heap = self.programs.runtime(job.scope.code).map_or(0, |runtime| runtime.memory(id));
+            let weight = weights.entry(call.job).or_insert(size_of::<Job>() + job.run.fetched_bytes);
+            *weight += size_of::<Call>() + call.arguments.len() + call.writes.bytes() + heap;
+        }
+        weights
+    }
+}

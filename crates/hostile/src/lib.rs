@@ -1,0 +1,116 @@
+//! Arbitrary bytes for every decoder, and what must hold whatever they are. A target panics if it does not.
+//!
+//! `fuzz/` runs these under libFuzzer. The tests here run them on seeded mutations of the examples.
+
+mod json;
+
+use causal::{Signer, Stamp, Time, View};
+use wire::codec;
+use wire::map::Map;
+use wire::message::invoke::Bundle;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    /// Inputs to start from, and those that once found a bug.
+    pub examples: &'static [&'static [u8]],
+}
+
+pub const TARGETS: [Target; 7] = [
+    Target {
+        name: "http",
+        run: http,
+        examples: &[
+            b"\x03POST /v1/apps/a%20/call/f?x HTTP/1.1\r\nAuthorization: Bearer k\r\nContent-Length: 2\r\n\r\n{}",
+            b"\x01POST http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\n{}\r\n0\r\nA: b\r\n\r\n",
+            b"\x07HEAD / HTTP/1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\nHence-Session: a\r\n\r\n",
+        ],
+    },
+    Target { name: "token", run: token, examples: &[b"AQAAAAAAAAABAAAAAAAAAAAAAAAA, AQ==,", &[0x7f; 160]] },
+    Target { name: "wire", run: wire, examples: &[&[0; 80], &[1; 200], &[2; 300]] },
+    Target {
+        name: "ledger",
+        run: ledger,
+        examples: &[&[1; 200], b"\x09\x01\x02\x00\x02\x00\x00\x01\x05|"],
+    },
+    Target {
+        name: "store",
+        run: store,
+        examples: &[
+            b"\x01\x02\x01|\x0b\x01\0\0\0\0\0\0\0\x01\x01\x00",
+            b"\x04|\x01\x0b\x01a\x02\x01\x05",
+            b"\x83|\x01\x89\x27|\x011",
+            b"\x06|\x01\x01\x00\x00\x00\x011",
+            b"\x84|\x02\x02\x00\x01\x01\x011|\x012",
+        ],
+    },
+    Target {
+        name: "registry",
+        run: registry,
+        examples: &[br#"{"modules":[{"name":"a","code":"b","mappings":[]}]}"#, b"hence-registry-1 0\n{}"],
+    },
+    Target {
+        name: "json",
+        run: json::run,
+        examples: &[
+            r#"{"a":[1,-0,1e21,0.1E-7,true,null],"7":"é\u00e9\n\ud83d\ude00","a":{"toJSON":1}}"#.as_bytes(),
+            br#" [ {"__proto__":[], "b\"":"\ud800 and more than sixteen bytes"}, 1e999, 4294967296 ] "#,
+        ],
+    },
+];
+
+fn http(input: &[u8]) {
+    if let [step, request @ ..] = input {
+        gateway::fuzz::request(request, 1 + usize::from(*step));
+    }
+}
+
+/// Nothing unsigned is taken, and whatever is signed comes back.
+fn token(input: &[u8]) {
+    let signer = Signer::new(&[7; 32]);
+    assert!(signer.read(input).map_or(true, |view| view == View::default()));
+
+    let mut stamps = input.as_chunks().0.iter().map(|&bytes| Stamp(u64::from_be_bytes(bytes)));
+    let (mut view, mut token) = (View::at(stamps.next().map_or(Time::ZERO, Stamp::time)), String::new());
+    stamps.for_each(|stamp| view.include(stamp));
+    signer.sign(&view, &mut token);
+    assert!(token.len() <= 256);
+    assert_eq!(signer.read(token.as_bytes()), Ok(view));
+}
+
+/// Whatever is taken for a message can be passed on.
+fn wire(input: &[u8]) {
+    _ = codec::decode(input);
+    let pass_on = |frame: &[u8]| {
+        let mut again = Vec::new();
+        codec::decode(frame).ok()?.map(|(message, _)| codec::encode(&message, &mut again))?;
+        Some(again)
+    };
+    if let Some(frame) = pass_on(&[&(input.len() as u32).to_le_bytes(), input].concat()) {
+        assert_eq!(pass_on(&frame), Some(frame));
+    }
+}
+
+/// A number, and then byte strings with bars between them.
+fn parts(input: &[u8]) -> Option<(u8, Vec<&[u8]>)> {
+    input.split_first().map(|(&number, rest)| (number, rest.split(|&byte| byte == b'|').collect()))
+}
+
+fn ledger(input: &[u8]) {
+    parts(input).inspect(|(bit, frames)| ledger::fuzz::file(frames, usize::from(*bit) * 7));
+}
+
+fn store(input: &[u8]) {
+    parts(input).inspect(|(choice, rows)| store::fuzz::rows(*choice, rows));
+}
+
+fn registry(input: &[u8]) {
+    use registry::document::{decode, encode};
+    assert!(decode::<serde_json::Value>(input).is_err());
+    if let Ok(json) = serde_json::from_slice::<serde_json::Value>(input) {
+        let document = encode(&json);
+        _ = (decode::<Map>(&document), decode::<Bundle>(&document));
+        assert!(decode::<serde_json::Value>(&document).is_ok());
+        assert!(decode::<serde_json::Value>(&document[..document.len() - 1]).is_err());
+    }
+}
