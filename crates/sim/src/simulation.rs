@@ -88,7 +88,7 @@ impl Simulation {
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
-        self.await_until(healed + TO_REPAIR, Self::verify)?;
+        self.await_until(healed + TO_REPAIR, |this| this.verify(nemesis.may_hide_damage()))?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
@@ -152,14 +152,17 @@ impl Simulation {
     }
 
     /// Does what `hence verify` does, which compares receipts and stored rows as well as values. A
-    /// copy that is on the move, or found damaged, is reason to try again. Copies that differ are not.
-    fn verify(&mut self) -> Result<(), String> {
+    /// copy that is on the move, or has rotted unnoticed, is reason to try again. Copies that differ
+    /// are not, and nor is a ledger that lacks a copy for any other reason.
+    fn verify(&mut self, may_have_rotted: bool) -> Result<(), String> {
         let (frontier, map) = (self.audit()?, Arc::new(self.cluster.map()));
         let status = Status { map: map.clone(), roles: Vec::new(), executors: Vec::new(), frontier };
         let stores = self.consult(store::Verify::new(status), store::Verify::outcome)?;
         let ledgers = self.consult(ledger::Auditor::new(map.clone()), ledger::Auditor::outcome)?;
-        let differences = stores.problems.iter().chain(&ledgers).filter(|problem| problem.contains("differ"));
-        self.cluster.history.borrow_mut().complaints.extend(differences.cloned());
+        let differ = |problem: &&String| problem.contains("differ");
+        let inexcusable = ledgers.iter().filter(|problem| !may_have_rotted || differ(problem));
+        let complaints = stores.problems.iter().filter(differ).chain(inexcusable);
+        self.cluster.history.borrow_mut().complaints.extend(complaints.cloned());
         let whole = stores.ranges == map.ranges.len() && ledgers.is_empty();
         if whole { Ok(()) } else { Err(format!("verify finds {:?} and {ledgers:?}", stores.problems)) }
     }

@@ -21,6 +21,7 @@ pub use trials::begin_trial;
 /// `None` if the fault has no target just now.
 type Fault = fn(&mut Nemesis, &mut Cluster) -> Option<()>;
 
+const ROT: &str = "disk rot";
 const DESTROY: &str = "destroy";
 const OLD_DISK: &str = "old disk";
 
@@ -38,7 +39,7 @@ const KINDS: [(&str, Fault); 31] = [
     ("wiped disk", Nemesis::wipe_disks),
     (OLD_DISK, Nemesis::roll_back_disks),
     ("corrupt disk", Nemesis::corrupt_disks),
-    ("disk rot", Nemesis::rot_disks),
+    (ROT, Nemesis::rot_disks),
     (DESTROY, Nemesis::destroy),
     ("clock jump", Nemesis::jump_clocks),
     ("partition", Nemesis::partition),
@@ -113,6 +114,11 @@ impl Nemesis {
     /// Whether this round can leave a ledger that rightly waits for `hence ledger recover`.
     pub fn may_need_operator(&self) -> bool {
         self.has(DESTROY) && !self.spares_other_ledgers
+    }
+
+    /// Whether this round can leave damage that its node does not know of.
+    pub fn may_hide_damage(&self) -> bool {
+        self.has(ROT)
     }
 
     pub fn next_due(&self) -> Option<Duration> {
