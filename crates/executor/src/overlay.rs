@@ -128,7 +128,10 @@ impl OwnWrites {
     }
 
     /// Adds all of the writes, or none if they would take the total past a limit.
-    pub fn extend(&mut self, writes: impl AsRef<[Write]> + IntoIterator<Item = Write>) -> Result<(), &'static str> {
+    pub fn extend(
+        &mut self,
+        writes: impl AsRef<[Write]> + IntoIterator<Item = Write>,
+    ) -> Result<(), &'static str> {
         let weight = writes.as_ref().iter().fold(self.weight, Weight::and);
         if weight.carried > MAX_WRITE_BYTES {
             return Err("a request may write at most 8 MiB");

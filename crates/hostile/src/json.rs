@@ -69,7 +69,14 @@ fn call(function: &str, arguments: &str) -> Option<Json> {
 struct OneRegister(Value, Memo);
 
 impl Host for OneRegister {
-    fn read(&mut self, _: CallId, _: u32, _: Family, _: &str, _: &Selector) -> Option<(&Value, Option<&Memo>)> {
+    fn read(
+        &mut self,
+        _: CallId,
+        _: u32,
+        _: Family,
+        _: &str,
+        _: &Selector,
+    ) -> Option<(&Value, Option<&Memo>)> {
         Some((&self.0, Some(&self.1)))
     }
 

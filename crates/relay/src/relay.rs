@@ -94,7 +94,8 @@ impl Relay {
         let (mut slots, mut room) = (Vec::with_capacity(wants.len()), Room::WHOLE);
         for want in wants.iter() {
             let known = if room.is_overfull() { None } else { self.shared.share(&want.key, snapshot) };
-            let known = known.filter(|fill| fill.value.answers(&want.selector)).inspect(|fill| room.take(fill));
+            let known =
+                known.filter(|fill| fill.value.answers(&want.selector)).inspect(|fill| room.take(fill));
             self.wants_asked += 1;
             self.wants_shared += u64::from(known.is_some());
             if sharing {
@@ -104,7 +105,13 @@ impl Relay {
         }
         let reader =
             Reader { peer, id, watched_after, shared_after: sharing.then(|| self.shared.frontier()) };
-        self.reads.begin((reader, snapshot), wants, (slots, room), Site { map, node: self.uplink.node() }, io);
+        self.reads.begin(
+            (reader, snapshot),
+            wants,
+            (slots, room),
+            Site { map, node: self.uplink.node() },
+            io,
+        );
     }
 
     fn answer(&mut self, Pending { reader, wants, slots, .. }: Pending, io: &mut dyn Io) {

@@ -38,7 +38,8 @@ fn what_a_native_is_reading_may_be_pulled_away() {
 
 #[test]
 fn natives_may_be_entered_again() {
-    let inner = "registers.put(ctx, 'b', { c: [1] }); console.log({ d: 1 }); feed('g'); registers.get(ctx, 'b');";
+    let inner =
+        "registers.put(ctx, 'b', { c: [1] }); console.log({ d: 1 }); feed('g'); registers.get(ctx, 'b');";
     survives(&format!("registers.put(ctx, 'c', {{ toJSON() {{ {inner} return 1 }} }}); return 1"), "1");
     survives(&format!("feed('h', {{ get keep() {{ {inner} return 1 }} }}); return 1"), "1");
     survives(&format!("return sets.members(ctx, 'a', {{ get limit() {{ {inner} return 1 }} }})"), "[]");
@@ -69,7 +70,10 @@ fn prototypes_may_be_changed() {
          Object.setPrototypeOf(Array.prototype, new Proxy({}, { get })); return { a: [] }",
         r#"{"a":7}"#,
     );
-    survives("Object.setPrototypeOf(Object.prototype, new Proxy(Object.create(null), {}))", "threw: TypeError");
+    survives(
+        "Object.setPrototypeOf(Object.prototype, new Proxy(Object.create(null), {}))",
+        "threw: TypeError",
+    );
 }
 
 #[test]
@@ -90,7 +94,10 @@ fn long_chains_do_not_overflow_the_stack() {
         ("new Proxy(chain, {})", "({}) instanceof chain"),
         ("new Proxy(chain, {})", "new chain()"),
         ("Object.defineProperty(Function.prototype.bind.call(chain), 'name', { value: '' })", "chain()"),
-        ("Object.defineProperty(Function.prototype.bind.call(chain), 'name', { value: '' })", "({}) instanceof chain"),
+        (
+            "Object.defineProperty(Function.prototype.bind.call(chain), 'name', { value: '' })",
+            "({}) instanceof chain",
+        ),
         ("[chain]", "chain.flat(Infinity)"),
         ("new Map([[1, chain]])", "churn()"),
         ("{ const key = {}; (globalThis.ties ??= new WeakMap()).set(key, chain); return key }", "churn()"),

@@ -64,8 +64,13 @@ impl Codec {
     }
 
     fn encode_plain(&self, vm: &Vm, value: Ref, most_bytes: usize) -> Result<Json, Stop> {
-        let mut walk =
-            Walk { vm, shapes: &mut self.shapes.borrow_mut(), out: self.buffer.take(), most_bytes, skipped: 0 };
+        let mut walk = Walk {
+            vm,
+            shapes: &mut self.shapes.borrow_mut(),
+            out: self.buffer.take(),
+            most_bytes,
+            skipped: 0,
+        };
         walk.out.clear();
         let json = walk.value(value, 0).and_then(|()| walk.reserve(0)).map(|()| {
             debug_assert!(str::from_utf8(&walk.out).is_ok());

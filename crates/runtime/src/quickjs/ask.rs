@@ -86,7 +86,9 @@ impl Vm {
         let (mut table, mut count) = (ptr::null_mut(), 0);
         let flags = (sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY) as _;
         unsafe {
-            check(in_engine(|| sys::JS_GetOwnPropertyNames(self.context, &raw mut table, &raw mut count, object.raw(), flags)))?;
+            check(in_engine(|| {
+                sys::JS_GetOwnPropertyNames(self.context, &raw mut table, &raw mut count, object.raw(), flags)
+            }))?;
             let key = |index| self.display(self.key_value((*table.add(index)).atom)?.get());
             let keys = (0..count as usize).map(key).collect();
             sys::JS_FreePropertyEnum(self.context, table, count);

@@ -363,7 +363,8 @@ impl<'a> Ref<'a> {
     #[inline]
     fn is_instance(self, class: u16, prototype: Ref) -> bool {
         // SAFETY: the object is alive.
-        self.object().is_some_and(|object| unsafe { (*object).class == class }) && self.has_prototype(prototype)
+        self.object().is_some_and(|object| unsafe { (*object).class == class })
+            && self.has_prototype(prototype)
     }
 
     /// Of an ordinary object with this prototype.

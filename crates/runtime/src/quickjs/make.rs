@@ -264,7 +264,9 @@ impl Vm {
         match unsafe { sys::JS_IsPromise(value.get().raw()) } {
             true => Ok(value),
             // This looks up `then`, which may be a getter.
-            false => self.own(in_engine(|| unsafe { sys::JS_NewSettledPromise(self.context, false, value.get().raw()) })),
+            false => self.own(in_engine(|| unsafe {
+                sys::JS_NewSettledPromise(self.context, false, value.get().raw())
+            })),
         }
     }
 

@@ -193,7 +193,8 @@ pub fn fold<T: Element>(
         let weigh = |value: Option<&[u8]>| {
             value.map_or(0, |value| (name.len() + T::stored_weight(value.len())) as u64)
         };
-        size = (size + u64::from(after.is_some())).checked_sub(before.is_some().into()).ok_or_else(malformed)?;
+        size =
+            (size + u64::from(after.is_some())).checked_sub(before.is_some().into()).ok_or_else(malformed)?;
         bytes = (bytes + weigh(after.as_deref())).checked_sub(weigh(before)).ok_or_else(malformed)?;
         changes.push((name, after));
     }
