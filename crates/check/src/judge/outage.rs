@@ -79,7 +79,7 @@ fn cell(periods: &[&Period], column: usize) -> String {
     match longest[..] {
         [] => "-".to_owned(),
         [only] => format!("{}", only / 1000),
-        [.., worst] => format!("{}/{}", longest[longest.len() / 2] / 1000, worst / 1000),
+        [.., worst] => format!("{}/{}", longest[(longest.len() - 1) / 2] / 1000, worst / 1000),
     }
 }
 
