@@ -1,0 +1,107 @@
+# An outside check that knows what every answer should be
+
+The promises are about what clients see, so they have to be checked on what clients see, by something that
+shares no assumption with the platform. `hence-check` was written from the brief, the contract, the design
+notes and the operator's guide, without reading the platform's Rust.
+
+## Making the dependency graph knowable
+
+In a general history, finding out which writes a snapshot held is a search, and it gets worse with counters
+and sets, whose values do not name their writes.
+
+| Option | Why not, or why |
+|---|---|
+| Check Murmurline's answers, as the bench does | It sees only the causes that the app happens to show, and counts only within bounds |
+| Only append to lists, and infer the graph from cycles | Exact, but for one lattice of seven, and reads grow without end |
+| Open the tokens | They are the platform's own account of what it did, which is what is in doubt |
+| **Give each writer a clock that every one of its writes sets** | Six registers then name the snapshot exactly, and every other value can be computed |
+
+So the witness app keeps the per-writer vectors that Hence itself does without, which is affordable with
+six writers to a room. Each request reports the vector that it read, so the graph has the true edges,
+including what a `remove` observed. The price is that a writer must learn each write's outcome before its
+next, so the load is closed-loop, and that the clocks are always cached. To reach the stores as well, each
+write leaves a note under a key of its own, and joins a set and a map that grow to thousands of elements.
+
+Three smaller choices:
+
+- **Attempts are added, never abandoned.** After 200 ms a second attempt goes to another gateway and both
+  answers are recorded. Duplicates then race at exactly the moments of failover, and a cut-off gateway's late
+  answer is judged too. The measured outage is the cluster's, plus up to 200 ms.
+- **Functions are random, even in whether they throw.** Otherwise two runs of one request look like one.
+- **Machines are network namespaces routed through the check's own.** One chain of rules makes any cut, one
+  way or both, and the clients reach every side. It all vanishes with the process, and needs no root where
+  user namespaces are allowed. Blocking ports in one namespace was rejected: it cannot tell who is calling.
+
+## Does it catch anything?
+
+`judge/tests.rs` has hand-made bad histories for every checker. Real builds, each without one rule of the
+design, got one run of half a minute to three minutes with seed 1 and a few faults chosen to suit:
+
+| Rule left out | Faults | Verdict |
+|---|---|---|
+| 1, publish only saved records | Flapping and one-way cuts | Caught: a wrong counter, and replicas that never agree |
+| 2, close only within a reservation | Pauses, kills, flapping | Missed |
+| 3, answer receipts only once saved | Pauses, cuts | Missed |
+| 4, lead only with complete receipts | Wipes, restarts | Missed |
+| 5, a sealed member acknowledges nothing | Pauses, cuts | Missed |
+| 7, recover from a member that never stopped | Old disks | Caught by 14 promises |
+| 9, trim only what three stores hold | Wipes, old disks | Caught: replicas never agree |
+| 10, answer only within the frontier | Kills, pauses | Caught by 12 promises, from the first second |
+| 11, valid-through needs a replay | Kills, pauses | Caught by 13 promises, from the first second |
+| 12, a delta counts once | Kills, pauses | Caught: 43 of 11,210 counters were wrong |
+| 16, a lease is timed from the asking | Cuts, pauses | Caught: 10 reads missed a barrier |
+
+Rules 6, 15 and 17 were not tried; 8, 13 and 14 had no switch then.
+
+The rules that it missed presumably need a second failure within milliseconds of the first, or a lost sync.
+Real processes seldom get there in a minute. They are the simulator's job.
+
+## Runs on the real build
+
+On one shared 32-core machine, at load averages of 30 to 400. "Small" is 1 or 2 MB for caches, store memory and ranges,
+and 6 to 12 s of history, so that evictions, folds and splits happen all the time. None gave a wrong answer.
+
+| Commit | Seed, faults | Writes | Verdict |
+|---|---|--:|---|
+| 133936b | 35668, short | 10,777 | Pass |
+| 619dd2a | 1, all 38 | 48,770 | **Fail** (a) |
+| c88e740 | 2, all, small | 49,082 | Pass |
+| c88e740 | 3, short | 7,566 | Pass |
+| b96e82b | 764628, scaling twice | 2,299 | Pass |
+| b96e82b | 4, all | 56,117 | Pass |
+| edbf3c1 | 5, long outages, small | 14,413 | Pass |
+| 8917c52 | 6, all 44, small | 99,904 | **Fail** (b), (c) |
+| 3b24972 | 7, a first try at provoking (b) | 9,483 | Pass |
+| fca82d2 | 7, a second try, three times | 5,410 | **Fail** (b) |
+| 4252faa | 8, short, on two shared cores and without namespaces | 4,867 | Pass |
+| 1071349 | 7, the same fault eight times | 14,957 | **Fail** (b) |
+| 1071349 | 9, all 45 twice | 194,849 | Pass |
+| 7b1b57b | 6, all 45, small | 83,230 | **Fail** (d) |
+| 58d09b3 | 10, executors' faults and that of (b), four times each | 25,970 | **Fail** (d) |
+
+**(a) Slow to become whole.** After four seconds of one-way cuts, `hence verify`
+passed 11.3 s after the healing, where the brief allows 10. The logs showed about 40 epochs for each ledger in
+260 s: every suspicion brought in a member that needed a whole copy, and the ledger then moved back, even
+during the cut. Ledgers now copy before they move, prefer members that have a copy, and grow more patient
+after a false suspicion (b96e82b).
+
+**(b) Writes stopped while etcd was frozen**, with every node healthy. A ledger had sealed its epoch to move a
+member, and could not get the next. It was found by chance, so a fault was added that blinks etcd until it finds
+such a moment. Asking the registry just before sealing (1071349) did not cure it. The moves were frequent because two
+ledgers chased each other from node to node, which is fixed. A window of tens of milliseconds for each move
+remains, and `docs/guarantees.md` says so; the new fault may still find it.
+
+**(c) `hence verify` itself took up to 15 s.** With little store memory it compared 4 KB a round trip. Fixed.
+
+**(d) Verify passed after 17.1 s and after 10.7 s.** These were two separate clusters, and both slowed to a crawl in
+the same seconds, as the host's load went from about 30 to over 80. So we take it for the host, but that is an
+inference. The limit was left as it is, and neither run was repeated.
+
+## What it got wrong at first
+
+- It timed convergence to the *start* of the `verify` that passed. A `verify` that waits for the replicas
+  would have passed any limit. It is now timed to the end, which is what exposed (a).
+- Sets and maps had six elements, so nothing that is stored or cached in pieces was tested.
+- Without rule 7, acknowledged writes were lost, and fourteen promises failed but not durability: later
+  writes had moved the clocks past the loss. The audit now looks for every write's note.
+- No fault outlasted the ten seconds after which a store's ranges are copied elsewhere, and none overlapped.
