@@ -82,7 +82,9 @@ pub fn changes<'a>(
                 if !wanted(tag) {
                     continue;
                 }
-                let same = |&(other, at): &(Tag, usize)| other == tag && changes[at].key.id == id;
+                let same = |&(other, at): &(Tag, usize)| {
+                    other == tag && changes[at].key.family == write.family && changes[at].key.id == id
+                };
                 if let Some(&(_, at)) = positions.find(tag.0, same) {
                     changes[at].push(&write.op, &record.origin);
                 } else {
@@ -94,4 +96,37 @@ pub fn changes<'a>(
         }
     }
     changes.into_iter().map(Arc::new).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use causal::{Stamp, View};
+    use lattice::{Family, Kind, Op, Origin, Value, Write};
+
+    use super::*;
+
+    /// A tag has only half of its family's bits, so a name can be searched for that collides.
+    #[test]
+    fn keys_that_share_a_tag_do_not_share_changes() {
+        let families = [Family(1 << 8), Family(2 << 8)];
+        assert_eq!(Tag::of(families[0], "id"), Tag::of(families[1], "id"));
+        let put = |(family, json): (Family, &str)| Write {
+            family,
+            op: Op::Assign(Some(json.into())),
+            ids: ["id".into()].into(),
+        };
+        let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
+        let record =
+            Arc::new(Record { origin, writes: families.into_iter().zip(["1", "2"]).map(put).collect() });
+
+        let value = |change: &Arc<Change>| {
+            let mut value = Value::empty(Kind::Register);
+            change.apply_to(&mut value);
+            (change.key.family, value)
+        };
+        let found: Vec<_> =
+            changes([&record].into_iter(), &Watchers::new(0), |_| true).iter().map(value).collect();
+        let holding = |json: &str| Value::Register(Some(json.into()));
+        assert_eq!(found, [(families[0], holding("1")), (families[1], holding("2"))]);
+    }
 }
