@@ -19,6 +19,7 @@ pub mod fuzz;
 mod history;
 mod layout;
 mod machine;
+mod ration;
 mod replica;
 mod serve;
 mod spans;

@@ -10,6 +10,7 @@ use wire::{Io, Moment, Peer};
 
 use crate::engine::Result;
 use crate::history::{Generation, Unread};
+use crate::ration::{LARGE_BYTES, Ration, SMALL_BYTES};
 use crate::replica::Replica;
 use crate::workers::{Done, Lane, Workers};
 
@@ -21,7 +22,6 @@ const MOST_HELD: usize = 4096;
 const MOST_ERRANDS: usize = 512;
 /// What the serving thread reads for one message. A worker reads the rest.
 const INLINE_BYTES: usize = 256 << 10;
-const ANSWER_BYTES: usize = 32 << 20;
 /// A peer that has this much to take is not given more.
 const MOST_BACKLOG: usize = 16 << 20;
 /// A key with this many recent changes is hot: its rows are in memory, and its memo is worth using.
@@ -46,6 +46,7 @@ pub struct Server {
     /// In order of arrival, each with the moment at which to give up on the frontier.
     held: VecDeque<(Get, Moment)>,
     errands: usize,
+    ration: Ration,
     pub keys_read: u64,
     pub keys_handed_off: u64,
 }
@@ -98,13 +99,19 @@ impl Server {
         self.keys_read += wants.len() as u64;
         let (cold, watch) = (workers.cold(io), workers.watch()());
         let (mut results, mut slow) = (Vec::with_capacity(wants.len()), Vec::new());
-        let mut allowance = INLINE_BYTES;
+        let (mut allowance, mut overflowed) = (INLINE_BYTES, false);
         for want in wants {
             let place = Place::of(&want.key.id);
             load.count(place);
             let fill = match history.at(snapshot, Span { first: place, last: place }) {
+                // Finding that a value is too large costs as much as reading it.
+                Ok(_) if overflowed => None,
                 Ok(generation) if cold && generation.changes_to(&want.key) < HOT_CHANGES => None,
-                Ok(generation) => read(generation, &want, snapshot, &mut allowance)?.map(Ok),
+                Ok(generation) => {
+                    let fill = read(generation, &want, snapshot, &mut allowance)?;
+                    overflowed = fill.is_none();
+                    fill.map(Ok)
+                }
                 Err(unable) => Some(Err(unable)),
             };
             results.push(fill.unwrap_or_else(|| {
@@ -124,17 +131,27 @@ impl Server {
         self.keys_handed_off += slow.len() as u64;
         let (mut excerpt, watch) =
             (generation.excerpt(slow.iter().map(|(_, want)| &want.key)), workers.watch());
+        let ration = self.ration.topped_up(io.now());
         workers.run(Lane::Read, move || {
             let _watch = watch();
-            let mut allowance = ANSWER_BYTES;
+            let (mut allowance, mut large) = (SMALL_BYTES, false);
             for (at, want) in slow {
-                // One that does not fit beside the others may yet fit in a message of its own.
-                let alone = allowance == ANSWER_BYTES;
-                let Some(fill) = read(&mut excerpt, &want, snapshot, &mut allowance)? else {
-                    results[at] = Err(if alone { Unable::TooLarge } else { Unable::Behind });
+                let mut before = allowance;
+                let mut fill = read(&mut excerpt, &want, snapshot, &mut allowance)?;
+                if fill.is_none() && !large && ration.take_large() {
+                    (large, before) = (true, before + LARGE_BYTES - SMALL_BYTES);
+                    allowance = before;
+                    fill = read(&mut excerpt, &want, snapshot, &mut allowance)?;
+                }
+                let Some(fill) = fill else {
+                    // One that does not fit beside the others may yet fit in a message of its own.
+                    results[at] = Err(if before == LARGE_BYTES { Unable::TooLarge } else { Unable::Behind });
                     break;
                 };
                 results[at] = Ok(fill);
+            }
+            if large {
+                ration.give_back(allowance);
             }
             Ok(Done::Answered(from, Read::Got { id, results }))
         });
