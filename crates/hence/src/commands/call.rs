@@ -1,5 +1,6 @@
 //! The command line as a client, through a gateway like any other.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -23,6 +24,14 @@ pub struct Call {
     /// Calls with the same one are applied once [default: a new one]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// Call through this URL, for gateways whose certificate is your own and names another host
+    #[arg(long, value_name = "URL", env = "HENCE_GATEWAY")]
+    #[serde(skip)]
+    gateway: Option<String>,
+    /// A PEM file of who signed that certificate [default: the public authorities with --gateway, or else the cluster's]
+    #[arg(long, value_name = "FILE", env = "HENCE_AUTHORITY")]
+    #[serde(skip)]
+    authority: Option<PathBuf>,
 }
 
 impl Call {
@@ -32,7 +41,8 @@ impl Call {
 
     /// Returns the result, as JSON.
     pub fn send(self, cluster: &Cluster) -> Result<String> {
-        let (Call { app, function, arguments, idempotency_key }, status) = (self, cluster.status()?);
+        let Call { app, function, arguments, idempotency_key, gateway, authority } = self;
+        let status = cluster.status()?;
         let functions = &app_named(&status.map, &app)?.manifest.functions;
         let names = functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
         ensure!(
@@ -42,7 +52,10 @@ impl Call {
         let key = super::keys::usual(cluster, &status.map, &app)?;
         let idempotency_key = idempotency_key.unwrap_or_else(crate::random_hex::<16>);
         let session = cluster.dir.join("session");
-        let (http, gateways) = (http(cluster)?, gateways(&status)?);
+        let (http, gateways) = match gateway {
+            Some(url) => (http(authority)?, vec![url.trim_end_matches('/').to_owned()]),
+            None => (http(authority.or_else(|| cluster.credentials().authority()))?, gateways(&status)?),
+        };
 
         let (spinner, began) = (spinner(format!("Calling {function}")), Instant::now());
         let mut gateways = gateways.iter().cycle();
@@ -89,11 +102,12 @@ pub fn gateways(status: &Status) -> Result<Vec<String>> {
     Ok(urls)
 }
 
-fn http(cluster: &Cluster) -> Result<ureq::Agent> {
+fn http(authority: Option<PathBuf>) -> Result<ureq::Agent> {
     let mut tls = TlsConfig::builder();
-    if let Some(path) = cluster.credentials().authority() {
-        let authority =
-            Certificate::from_pem(&std::fs::read(path)?).context("cannot read the cluster's authority")?;
+    if let Some(path) = authority {
+        let unreadable = || format!("cannot read a certificate from {}", path.display());
+        let pem = std::fs::read(&path).with_context(unreadable)?;
+        let authority = Certificate::from_pem(&pem).with_context(unreadable)?;
         tls = tls.root_certs(RootCerts::new_with_certs(&[authority]));
     }
     let config =

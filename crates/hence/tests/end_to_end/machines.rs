@@ -96,6 +96,8 @@ fn machines_join_in_any_order_and_outlive_the_loss_of_two() {
     assert!(client.gateways.iter().all(|url| url.starts_with("https://")));
     let barrier = json!({"steps": [["counter.add", "a", 1], ["counter.get", "a"]]});
     assert_eq!(client.call("barrier", barrier.clone()).ok(), json!([1]));
+    let through = format!("--gateway {} --authority cluster/credentials/authority.pem", client.gateways[0]);
+    assert_eq!(fleet.cluster.run(&format!("call contract echo 1 {through}")), "1");
     fleet.cluster.wait_until_whole();
 
     nodes.drain(..2);
