@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Kind {
     /// A list names a post, or a reply a parent, that the snapshot lacks.
     MissingCause,
-    /// Not the contract's shape, or a text that does not fit its id, author or parent.
+    /// Not the documented shape, or a text that does not fit its id, author or parent.
     Corrupt,
     /// A timeline shows an account that the user never followed.
     Stranger,

@@ -1,4 +1,4 @@
-//! Retries, as the contract asks of a client: the same key again, at any gateway.
+//! Retries, as the reference asks of a client: the same key again, at any gateway.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};

@@ -1,7 +1,7 @@
 //! One attempt at one call, over kept-alive HTTP/1.1.
 //!
 //! A driver has to outrun the cluster that it measures on a fraction of the cores, so this is the
-//! least client that the contract allows: one write, usually one read, and no header map.
+//! least client that will do: one write, usually one read, and no header map.
 
 use std::cell::RefCell;
 use std::io::{self, Write};

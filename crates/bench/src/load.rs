@@ -23,7 +23,7 @@ use crate::threads;
 
 /// The run in the nonces of loaded posts. No real run has it.
 pub const LOADED: u16 = 0;
-/// The contract lets a timeline leave out posts from within a second after a follow.
+/// A timeline may leave out posts from within a second after a follow.
 pub const FOLLOW_TAKES_EFFECT: Duration = Duration::from_millis(1500);
 const BATCH_BYTES: u32 = 256 << 10;
 const BATCH_POSTS: u32 = 64;

@@ -1,4 +1,4 @@
-//! An outside check of everything that Hence promises, written from the brief and the contract.
+//! An outside check of everything that Hence promises, written from its requirements and not its code.
 //!
 //! It has three parts, which meet only in a [`history`] file:
 //!

@@ -7,7 +7,7 @@ use follow::{Identity, Uplink};
 use registry::{Registry, Request, Response};
 use wire::map::{Map, Role};
 use wire::message::admin::{Admin, Command, Declined, Edit, Reply};
-use wire::message::control::{Change, Control};
+use wire::message::control::{Amendment, Control};
 use wire::message::invoke::Invoke;
 use wire::{Io, Machine, Message, Moment, Peer};
 
@@ -120,7 +120,7 @@ impl Machine for Controller {
             (_, None) => {}
             (Message::Control(message), Some(office)) => match message {
                 Control::Heartbeat(heartbeat) => office.heartbeat(from, heartbeat, io),
-                Control::Propose(Change::NextEpoch { ledger, epoch }) => {
+                Control::Propose(Amendment::NextEpoch { ledger, epoch }) => {
                     self.keeper.propose(ledger, epoch, office.rank(io.now()), io.now());
                 }
                 Control::Renew { holder, council, asked, floor } if office.knows_council => {

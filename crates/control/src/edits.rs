@@ -150,7 +150,7 @@ fn admit(map: &mut Map, node: &Node) -> Result<(), String> {
     };
     let keeps_roles = known.roles.keys().all(|role| node.roles.contains_key(role));
     require(
-        (keeps_roles && known.zone == node.zone) || !holds_data(map, id),
+        (keeps_roles && known.zone == node.zone) || map.holdings(id) == 0,
         format!("{} holds data: drain it before changing its zone or taking a role away", node.name),
     )?;
     map.nodes.insert(id, Node { draining: known.draining, ..node.clone() });
@@ -159,14 +159,9 @@ fn admit(map: &mut Map, node: &Node) -> Result<(), String> {
 
 fn remove(map: &mut Map, id: NodeId) -> Result<(), String> {
     let name = node_numbered(map, id)?.name.clone();
-    require(!holds_data(map, id), format!("{name} still holds data: drain it, and wait for that to end"))?;
+    require(map.holdings(id) == 0, format!("{name} still holds data: drain it, and wait for that to end"))?;
     map.nodes.remove(&id);
     require(map.with_role(Role::Controller).next().is_some(), "it is the last controller: add another first")
-}
-
-fn holds_data(map: &Map, id: NodeId) -> bool {
-    let mut members = map.ledgers.iter().flat_map(|epoch| &epoch.members);
-    members.any(|member| member.node == id) || map.ranges.iter().any(|range| range.involves(id))
 }
 
 fn require_enough_storage(map: &Map, drained: NodeId) -> Result<(), String> {

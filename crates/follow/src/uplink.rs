@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wire::map::{Map, NodeId, Role};
-use wire::message::control::{Change, Control, Heartbeat, Pulse, Report};
+use wire::message::control::{Amendment, Control, Heartbeat, Pulse, Report};
 use wire::{Address, Io, Moment, Peer};
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -91,8 +91,8 @@ impl Uplink {
         false
     }
 
-    pub fn propose(&self, change: Change, io: &mut dyn Io) {
-        self.broadcast(Control::Propose(change), io);
+    pub fn propose(&self, amendment: Amendment, io: &mut dyn Io) {
+        self.broadcast(Control::Propose(amendment), io);
     }
 
     pub fn broadcast(&self, message: Control, io: &mut dyn Io) {

@@ -94,26 +94,10 @@ pub(crate) fn check_arguments(text: &str) -> Result<Json, Problem> {
     }
     serde_json::from_str::<serde::de::IgnoredAny>(text)
         .map_err(|error| Problem::BadJson(format!("the body is not JSON: {error}")))?;
-    if text.len() > 2 * MAX_NESTING && nesting(text) > MAX_NESTING {
+    if text.len() > 2 * MAX_NESTING && Json::depth(text) > MAX_NESTING {
         return Err(Problem::BadJson(format!("the body is nested more than {MAX_NESTING} deep")));
     }
     Ok(text.into())
-}
-
-/// Of well-formed JSON.
-fn nesting(json: &str) -> usize {
-    let (mut depth, mut deepest, mut quoted) = (0, 0, false);
-    let mut bytes = json.bytes();
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'\\' => drop(bytes.next()),
-            b'"' => quoted = !quoted,
-            b'[' | b'{' if !quoted => (depth, deepest) = (depth + 1, deepest.max(depth + 1)),
-            b']' | b'}' if !quoted => depth -= 1,
-            _ => {}
-        }
-    }
-    deepest
 }
 
 #[cfg(test)]

@@ -10,6 +10,23 @@ use smol_str::SmolStr;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub struct Json(SmolStr);
 
+impl Json {
+    /// How deeply well-formed JSON nests.
+    pub fn depth(text: &str) -> usize {
+        let (mut bytes, mut quoted, mut depth, mut deepest) = (text.bytes(), false, 0, 0);
+        while let Some(byte) = bytes.next() {
+            match byte {
+                b'\\' => _ = bytes.next(),
+                b'"' => quoted = !quoted,
+                b'[' | b'{' if !quoted => (depth, deepest) = (depth + 1, deepest.max(depth + 1)),
+                b']' | b'}' if !quoted => depth -= 1,
+                _ => {}
+            }
+        }
+        deepest
+    }
+}
+
 impl From<&str> for Json {
     fn from(text: &str) -> Json {
         Json(text.into())

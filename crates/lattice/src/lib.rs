@@ -38,5 +38,5 @@ pub use versions::Versions;
 /// An id, member, field or name. Short ones need no allocation.
 pub type Text = compact_str::CompactString;
 
-/// The longest id, member or field. A function that uses a longer one has broken a limit.
+/// The longest id, member or field that stores can hold. Functions are held to a lower limit.
 pub const MAX_NAME_BYTES: usize = 16 << 10;

@@ -15,7 +15,7 @@ use hence_ledger::{Chore, Disk, FolderDisk, LedgerNode, Tuning};
 use lattice::{Family, Kind, Op, Write};
 use wire::map::{Epoch, Map, Node, Role};
 use wire::message::append::{Append, Attempt, Claim, Verdict};
-use wire::message::control::{Change, Control, Pulse};
+use wire::message::control::{Amendment, Control, Pulse};
 use wire::message::invoke::Outcome;
 use wire::{Io, Machine, Message, Moment, Peer, Settings};
 
@@ -110,7 +110,7 @@ impl Machine for Load {
                 }
             }
             Message::Control(Control::Knock) => io.send(from, Control::RegistryAnswers.into()),
-            Message::Control(Control::Propose(Change::NextEpoch { epoch, .. }))
+            Message::Control(Control::Propose(Amendment::NextEpoch { epoch, .. }))
                 if epoch.number == map.ledgers[0].number + 1 =>
             {
                 (map.ledgers[0], map.version) = (epoch, map.version + 1);

@@ -47,16 +47,6 @@ impl<'a> Nodes<'a> {
         self.loads.get(&node).copied().unwrap_or(0)
     }
 
-    fn zone(&self, node: NodeId) -> &'a str {
-        self.map.nodes.get(&node).map_or("", |node| &node.zone)
-    }
-
-    fn zones(&self, nodes: &[NodeId]) -> usize {
-        let is_first =
-            |index: usize| nodes[..index].iter().all(|&other| self.zone(other) != self.zone(nodes[index]));
-        (0..nodes.len()).filter(|&index| is_first(index)).count()
-    }
-
     fn draining(&self, node: NodeId) -> bool {
         self.map.nodes.get(&node).is_none_or(|node| node.draining)
     }
@@ -69,7 +59,7 @@ impl<'a> Nodes<'a> {
 
     fn by_zone(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<Vec<NodeId>> {
         let mut zones = BTreeMap::<_, Vec<_>>::new();
-        nodes.for_each(|node| zones.entry(self.zone(node)).or_default().push(node));
+        nodes.for_each(|node| zones.entry(self.map.zone(node)).or_default().push(node));
         zones.into_values().collect()
     }
 }
@@ -113,7 +103,7 @@ pub fn choose<K: Ord>(
     let nodes = Nodes::new(map, ledger);
     let mut chosen = Vec::new();
     for _ in 0..3 {
-        let zones_with = |node| nodes.zones(&[&chosen[..], &[node]].concat());
+        let zones_with = |node| map.zones(&[&chosen[..], &[node]].concat());
         let others = available.iter().copied().filter(|node| !chosen.contains(node));
         let best = others.filter(|&node| chosen.len() < 2 || zones_with(node) >= 2).min_by_key(|&node| {
             (
@@ -142,13 +132,12 @@ pub fn improve(
     let unfit = |node| nodes.draining(node) || slow.contains(&node);
     let cost = |trio: &Trio| {
         let load: usize = trio.iter().map(|&node| nodes.load(node)).sum();
-        (trio.iter().filter(|&&node| unfit(node)).count(), Reverse(nodes.zones(trio)), load)
+        (trio.iter().filter(|&&node| unfit(node)).count(), Reverse(map.zones(trio)), load)
     };
     let newcomers = nodes.all().filter(|&node| !members.contains(&node) && !unfit(node) && usable(node));
     let [leader, second, third] = members;
     let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
-    let best =
-        swaps.filter(|trio| nodes.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
+    let best = swaps.filter(|trio| map.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
     let (unfit_members, zones, load) = cost(&members);
     let to_beat = (unfit_members, zones, if for_balance { load } else { 0 });
     if let Some(trio) = best.filter(|trio| cost(trio) < to_beat) {

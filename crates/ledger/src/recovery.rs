@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use causal::{Time, rules};
 use wire::map::{Epoch, NodeId, Role};
-use wire::message::control::Change;
+use wire::message::control::Amendment;
 use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
 
@@ -219,7 +219,7 @@ impl Recovery {
         let guess = self.forced.map_or(Time::ZERO, |_| cx.time() + LAST_CALL);
         let ends = [last].into_iter().chain(self.epoch.ends.iter().copied()).take(ENDS_KEPT).collect();
         let epoch = Epoch { number: self.epoch.number + 1, members, start: self.reserved.max(guess), ends };
-        cx.uplink.propose(Change::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
+        cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
     }
 
     /// Why this is taking so long, if it is.

@@ -57,8 +57,8 @@ pub async fn run(options: &Options) -> Result<()> {
     while seen.borrow().0.len() < wanted_writers {
         tokio::time::sleep(Duration::from_millis(100)).await;
         crowd.check()?;
-        for seat in cluster.executors().await?.iter().filter(|_| fastrand::u8(..5) == 0) {
-            kill(seat);
+        for berth in cluster.executors().await?.iter().filter(|_| fastrand::u8(..5) == 0) {
+            kill(berth);
         }
         peak = peak.max(metadata(&cluster, "crowd/contested").await?);
     }

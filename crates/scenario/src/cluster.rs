@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tokio::process::Command;
 use wire::map::Role;
 use wire::message::admin::{self, Admin, Reply, Status};
-use wire::message::fleet::{Seat, Stage};
+use wire::message::fleet::{Berth, Stage};
 use wire::{Address, Message};
 
 use crate::Options;
@@ -86,9 +86,9 @@ impl Cluster {
     }
 
     /// The executors that have a process, those that are leaving too.
-    pub async fn executors(&self) -> Result<Vec<Seat>> {
-        let seats = self.status().await?.executors.into_iter().map(|executor| executor.seat);
-        Ok(seats.filter(|seat| seat.pid.is_some()).collect())
+    pub async fn executors(&self) -> Result<Vec<Berth>> {
+        let berths = self.status().await?.executors.into_iter().map(|executor| executor.berth);
+        Ok(berths.filter(|berth| berth.pid.is_some()).collect())
     }
 
     /// Returns how long it took until there were just that many processes.
@@ -110,7 +110,7 @@ impl Cluster {
         let began = Instant::now();
         loop {
             let executors = self.executors().await?;
-            if executors.len() == count && executors.iter().all(|seat| seat.stage == Stage::Serving) {
+            if executors.len() == count && executors.iter().all(|berth| berth.stage == Stage::Serving) {
                 return Ok(());
             }
             ensure!(began.elapsed().as_secs() < 300, "stuck at {} executors, not {count}", executors.len());
@@ -142,7 +142,7 @@ pub fn own_app(version: u32) -> Result<TempDir> {
 }
 
 /// Says whether there was such a process.
-pub fn kill(executor: &Seat) -> bool {
+pub fn kill(executor: &Berth) -> bool {
     // SAFETY: a signal touches none of this process's memory.
     executor.pid.is_some_and(|pid| unsafe { libc::kill(pid as libc::pid_t, libc::SIGKILL) } == 0)
 }

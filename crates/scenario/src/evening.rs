@@ -66,7 +66,7 @@ impl Evening {
             for second in 1..=seconds {
                 tokio::time::sleep_until((start + Duration::from_secs(second.into())).into()).await;
                 counts.push(
-                    cluster.executors().await?.iter().filter(|seat| seat.stage == Stage::Serving).count()
+                    cluster.executors().await?.iter().filter(|berth| berth.stage == Stage::Serving).count()
                         as f64,
                 );
             }

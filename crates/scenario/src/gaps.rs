@@ -16,9 +16,10 @@ pub async fn run(options: &Options) -> Result<()> {
     let (executors, wanted_kills, sessions) = if options.small { (20, 200, 8) } else { (40, 3000, 32) };
     let cluster = Cluster::start(options, "").await?;
     cluster.scale(executors).await?;
-    let mut seats = cluster.executors().await?;
-    seats.sort_by_key(|seat| seat.slot);
-    let roster = Roster { slots: seats.iter().map(|seat| Some(seat.address)).collect(), ..Roster::default() };
+    let mut berths = cluster.executors().await?;
+    berths.sort_by_key(|berth| berth.slot);
+    let roster =
+        Roster { slots: berths.iter().map(|berth| Some(berth.address)).collect(), ..Roster::default() };
 
     let (crowd, chains) = (Crowd::new(&cluster)?, Chains::new(100));
     chains.walk(&crowd, sessions, Duration::ZERO, 0);

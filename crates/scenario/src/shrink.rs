@@ -52,7 +52,7 @@ pub async fn run(options: &Options) -> Result<()> {
 
 async fn show_idle_cost(cluster: &Cluster, span: Duration) -> Result<()> {
     let status = cluster.status().await?;
-    let executors: Vec<u32> = status.executors.iter().filter_map(|executor| executor.seat.pid).collect();
+    let executors: Vec<u32> = status.executors.iter().filter_map(|executor| executor.berth.pid).collect();
     let mut nodes: Vec<u32> = status.roles.iter().filter_map(|role| role.pid).collect();
     nodes.dedup();
     let used = || [&executors, &nodes].map(|pids| pids.iter().map(|&pid| cpu_time(pid)).sum::<Duration>());

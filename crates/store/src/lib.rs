@@ -1,7 +1,7 @@
 //! The store: one of three leaderless replicas of some ranges of keys.
 //!
 //! The ledgers are its write-ahead log. It follows them, keeps the recent records in memory
-//! (`history`), and every few seconds folds them into sorted rows on disk (`fold`, `layout`,
+//! (`history`), and a few times a minute folds them into sorted rows on disk (`fold`, `layout`,
 //! `engine`), in one atomic batch that also says how far the rows go. A read is the rows plus the
 //! records up to its snapshot. After a crash it follows the ledgers again from where the rows end.
 //!

@@ -37,6 +37,24 @@ impl Map {
         self.nodes.iter().filter_map(move |(&id, node)| Some((id, *node.roles.get(&role)?)))
     }
 
+    /// Its failure domain; empty if there is no such node.
+    pub fn zone(&self, node: NodeId) -> &str {
+        self.nodes.get(&node).map_or("", |node| &node.zone)
+    }
+
+    /// How many failure domains these nodes are in.
+    pub fn zones(&self, nodes: &[NodeId]) -> usize {
+        let is_first = |at: usize| nodes[..at].iter().all(|&other| self.zone(other) != self.zone(nodes[at]));
+        (0..nodes.len()).filter(|&at| is_first(at)).count()
+    }
+
+    /// How many ledgers and ranges a node has any part in.
+    pub fn holdings(&self, node: NodeId) -> usize {
+        let members = self.ledgers.iter().flat_map(|epoch| &epoch.members);
+        members.filter(|member| member.node == node).count()
+            + self.ranges.iter().filter(|range| range.involves(node)).count()
+    }
+
     /// Names the set of controllers, a majority of which a lease or a barrier needs.
     pub fn council(&self) -> u64 {
         let members: Vec<NodeId> = self.with_role(Role::Controller).map(|(node, _)| node).collect();

@@ -8,7 +8,7 @@ use super::harms::*;
 use super::{Nemesis, disks};
 use crate::history::{Micros, SECOND};
 
-/// The brief's limit for replicas to agree, and the contract's for wiped nodes to be whole.
+/// The promised limits for replicas to agree, and for wiped nodes to be whole.
 pub const HEALED: Micros = 10 * SECOND;
 pub const REFILLED: Micros = 30 * SECOND;
 

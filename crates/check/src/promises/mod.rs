@@ -1,4 +1,4 @@
-//! Everything that the brief and the contract promise a client, with a checker for each.
+//! Everything that `docs/guarantees.md` promises a client, with a checker for each.
 
 mod atomicity;
 mod barriers;
@@ -46,6 +46,6 @@ pub const PROMISES: &[Promise] = &[
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
-    promise("statuses", statuses::check, "Every answer is one that the contract allows, and no fault is a 422."),
+    promise("statuses", statuses::check, "Every answer is one that the reference allows, and no fault is a 422."),
     promise("progress", progress::check, "Service goes on where that is promised, and resumes after every fault."),
 ];

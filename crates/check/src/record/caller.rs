@@ -22,7 +22,7 @@ use crate::plan::Plan;
 
 /// Between attempts, at first. It grows to a tenth of the time waited.
 const HEDGE: Duration = Duration::from_millis(200);
-/// A little over the contract's limit on a request.
+/// A little over the documented limit on a request.
 const ATTEMPT_LIFE: Duration = Duration::from_secs(35);
 /// Counted only once the run is ending, as a fault may last any time.
 const GIVE_UP: Duration = Duration::from_secs(60);

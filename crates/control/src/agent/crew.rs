@@ -14,7 +14,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use lattice::Text;
-use wire::message::fleet::{Assignment, Seat, Stage};
+use wire::message::fleet::{Assignment, Berth, Stage};
 use wire::message::invoke::Invoke;
 use wire::{Address, Io, Moment, Peer};
 
@@ -37,7 +37,7 @@ const PINGS_UNTIL_STUCK: u32 = 60;
 
 struct Executor {
     app: Text,
-    seat: Seat,
+    berth: Berth,
     /// The launcher's id for it, from `start` until `Exited`.
     process: Option<u64>,
     launched: Moment,
@@ -64,7 +64,7 @@ pub struct Crew {
     failures: u32,
     start_after: Moment,
     pub replacements: u64,
-    /// The seats have changed since the last roll.
+    /// The berths have changed since the last roll.
     pub changed: bool,
 }
 
@@ -104,34 +104,34 @@ impl Crew {
         self.failures > 2 * STARTING_AT_ONCE as u32
     }
 
-    pub fn seats(&self) -> BTreeMap<Text, Vec<Seat>> {
-        let mut seats = BTreeMap::<Text, Vec<Seat>>::new();
+    pub fn berths(&self) -> BTreeMap<Text, Vec<Berth>> {
+        let mut berths = BTreeMap::<Text, Vec<Berth>>::new();
         for executor in self.executors.values() {
-            seats.entry(executor.app.clone()).or_default().push(executor.seat);
+            berths.entry(executor.app.clone()).or_default().push(executor.berth);
         }
-        seats
+        berths
     }
 
-    pub fn seat_of(&self, id: u64) -> Option<(&Text, Seat)> {
-        self.executors.get(&port_of(id)).map(|executor| (&executor.app, executor.seat))
+    pub fn berth_of(&self, id: u64) -> Option<(&Text, Berth)> {
+        self.executors.get(&port_of(id)).map(|executor| (&executor.app, executor.berth))
     }
 
     pub fn ready(&mut self, id: u64, pid: u32, io: &mut dyn Io) {
         let Some(executor) = self.executors.get_mut(&port_of(id)) else { return };
-        executor.seat.pid = Some(pid);
+        executor.berth.pid = Some(pid);
         executor.cpu = self.launcher.cpu(id);
-        if executor.seat.stage != Stage::Leaving {
-            (executor.seat.stage, executor.due) = (Stage::Serving, io.now() + PING_EVERY);
+        if executor.berth.stage != Stage::Leaving {
+            (executor.berth.stage, executor.due) = (Stage::Serving, io.now() + PING_EVERY);
         }
         (self.failures, self.changed) = (0, true);
     }
 
     pub fn exited(&mut self, id: u64, io: &mut dyn Io) {
         let Some(executor) = self.executors.get_mut(&port_of(id)) else { return };
-        io.close(Peer::At(executor.seat.address));
+        io.close(Peer::At(executor.berth.address));
         self.changed = true;
-        let was_ready = executor.seat.pid.take().is_some();
-        if was_ready && executor.seat.stage == Stage::Serving {
+        let was_ready = executor.berth.pid.take().is_some();
+        if was_ready && executor.berth.stage == Stage::Serving {
             (executor.process, executor.due) = (None, executor.launched + SHORTEST_LIFE);
             self.replacements += 1;
             return;
@@ -155,7 +155,7 @@ impl Crew {
     pub fn cpu_used(&mut self) -> BTreeMap<Text, Duration> {
         let mut used = BTreeMap::<Text, Duration>::new();
         for executor in self.executors.values_mut() {
-            if let (Some(id), Some(_)) = (executor.process, executor.seat.pid) {
+            if let (Some(id), Some(_)) = (executor.process, executor.berth.pid) {
                 let total = self.launcher.cpu(id).max(executor.cpu);
                 *used.entry(executor.app.clone()).or_default() += total - executor.cpu;
                 executor.cpu = total;
@@ -168,42 +168,43 @@ impl Crew {
     /// has changed are replaced, one at a time. Says if there may be more.
     pub fn renew_one(&mut self, best_relay: impl Fn(u32) -> Option<Address>) -> bool {
         let mut serving =
-            self.executors.values_mut().filter(|executor| executor.seat.stage == Stage::Serving);
+            self.executors.values_mut().filter(|executor| executor.berth.stage == Stage::Serving);
         let found =
-            serving.find(|executor| executor.outdated || executor.relay != best_relay(executor.seat.slot));
+            serving.find(|executor| executor.outdated || executor.relay != best_relay(executor.berth.slot));
         found.map(|executor| executor.outdated = true).is_some()
     }
 
-    /// Sends away the executors that are not assigned, and seats the slots that have none.
+    /// Sends away the executors that are not assigned, and gives a berth to the slots that have none.
     pub fn follow(&mut self, assignment: &Assignment, now: Moment) {
-        let (mut seated, mut served) = (BTreeSet::new(), BTreeSet::new());
-        for Executor { app, seat, .. } in self.executors.values().filter(|executor| !executor.outdated) {
-            if seat.stage != Stage::Leaving {
-                seated.insert((app.clone(), seat.slot));
+        let (mut berthed, mut served) = (BTreeSet::new(), BTreeSet::new());
+        for Executor { app, berth, .. } in self.executors.values().filter(|executor| !executor.outdated) {
+            if berth.stage != Stage::Leaving {
+                berthed.insert((app.clone(), berth.slot));
             }
-            if seat.stage == Stage::Serving {
-                served.insert((app.clone(), seat.slot));
+            if berth.stage == Stage::Serving {
+                served.insert((app.clone(), berth.slot));
             }
         }
-        for executor in self.executors.values_mut().filter(|executor| executor.seat.stage != Stage::Leaving) {
-            let Executor { app, seat, outdated, .. } = executor;
-            let assigned = assignment.get(app).is_some_and(|slots| slots.contains(&seat.slot));
-            if !assigned || (*outdated && served.contains(&(app.clone(), seat.slot))) {
-                (seat.stage, executor.due, self.changed) = (Stage::Leaving, now + NOTICE, true);
+        for executor in self.executors.values_mut().filter(|executor| executor.berth.stage != Stage::Leaving)
+        {
+            let Executor { app, berth, outdated, .. } = executor;
+            let assigned = assignment.get(app).is_some_and(|slots| slots.contains(&berth.slot));
+            if !assigned || (*outdated && served.contains(&(app.clone(), berth.slot))) {
+                (berth.stage, executor.due, self.changed) = (Stage::Leaving, now + NOTICE, true);
             }
         }
 
         let starting =
-            self.executors.values().filter(|executor| executor.seat.stage == Stage::Starting).count();
+            self.executors.values().filter(|executor| executor.berth.stage == Stage::Starting).count();
         let slots = assignment.iter().flat_map(|(app, slots)| slots.iter().map(|&slot| (app.clone(), slot)));
         for (app, slot) in
-            slots.filter(|slot| !seated.contains(slot)).take(STARTING_AT_ONCE.saturating_sub(starting))
+            slots.filter(|slot| !berthed.contains(slot)).take(STARTING_AT_ONCE.saturating_sub(starting))
         {
             let Some(port) = self.free_ports.pop_front() else { break };
             let address = Address::new(self.host, port);
             let executor = Executor {
                 app,
-                seat: Seat { slot, address, pid: None, stage: Stage::Starting },
+                berth: Berth { slot, address, pid: None, stage: Stage::Starting },
                 process: None,
                 launched: now,
                 relay: None,
@@ -227,12 +228,12 @@ impl Crew {
     ) -> Moment {
         let now = io.now();
         let never_launched = |_: &u16, executor: &mut Executor| {
-            executor.seat.stage == Stage::Leaving && executor.process.is_none()
+            executor.berth.stage == Stage::Leaving && executor.process.is_none()
         };
         self.free_ports.extend(self.executors.extract_if(.., never_launched).map(|(port, _)| port));
 
         for (&port, executor) in self.executors.iter_mut().filter(|(_, executor)| now >= executor.due) {
-            let Seat { slot, address, pid, stage } = executor.seat;
+            let Berth { slot, address, pid, stage } = executor.berth;
             let wait = match (executor.process, stage, pid) {
                 (None, ..) => {
                     self.launches += 1;

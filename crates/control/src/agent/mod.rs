@@ -78,7 +78,7 @@ impl Agent {
 
     fn roll(&self) -> Fleet {
         let (agent, room) = (self.uplink.node(), self.crew.room() as u32);
-        Fleet::Roll(Roll { agent, cores: self.cores, room, apps: self.crew.seats() })
+        Fleet::Roll(Roll { agent, cores: self.cores, room, apps: self.crew.berths() })
     }
 
     fn tell_controllers(&self, message: Fleet, io: &mut dyn Io) {
@@ -91,8 +91,8 @@ impl Agent {
                 Launched::Ready { id, pid } => self.crew.ready(id, pid, io),
                 Launched::Exited { id } => self.crew.exited(id, io),
                 Launched::Printed { id, line } => {
-                    if let Some((app, seat)) = self.crew.seat_of(id) {
-                        self.logs.add(app, LogLine { at: io.wall(), slot: seat.slot, text: line });
+                    if let Some((app, berth)) = self.crew.berth_of(id) {
+                        self.logs.add(app, LogLine { at: io.wall(), slot: berth.slot, text: line });
                     }
                     continue;
                 }

@@ -17,7 +17,7 @@ use lattice::Text;
 use wire::map::{Map, NodeId, Role};
 use wire::message::admin::ExecutorStatus;
 use wire::message::control::Demand;
-use wire::message::fleet::{self, Assignment, Roll, Seat, Stage};
+use wire::message::fleet::{self, Assignment, Berth, Roll, Stage};
 use wire::message::invoke::Roster;
 use wire::{Io, Moment, Peer};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -45,7 +45,7 @@ struct Agent {
 }
 
 impl Agent {
-    fn seats(&self, app: &str) -> impl Iterator<Item = &Seat> {
+    fn berths(&self, app: &str) -> impl Iterator<Item = &Berth> {
         self.roll.apps.get(app).into_iter().flatten()
     }
 }
@@ -144,8 +144,12 @@ impl Fleet {
     pub fn executors(&self, now: Moment) -> Vec<ExecutorStatus> {
         let mut executors = Vec::new();
         for (&agent, Agent { roll, .. }) in self.agents.iter().filter(|(_, agent)| now < agent.gone_at) {
-            for (app, seats) in &roll.apps {
-                executors.extend(seats.iter().map(|&seat| ExecutorStatus { app: app.clone(), agent, seat }));
+            for (app, berths) in &roll.apps {
+                executors.extend(berths.iter().map(|&berth| ExecutorStatus {
+                    app: app.clone(),
+                    agent,
+                    berth,
+                }));
             }
         }
         executors
@@ -176,8 +180,9 @@ impl Fleet {
         let mut changed = Vec::new();
         for name in map.apps.keys() {
             let roster = self.roster(name, now);
-            let running = self.present(now).flat_map(|(_, agent)| agent.seats(name));
-            let running = running.filter(|seat| seat.stage != Stage::Leaving).map(|seat| seat.slot + 1).max();
+            let running = self.present(now).flat_map(|(_, agent)| agent.berths(name));
+            let running =
+                running.filter(|berth| berth.stage != Stage::Leaving).map(|berth| berth.slot + 1).max();
             let scaler = || Scaler::new(running.unwrap_or(0), now);
             let app = self.apps.entry(name.clone()).or_insert_with(|| App {
                 scaler: scaler(),
@@ -206,9 +211,9 @@ impl Fleet {
         let mut slots = Vec::new();
         let gone = self.agents.values().filter(|agent| now >= agent.gone_at);
         for agent in self.present(now).map(|(_, agent)| agent).chain(gone) {
-            for seat in agent.seats(app).filter(|seat| seat.stage == Stage::Serving) {
-                slots.resize(slots.len().max(seat.slot as usize + 1), None);
-                slots[seat.slot as usize].get_or_insert(seat.address);
+            for berth in agent.berths(app).filter(|berth| berth.stage == Stage::Serving) {
+                slots.resize(slots.len().max(berth.slot as usize + 1), None);
+                slots[berth.slot as usize].get_or_insert(berth.address);
             }
         }
         let version = BuildHasherDefault::<Xxh3Default>::default().hash_one(&slots);
@@ -243,12 +248,12 @@ impl Fleet {
 
         let mut assignments = BTreeMap::<NodeId, Assignment>::new();
         for (name, app) in &mut self.apps {
-            let seats: Vec<(NodeId, Seat)> = present()
-                .flat_map(|(&node, agent)| agent.seats(name).map(move |&seat| (node, seat)))
+            let berths: Vec<(NodeId, Berth)> = present()
+                .flat_map(|(&node, agent)| agent.berths(name).map(move |&berth| (node, berth)))
                 .collect();
-            let plan = app.plan.get_or_insert_with(|| Plan::adopt(&seats, now));
+            let plan = app.plan.get_or_insert_with(|| Plan::adopt(&berths, now));
             plan.revise(app.scaler.target(), &mut offers, now);
-            for (node, slot) in plan.holders(&seats) {
+            for (node, slot) in plan.holders(&berths) {
                 assignments.entry(node).or_default().entry(name.clone()).or_default().insert(slot);
             }
         }

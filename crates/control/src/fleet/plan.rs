@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wire::Moment;
 use wire::map::NodeId;
-use wire::message::fleet::{Seat, Stage};
+use wire::message::fleet::{Berth, Stage};
 
 /// A moved slot starts with a cold cache, so evening out goes by one slot in a hundred at a time.
 const EVEN_OUT_EVERY: Duration = Duration::from_secs(1);
@@ -33,12 +33,12 @@ pub struct Plan {
 
 impl Plan {
     /// The plan that the running executors already follow.
-    pub fn adopt(seats: &[(NodeId, Seat)], now: Moment) -> Plan {
+    pub fn adopt(berths: &[(NodeId, Berth)], now: Moment) -> Plan {
         let mut slots = Vec::new();
         for stage in [Stage::Serving, Stage::Starting] {
-            for (node, seat) in seats.iter().filter(|(_, seat)| seat.stage == stage) {
-                slots.resize(slots.len().max(seat.slot as usize + 1), None);
-                slots[seat.slot as usize].get_or_insert(*node);
+            for (node, berth) in berths.iter().filter(|(_, berth)| berth.stage == stage) {
+                slots.resize(slots.len().max(berth.slot as usize + 1), None);
+                slots[berth.slot as usize].get_or_insert(*node);
             }
         }
         Plan { slots, evened_out: now }
@@ -89,16 +89,16 @@ impl Plan {
 
     /// Who is to run each slot. An agent that a slot has moved from keeps it until its successor
     /// serves, so that the slot is never empty.
-    pub fn holders(&self, seats: &[(NodeId, Seat)]) -> impl Iterator<Item = (NodeId, u32)> {
-        let serving = || seats.iter().filter(|(_, seat)| seat.stage == Stage::Serving);
+    pub fn holders(&self, berths: &[(NodeId, Berth)]) -> impl Iterator<Item = (NodeId, u32)> {
+        let serving = || berths.iter().filter(|(_, berth)| berth.stage == Stage::Serving);
         let mut settled = vec![false; self.slots.len()];
-        for (node, seat) in serving() {
-            if self.slots.get(seat.slot as usize) == Some(&Some(*node)) {
-                settled[seat.slot as usize] = true;
+        for (node, berth) in serving() {
+            if self.slots.get(berth.slot as usize) == Some(&Some(*node)) {
+                settled[berth.slot as usize] = true;
             }
         }
-        let caretakers = serving().filter(move |(_, seat)| settled.get(seat.slot as usize) == Some(&false));
+        let caretakers = serving().filter(move |(_, berth)| settled.get(berth.slot as usize) == Some(&false));
         let planned = (0..).zip(&self.slots).filter_map(|(slot, node)| Some(((*node)?, slot)));
-        planned.chain(caretakers.map(|(node, seat)| (*node, seat.slot)))
+        planned.chain(caretakers.map(|(node, berth)| (*node, berth.slot)))
     }
 }

@@ -10,9 +10,9 @@
 //! So a copy is given up only while three others are known to be whole. Repair, draining, spreading
 //! over failure domains and balancing differ only in why a move begins.
 
-mod census;
 mod moves;
 mod shape;
+mod sightings;
 mod spares;
 #[cfg(test)]
 mod tests;
@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
-use census::Census;
+use sightings::Sightings;
 use wire::map::{Map, NodeId, Range};
 use wire::message::control::RangeReport;
 
@@ -42,22 +42,22 @@ pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
 
 /// Takes the next steps towards a whole and even placement. Returns whether the map changed.
 pub fn improve(map: &mut Map, stores: &Stores) -> bool {
-    let census = Census::new(map, stores);
+    let seen = Sightings::new(map, stores);
     let mut ranges = map.ranges.clone();
     if ranges.is_empty() {
-        ranges = shape::found(&census);
+        ranges = shape::found(&seen);
     } else {
-        ranges.iter_mut().for_each(|range| moves::settle(range, &census));
+        ranges.iter_mut().for_each(|range| moves::settle(range, &seen));
         // Moves are chosen by size and load, which are not known of new halves until they report.
-        if !shape::split(&mut ranges, &census) {
-            moves::begin(&mut ranges, &census);
+        if !shape::split(&mut ranges, &seen) {
+            moves::begin(&mut ranges, &seen);
         }
     }
     if ranges != map.ranges {
         map.ranges = ranges;
         return true;
     }
-    let spares = spares::to_toggle(&census);
+    let spares = spares::to_toggle(&seen);
     for (_, node) in map.nodes.iter_mut().filter(|(id, _)| spares.contains(id)) {
         node.draining = !node.draining;
     }
@@ -69,14 +69,14 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
 /// It is safe from any controller. Reports only understate what is synced, and a store that has
 /// seen a newer map than this one shows that these may no longer be the replicas.
 pub fn trim(map: &Map, stores: &Stores) -> Time {
-    let census = Census::new(map, stores);
+    let seen = Sightings::new(map, stores);
     if stores.values().any(|store| store.map_version > map.version) {
         return Time::ZERO;
     }
     let synced = |range: &Range| {
-        let replicas = range.replicas.iter().map(|&node| census.durable(node, range));
+        let replicas = range.replicas.iter().map(|&node| seen.durable(node, range));
         let floor = if causal::rules::holds(9) { replicas.min() } else { replicas.max() }.flatten()?;
-        let joiners = range.joining.iter().filter_map(|joining| census.durable(joining.to, range));
+        let joiners = range.joining.iter().filter_map(|joining| seen.durable(joining.to, range));
         Some(joiners.fold(floor, Time::min))
     };
     // Running requests may still fetch the records that their tokens refer to.
@@ -85,14 +85,14 @@ pub fn trim(map: &Map, stores: &Stores) -> Time {
 
 /// What placement cannot mend by itself, for `hence status`.
 pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
-    let census = Census::new(map, stores);
+    let seen = Sightings::new(map, stores);
     if map.ranges.is_empty() {
         return vec!["three stores in two failure domains: start them with `hence node start`".into()];
     }
     let count = |stuck: &dyn Fn(&Range) -> bool| map.ranges.iter().filter(|range| stuck(range)).count();
-    let lost = count(&|range| range.replicas.iter().all(|&node| census.gone(node)));
+    let lost = count(&|range| range.replicas.iter().all(|&node| seen.gone(node)));
     let cramped = count(&|range| {
-        let unfit = |&node: &NodeId| census.gone(node) || census.draining(node);
+        let unfit = |&node: &NodeId| seen.gone(node) || seen.draining(node);
         range.joining.is_empty() && range.replicas.iter().any(unfit)
     });
     let mut waiting = Vec::new();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use wire::map::{Move, NodeId, Range};
 
-use super::census::Census;
+use super::sightings::Sightings;
 use super::{COPIES, LEAST_ZONES};
 
 /// How many ranges one store may be joining. It copies fewer at a time; the rest are queued.
@@ -14,14 +14,14 @@ const JOINS: usize = 8;
 const BALANCING_JOINS: usize = 2;
 
 /// Takes a range's moves as far as its stores' reports allow.
-pub fn settle(range: &mut Range, census: &Census) {
-    range.joining.retain(|joining| !census.gone(joining.to) && !census.draining(joining.to));
+pub fn settle(range: &mut Range, seen: &Sightings) {
+    range.joining.retain(|joining| !seen.gone(joining.to) && !seen.draining(joining.to));
     for joining in std::mem::take(&mut range.joining) {
-        let informed = census.sighting(joining.to).is_some_and(|store| store.map_version > joining.after);
+        let informed = seen.sighting(joining.to).is_some_and(|store| store.map_version > joining.after);
         let replicas = swapped(&range.replicas, joining.from, joining.to);
-        match census.durable(joining.to, range) {
+        match seen.durable(joining.to, range) {
             // It counted on another move to keep the copies apart. It is chosen afresh.
-            Some(_) if informed && census.zones(&replicas) < LEAST_ZONES => {}
+            Some(_) if informed && seen.map.zones(&replicas) < LEAST_ZONES => {}
             Some(durable) if informed => {
                 range.replicas = replicas;
                 range.leaving.push(joining.from);
@@ -30,20 +30,20 @@ pub fn settle(range: &mut Range, census: &Census) {
             _ => range.joining.push(joining),
         }
     }
-    let outstayed = Some(range.handover + census.map.settings.request_limit);
-    if range.replicas.iter().all(|&node| census.durable(node, range) >= outstayed) {
+    let outstayed = Some(range.handover + seen.map.settings.request_limit);
+    if range.replicas.iter().all(|&node| seen.durable(node, range) >= outstayed) {
         range.leaving.clear();
     }
 }
 
 /// Begins the moves that are called for: repairs first, and balancing only if there are none.
-pub fn begin(ranges: &mut [Range], census: &Census) {
-    let mut planner = Planner::new(ranges, census);
+pub fn begin(ranges: &mut [Range], seen: &Sightings) {
+    let mut planner = Planner::new(ranges, seen);
     let mut repairing = false;
     for (index, range) in ranges.iter_mut().enumerate() {
-        repairing |= range.replicas.iter().any(|&node| census.gone(node));
+        repairing |= range.replicas.iter().any(|&node| seen.gone(node));
         // With nothing to copy from, a move would only put the last copies at risk.
-        if range.replicas.iter().any(|&node| census.durable(node, range).is_some()) {
+        if range.replicas.iter().any(|&node| seen.durable(node, range).is_some()) {
             planner.repair(range, index);
         }
     }
@@ -65,7 +65,7 @@ fn planned(range: &Range) -> Vec<NodeId> {
 }
 
 struct Planner<'a> {
-    census: &'a Census<'a>,
+    seen: &'a Sightings<'a>,
     /// Each range's share of the cluster's work. They add up to one.
     shares: Vec<f64>,
     /// The shares that each fit store will have once the moves under way have finished.
@@ -75,21 +75,21 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(ranges: &[Range], census: &'a Census<'a>) -> Planner<'a> {
-        let operations: Vec<f64> = ranges.iter().map(|range| census.usage(range).1).collect();
+    fn new(ranges: &[Range], seen: &'a Sightings<'a>) -> Planner<'a> {
+        let operations: Vec<f64> = ranges.iter().map(|range| seen.usage(range).1).collect();
         let total: f64 = operations.iter().sum();
         // Places are hashes, so a range's width stands for its bytes. Its operations count for more
         // as the cluster gets busier: on a quiet one they are noise.
-        let capacity = f64::from(census.map.settings.store_operations) * census.groups() as f64;
+        let capacity = f64::from(seen.map.settings.store_operations) * seen.groups() as f64;
         let heat = (total / capacity).min(0.75);
         let share = |(range, operations): (&Range, f64)| {
             (1.0 - heat) * range.span.fraction() + heat * operations / total.max(1.0)
         };
         let shares: Vec<f64> = ranges.iter().zip(operations).map(share).collect();
 
-        let loads = census.fit.iter().map(|&node| (node, 0.0)).collect();
+        let loads = seen.fit.iter().map(|&node| (node, 0.0)).collect();
         let mut planner =
-            Planner { census, shares, loads, joins: BTreeMap::new(), lightest_first: census.fit.clone() };
+            Planner { seen, shares, loads, joins: BTreeMap::new(), lightest_first: seen.fit.clone() };
         for (index, range) in ranges.iter().enumerate() {
             planned(range).into_iter().for_each(|node| planner.charge(node, planner.shares[index]));
             range.joining.iter().for_each(|joining| *planner.joins.entry(joining.to).or_default() += 1);
@@ -112,7 +112,7 @@ impl<'a> Planner<'a> {
 
     fn begin(&mut self, range: &mut Range, index: usize, from: NodeId, to: NodeId) {
         range.leaving.retain(|&node| node != to);
-        range.joining.push(Move { from, to, after: self.census.map.version });
+        range.joining.push(Move { from, to, after: self.seen.map.version });
         *self.joins.entry(to).or_default() += 1;
         self.charge(from, -self.shares[index]);
         self.charge(to, self.shares[index]);
@@ -121,21 +121,21 @@ impl<'a> Planner<'a> {
 
     /// Replaces replicas that are gone or draining, or that share a failure domain needlessly.
     fn repair(&mut self, range: &mut Range, index: usize) {
-        let census = self.census;
+        let seen = self.seen;
         let mut replicas = range.replicas.clone();
-        replicas.sort_by_key(|&node| (!census.gone(node), !census.draining(node)));
+        replicas.sort_by_key(|&node| (!seen.gone(node), !seen.draining(node)));
         for from in replicas {
             let nodes = planned(range);
-            let spread = census.zones(&nodes);
-            let least = match census.gone(from) || census.draining(from) {
+            let spread = seen.map.zones(&nodes);
+            let least = match seen.gone(from) || seen.draining(from) {
                 _ if !nodes.contains(&from) => continue,
                 true => LEAST_ZONES,
-                false if spread < COPIES && range.joining.is_empty() && census.up(from) => spread + 1,
+                false if spread < COPIES && range.joining.is_empty() && seen.up(from) => spread + 1,
                 false => continue,
             };
             let options = self.lightest_first.iter().copied().filter(|&to| !range.needs(to));
             let best = options
-                .map(|to| (to, census.zones(&swapped(&nodes, from, to))))
+                .map(|to| (to, seen.map.zones(&swapped(&nodes, from, to))))
                 .min_by_key(|&(to, zones)| (Reverse(zones), self.joins(to) >= JOINS));
             if let Some((to, _)) = best.filter(|&(to, zones)| zones >= least && self.joins(to) < JOINS) {
                 self.begin(range, index, from, to);
@@ -145,11 +145,11 @@ impl<'a> Planner<'a> {
 
     /// Moves ranges from heavy stores to light ones, where the gain is too large to be noise.
     fn balance(&mut self, ranges: &mut [Range]) {
-        let census = self.census;
-        let tolerance = 0.2 * COPIES as f64 / census.fit.len().max(1) as f64;
+        let seen = self.seen;
+        let tolerance = 0.2 * COPIES as f64 / seen.fit.len().max(1) as f64;
         let mut held: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
         for (index, range) in ranges.iter().enumerate() {
-            if range.replicas.iter().all(|&node| census.durable(node, range).is_some()) {
+            if range.replicas.iter().all(|&node| seen.durable(node, range).is_some()) {
                 range.replicas.iter().for_each(|&node| held.entry(node).or_default().push(index));
             }
         }
@@ -163,7 +163,8 @@ impl<'a> Planner<'a> {
                     range.joining.is_empty()
                         && !range.needs(to)
                         && self.joins(to) < BALANCING_JOINS
-                        && census.zones(&swapped(&range.replicas, from, to)) >= census.zones(&range.replicas)
+                        && seen.map.zones(&swapped(&range.replicas, from, to))
+                            >= seen.map.zones(&range.replicas)
                 })?;
                 Some((index, *to))
             };

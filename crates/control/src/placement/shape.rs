@@ -3,7 +3,7 @@
 use lattice::{Place, Span};
 use wire::map::{NodeId, Range};
 
-use super::census::Census;
+use super::sightings::Sightings;
 use super::{COPIES, LEAST_ZONES};
 
 /// Each store holds about this many ranges at least, so that its load can change by small steps.
@@ -15,16 +15,17 @@ const HOT_RANGES_A_STORE: usize = 64;
 ///
 /// Stores fall into as few distinct sets of replicas as they can. Then three failures at once are
 /// unlikely to be one set, and each store follows one unbroken span.
-pub fn found(census: &Census) -> Vec<Range> {
-    let expected = |node| !census.up(node) && !census.gone(node) && !census.draining(node);
-    if census.fit.len() < COPIES || census.zones(&census.fit) < LEAST_ZONES || census.all().any(expected) {
+pub fn found(seen: &Sightings) -> Vec<Range> {
+    let expected = |node| !seen.up(node) && !seen.gone(node) && !seen.draining(node);
+    if seen.fit.len() < COPIES || seen.map.zones(&seen.fit) < LEAST_ZONES || seen.all().any(expected) {
         return Vec::new();
     }
-    let mut held: Vec<(usize, NodeId)> = census.fit.iter().map(|&node| (0, node)).collect();
+    let mut held: Vec<(usize, NodeId)> = seen.fit.iter().map(|&node| (0, node)).collect();
     let mut choose = |_| {
         let mut set: Vec<NodeId> = Vec::new();
         while set.len() < COPIES {
-            let crowd = |node| set.iter().filter(|&&other| census.zone(other) == census.zone(node)).count();
+            let crowd =
+                |node| set.iter().filter(|&&other| seen.map.zone(other) == seen.map.zone(node)).count();
             let others = held.iter_mut().filter(|(_, node)| !set.contains(node));
             let (count, node) = others
                 .min_by_key(|(count, node)| (crowd(*node), *count, *node))
@@ -35,7 +36,7 @@ pub fn found(census: &Census) -> Vec<Range> {
         set.sort_unstable();
         set
     };
-    let mut sets: Vec<Vec<NodeId>> = (0..RANGES_A_STORE * census.groups()).map(&mut choose).collect();
+    let mut sets: Vec<Vec<NodeId>> = (0..RANGES_A_STORE * seen.groups()).map(&mut choose).collect();
     sets.sort();
 
     let count = sets.len() as u128;
@@ -45,13 +46,13 @@ pub fn found(census: &Census) -> Vec<Range> {
 }
 
 /// Halves the ranges that are too wide, large or hot. No data moves. Returns whether there were any.
-pub fn split(ranges: &mut Vec<Range>, census: &Census) -> bool {
-    let settings = &census.map.settings;
+pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
+    let settings = &seen.map.settings;
     let before = ranges.len();
     for mut range in std::mem::take(ranges) {
         // The part of one store's fair share that this range is.
-        let part = range.span.fraction() * census.groups() as f64;
-        let (bytes, operations) = census.usage(&range);
+        let part = range.span.fraction() * seen.groups() as f64;
+        let (bytes, operations) = seen.usage(&range);
         let wide = part * RANGES_A_STORE as f64 > 1.5;
         // Stores reckon a range's bytes from its width, so one huge key does not split it for ever.
         let large = bytes > settings.range_bytes as f64;

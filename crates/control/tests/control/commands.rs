@@ -2,7 +2,7 @@ use causal::Time;
 use hence_control::code_id;
 use wire::map::{AppKey, Function, Manifest, Role};
 use wire::message::admin::{Declined, Edit};
-use wire::message::control::{Change, Control};
+use wire::message::control::{Amendment, Control};
 use wire::message::invoke::{Bundle, Invoke};
 use wire::{Message, Peer};
 
@@ -48,7 +48,7 @@ fn a_proposal_takes_effect_once_though_the_first_controller_has_just_frozen() {
     let mut epoch = before.ledgers[0].clone();
     epoch.number += 1;
     for index in 0..3 {
-        let proposal = Control::Propose(Change::NextEpoch { ledger: 0, epoch: epoch.clone() });
+        let proposal = Control::Propose(Amendment::NextEpoch { ledger: 0, epoch: epoch.clone() });
         cluster.world.send(cluster.client, Peer::At(cluster.controller(index)), proposal);
     }
     cluster.world.run_for(ms(60));

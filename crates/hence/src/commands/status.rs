@@ -99,16 +99,16 @@ impl From<&admin::Status> for Report {
         }
         // Nodes are numbered as they happen to join. This puts storage-9 before storage-10.
         nodes.sort_by_key(|node| (node.roles.clone(), node.id.len(), node.id.clone()));
-        for executor in status.executors.iter().filter(|executor| executor.seat.pid.is_some()) {
+        for executor in status.executors.iter().filter(|executor| executor.berth.pid.is_some()) {
             let agent_is_up =
                 |its: &admin::RoleStatus| (its.node, its.role, its.up) == (executor.agent, Role::Agent, true);
             nodes.push(Process {
-                id: format!("executor-{}-{}.{}", executor.app, executor.agent, executor.seat.slot),
+                id: format!("executor-{}-{}.{}", executor.app, executor.agent, executor.berth.slot),
                 roles: vec!["executor"],
                 zone: map.nodes.get(&executor.agent).map(|node| node.zone.clone()).unwrap_or_default(),
                 up: status.roles.iter().any(agent_is_up),
-                pid: executor.seat.pid,
-                addresses: vec![executor.seat.address],
+                pid: executor.berth.pid,
+                addresses: vec![executor.berth.address],
                 app: Some(executor.app.to_string()),
                 ..Process::default()
             });

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use wire::map::{Map, NodeId, Role};
+use wire::map::{Map, Role};
 use wire::message::admin::Edit;
 use wire::message::oversee::Oversee;
 
@@ -71,16 +71,10 @@ fn drain(cluster: &Cluster, names: &[String]) -> Result<()> {
     }
     wait("Draining", Duration::MAX, || {
         let status = cluster.status()?;
-        let held: usize = leaving.iter().map(|&node| holdings(&status.map, node)).sum();
+        let held: usize = leaving.iter().map(|&node| status.map.holdings(node)).sum();
         let copying = || super::verify::ledger_in_need(&status);
         Ok((held > 0).then(|| format!("{held} ranges and ledgers to go")).or_else(copying))
     })
-}
-
-fn holdings(map: &Map, node: NodeId) -> usize {
-    let members = map.ledgers.iter().flat_map(|epoch| &epoch.members);
-    members.filter(|member| member.node == node).count()
-        + map.ranges.iter().filter(|range| range.involves(node)).count()
 }
 
 #[derive(clap::Subcommand)]

@@ -8,7 +8,7 @@ use causal::Time;
 use follow::Identity;
 use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use wire::map::{Epoch, Map, Node, NodeId, Role};
-use wire::message::control::{Change, Control, Pulse, Report};
+use wire::message::control::{Amendment, Control, Pulse, Report};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 use world::{Host, World};
 
@@ -53,7 +53,7 @@ impl Machine for Controller {
             }
             Message::Control(_) if *down => {}
             Message::Control(Control::Knock) => io.send(from, Control::RegistryAnswers.into()),
-            Message::Control(Control::Propose(Change::NextEpoch { ledger, epoch }))
+            Message::Control(Control::Propose(Amendment::NextEpoch { ledger, epoch }))
                 if epoch.number > map.ledgers[usize::from(ledger)].number =>
             {
                 let zones: BTreeSet<_> = epoch.members.iter().map(|it| &map.nodes[&it.node].zone).collect();

@@ -58,7 +58,7 @@ impl Codec {
         match vm.text(text.get())? {
             None => Err(Unencodable::Nothing),
             Some(text) if text.len() > most_bytes => Err(Unencodable::TooLarge),
-            Some(text) if depth(&text) > DEEPEST => Err(Unencodable::TooDeep),
+            Some(text) if Json::depth(&text) > DEEPEST => Err(Unencodable::TooDeep),
             Some(text) => Ok(Json::from(&*text)),
         }
     }
@@ -224,19 +224,4 @@ fn escape(out: &mut Vec<u8>, unit: u16) {
     if letter == b'u' {
         out.extend([12, 8, 4, 0].map(|shift| b"0123456789abcdef"[usize::from(unit >> shift & 15)]));
     }
-}
-
-/// How deeply well-formed JSON nests.
-fn depth(json: &str) -> usize {
-    let (mut bytes, mut in_string, mut depth, mut deepest) = (json.bytes(), false, 0, 0);
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'\\' => _ = bytes.next(),
-            b'"' => in_string = !in_string,
-            b'[' | b'{' if !in_string => (depth, deepest) = (depth + 1, deepest.max(depth + 1)),
-            b']' | b'}' if !in_string => depth -= 1,
-            _ => {}
-        }
-    }
-    deepest
 }

@@ -1,4 +1,4 @@
-//! What every read ought to return, worked out from the contract's table and nothing else.
+//! What every read ought to return, worked out from the reference's table and nothing else.
 //!
 //! It shares no code with `lattice`. A value is defined by the whole list of edits in view, with no
 //! folding, windows or caching.

@@ -1,4 +1,4 @@
-//! The clients. They use gateways as the contract allows, and as awkwardly: each send goes to any
+//! The clients. They use gateways as the reference allows, and as awkwardly: each send goes to any
 //! gateway and executor, an impatient client sends again while its first attempt still runs, tokens
 //! change hands, and old keys are replayed by strangers.
 

@@ -60,11 +60,6 @@ impl Verify {
         }
     }
 
-    /// How many ranges are done, of how many.
-    pub fn progress(&self) -> (usize, usize) {
-        (self.map.ranges.len() - self.waiting.len() - self.running.len(), self.map.ranges.len())
-    }
-
     pub fn outcome(&self) -> Option<Findings> {
         (self.waiting.is_empty() && self.running.is_empty()).then(|| self.findings.clone())
     }

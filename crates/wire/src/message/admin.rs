@@ -8,7 +8,7 @@ use lattice::Text;
 use serde::{Deserialize, Serialize};
 
 use super::control::Report;
-use super::fleet::Seat;
+use super::fleet::Berth;
 use super::invoke::Bundle;
 use crate::Settings;
 use crate::map::{AppKey, CodeId, Manifest, Map, Node, NodeId, Role};
@@ -116,7 +116,7 @@ pub struct ExecutorStatus {
     pub app: Text,
     /// The node whose agent runs it.
     pub agent: NodeId,
-    pub seat: Seat,
+    pub berth: Berth,
 }
 
 /// A line that an executor printed.

@@ -17,8 +17,8 @@ pub enum Control {
     Pulse(Pulse),
     Map(Arc<Map>),
 
-    /// Asks for a change. There is no reply but the next map; ask again until one settles it.
-    Propose(Change),
+    /// Asks for an amendment. There is no reply but the next map; ask again until one settles it.
+    Propose(Amendment),
     /// Asks whether a change could be made just now. There is a reply only if the registry answers.
     Knock,
     RegistryAnswers,
@@ -115,7 +115,7 @@ pub struct Demand {
 
 /// A conditional change to the map. It does nothing if its condition no longer holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Change {
+pub enum Amendment {
     /// Takes effect if the ledger's current epoch is an earlier one. That is the one just before,
     /// unless the registry has been restored from an old copy.
     NextEpoch { ledger: LedgerId, epoch: Epoch },

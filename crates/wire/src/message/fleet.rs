@@ -36,12 +36,12 @@ pub struct Roll {
     pub cores: u32,
     /// How many it can run at all.
     pub room: u32,
-    pub apps: BTreeMap<Text, Vec<Seat>>,
+    pub apps: BTreeMap<Text, Vec<Berth>>,
 }
 
 /// A slot and its executor. The address outlives the process, so a death changes no roster.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Berth {
     pub slot: u32,
     pub address: Address,
     /// `None` while no process is ready.

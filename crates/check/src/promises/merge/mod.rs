@@ -1,5 +1,5 @@
 //! Each lattice's merge rule. A view's clocks say which writes it holds and the graph says which of
-//! those saw each other, so the right value can be worked out from the contract's table alone.
+//! those saw each other, so the right value can be worked out from the reference's table alone.
 
 pub mod crowd;
 pub mod feed;

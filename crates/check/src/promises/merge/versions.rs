@@ -1,4 +1,4 @@
-//! Multi-value registers. The contract gives the values no order.
+//! Multi-value registers. The values are promised in no order.
 
 use super::readings;
 use crate::judge::{Findings, Graph};

@@ -10,18 +10,18 @@ use super::{COPIES, Sighting, Stores};
 const FRESH: Duration = Duration::from_millis(1500);
 
 /// What is known of the stores.
-pub struct Census<'a> {
+pub struct Sightings<'a> {
     pub map: &'a Map,
     stores: &'a Stores<'a>,
     /// Those that are up and may take ranges.
     pub fit: Vec<NodeId>,
 }
 
-impl<'a> Census<'a> {
-    pub fn new(map: &'a Map, stores: &'a Stores<'a>) -> Census<'a> {
-        let mut census = Census { map, stores, fit: Vec::new() };
-        census.fit = census.all().filter(|&node| census.up(node) && !census.draining(node)).collect();
-        census
+impl<'a> Sightings<'a> {
+    pub fn new(map: &'a Map, stores: &'a Stores<'a>) -> Sightings<'a> {
+        let mut seen = Sightings { map, stores, fit: Vec::new() };
+        seen.fit = seen.all().filter(|&node| seen.up(node) && !seen.draining(node)).collect();
+        seen
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> + use<'a> {
@@ -45,16 +45,6 @@ impl<'a> Census<'a> {
 
     pub fn draining(&self, node: NodeId) -> bool {
         self.map.nodes.get(&node).is_some_and(|node| node.draining)
-    }
-
-    pub fn zone(&self, node: NodeId) -> &'a str {
-        self.map.nodes.get(&node).map_or("", |node| &node.zone)
-    }
-
-    /// How many failure domains these stores are in.
-    pub fn zones(&self, nodes: &[NodeId]) -> usize {
-        let first = |at: usize| nodes[..at].iter().all(|&other| self.zone(other) != self.zone(nodes[at]));
-        (0..nodes.len()).filter(|&at| first(at)).count()
     }
 
     /// How many sets of replicas the fit stores make.
