@@ -138,6 +138,9 @@ pub struct Join {
     /// The most executors that it runs
     #[arg(long, value_name = "N", default_value_t = 1000)]
     executors: u16,
+    /// While busy, gather messages for this long and send fewer packets. For networks where each is dear
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=10_000))]
+    pace_us: Option<u64>,
     /// Serve HTTPS, with a certificate that clients trust by way of credentials/authority.pem
     #[arg(long)]
     https: bool,
@@ -213,6 +216,7 @@ impl Join {
             crate::node::Config {
                 node,
                 listen_everywhere: self.listen_everywhere,
+ pace: self.pace_us.map(std::time::Duration::from_micros),
                 watch: Address::new(ip, port + 7),
                 http,
                 executors,

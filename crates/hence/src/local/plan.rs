@@ -104,7 +104,7 @@ impl Plan {
         let first = self.port + FIRST_EXECUTOR_OFFSET;
         Config {
             node: self.node(planned, cluster),
-            listen_everywhere: false,
+            listen_everywhere: false, pace: None,
             watch: self.watch_address(planned),
             http: self
                 .addresses(planned)

@@ -32,6 +32,8 @@ pub struct Config {
     pub node: Node,
     /// Listen on every address of the machine, not only the one that other nodes are told.
     pub listen_everywhere: bool,
+    /// Replaces the roles' own paces: see [`Driver::pace`].
+    pub pace: Option<Duration>,
     /// For metrics, health checks and the console.
     pub watch: Address,
     /// For a gateway.
@@ -96,7 +98,8 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     );
 
     let (ended, first_to_end) = mpsc::channel();
-    for (role, driver) in drivers {
+    for (role, mut driver) in drivers {
+        driver.pace(config.pace.unwrap_or(if role == Role::Gateway { GATEWAY_PACE } else { Duration::ZERO }));
         let identity = identity.clone();
         let dir = Path::new(&config.node.dir).join(role_name(role));
         let run: Run = match role {
@@ -130,7 +133,6 @@ fn gateway(
             gateway.trace_to(export);
         }
         let mut server = gateway::Server::new(gateway, http, https, driver.poller())?;
-        driver.pace(GATEWAY_PACE);
         Ok(driver.run_host(&mut server)?)
     })
 }
