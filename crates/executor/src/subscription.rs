@@ -23,6 +23,9 @@ const LINGER_A_MEGABYTE: Duration = Duration::from_secs(2);
 const LONGEST_LINGER: Duration = Duration::from_secs(60);
 /// How long requests may keep bringing floors above the frontier before the relay is blamed.
 const LAGGING: Duration = Duration::from_millis(500);
+/// If the next relay lags too, the cause is a ledger that cannot keep up, and each relay that is
+/// woken adds to its work. So the wait doubles with each move, up to this.
+const LONGEST_LAGGING: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -45,6 +48,8 @@ pub struct Subscription {
     last_busy: Moment,
     /// Since when jobs have been giving up on the frontier.
     lagging_since: Option<Moment>,
+    /// How long that is put up with, and when a relay was last left for it.
+    tolerated_lag: (Duration, Moment),
     settings: Settings,
 }
 
@@ -59,6 +64,7 @@ impl Subscription {
             advanced: (Time::ZERO, Moment(0)),
             last_busy: Moment(0),
             lagging_since: None,
+            tolerated_lag: (LAGGING, Moment(0)),
             settings: Settings::default(),
         }
     }
@@ -81,8 +87,11 @@ impl Subscription {
     /// Whether a job that has waited `since` then for a higher frontier should go on waiting.
     pub fn worth_waiting(&mut self, since: Moment, now: Moment) -> bool {
         let patient = self.lagging_since.is_none() && now.since(since) < self.settings.tick * 2;
-        if !patient {
-            self.lagging_since.get_or_insert(now);
+        if !patient && self.lagging_since.is_none() {
+            self.lagging_since = Some(now);
+            if now.since(self.tolerated_lag.1) > 2 * LONGEST_LAGGING {
+                self.tolerated_lag.0 = LAGGING;
+            }
         }
         patient
     }
@@ -156,6 +165,9 @@ impl Subscription {
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
             return None;
         } else {
+            if self.lagging_since.is_some_and(|since| now >= since + self.tolerated_lag.0) {
+                self.tolerated_lag = ((2 * self.tolerated_lag.0).min(LONGEST_LAGGING), now);
+            }
             self.move_on(now);
         }
         io.close(relay);
@@ -170,7 +182,7 @@ impl Subscription {
             State::Subscribing => self.heard + SUBSCRIBING,
             State::On => {
                 let silent = self.heard + (self.settings.suspect_after / 2).max(self.settings.tick * 6);
-                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + LAGGING))
+                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + self.tolerated_lag.0))
             }
         }
     }

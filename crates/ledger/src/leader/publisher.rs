@@ -22,6 +22,8 @@ pub struct Publisher {
     streams: BTreeMap<Peer, Stream>,
     /// The streams that are owed a message, each once.
     queue: VecDeque<Peer>,
+    /// Kept while any stream waits, or a large one would be read and decoded again for each of them.
+    reading: Reading,
     closed: Time,
     /// When to tell followers that this leader is alive, should closing have stalled.
     next_reassurance: Moment,
@@ -78,7 +80,7 @@ impl Publisher {
             self.streams.iter_mut().for_each(|(&peer, stream)| stream.enqueue(peer, &mut self.queue));
         }
 
-        let (mut reading, mut work) = (Reading::default(), 0);
+        let (mut reading, mut work) = (std::mem::take(&mut self.reading), 0);
         while work < cx.tuning.batch_bytes
             && let Some(peer) = self.queue.pop_front()
         {
@@ -109,7 +111,11 @@ impl Publisher {
                 Publish::Records { ledger, stream: stream.id, after, through: stream.sent, records };
             cx.io.send(peer, message.into());
         }
-        Ok(if self.queue.is_empty() { self.next_reassurance } else { now })
+        if self.queue.is_empty() {
+            return Ok(self.next_reassurance);
+        }
+        self.reading = reading;
+        Ok(now)
     }
 
     pub fn resign(self, cx: &mut Context) {
