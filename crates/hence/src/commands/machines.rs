@@ -216,7 +216,7 @@ impl Join {
             crate::node::Config {
                 node,
                 listen_everywhere: self.listen_everywhere,
- pace: self.pace_us.map(std::time::Duration::from_micros),
+                pace: self.pace_us.map(std::time::Duration::from_micros),
                 watch: Address::new(ip, port + 7),
                 http,
                 executors,

@@ -104,7 +104,8 @@ impl Plan {
         let first = self.port + FIRST_EXECUTOR_OFFSET;
         Config {
             node: self.node(planned, cluster),
-            listen_everywhere: false, pace: None,
+            listen_everywhere: false,
+            pace: None,
             watch: self.watch_address(planned),
             http: self
                 .addresses(planned)
