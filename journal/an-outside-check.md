@@ -1,7 +1,7 @@
 # An outside check that knows what every answer should be
 
 The promises are about what clients see, so they have to be checked on what clients see, by something that
-shares no assumption with the platform. `hence-check` was written from the brief, the contract, the design
+shares no assumption with the platform. `hence-check` was written from the project's requirements, the design
 notes and the operator's guide, without reading the platform's Rust.
 
 ## Making the dependency graph knowable

@@ -9,7 +9,7 @@ below were reasoned about; only the chosen ones were built.
 | Option | Why not |
 |---|---|
 | Ask a controller | It hears of a death late, and may itself be dead or frozen. `down` must work then too. |
-| A supervisor process | One more thing to kill, and the contract wants dead nodes to stay dead. |
+| A supervisor process | One more thing to kill, and dead nodes must stay dead, so that faults can be studied. |
 | Files of pids | In a container with no init, a killed node stays a zombie and still answers `kill -0`. A reused pid would have `down` kill a stranger. |
 | Scan `/proc` for a mark in the environment | Anything that inherits the mark is killed too. |
 | **Each process locks one byte of one file** | Chosen. The kernel drops the lock at death and names the holder of any byte, so it also finds executors whose agent has died. |

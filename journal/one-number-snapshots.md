@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief sketches causal metadata on each key, and then names what goes wrong with it: vectors that
+The usual way is causal metadata on each key, and three things go wrong with it: vectors that
 grow with the writers, versions pinned in a cache that dies, and versions evicted by scaling down.
 All three come from one choice, that executors are the units of time and caches the holders of
 versions.
@@ -47,7 +47,8 @@ to three disks was needed for durability anyway, and it decides exactly-once for
 folded until the frontier says that no earlier record can come. A remove is then always folded after
 the inserts that it saw, so there are no tombstones, a register needs no stamp, and feed entries need
 no order key. The rule that a ledger must refuse records with old snapshots existed only to protect
-the collection of tombstones, and went with them.
+the collection of tombstones, and went with them. A narrow form of it came back later, to let a set
+forget concurrent inserts ([store-history-and-layout.md](store-history-and-layout.md)).
 
 **Counters are integers**, in billionths. Replicas and caches group the same adds differently (a
 relay sums a tick's adds into one), and floating-point sums depend on the grouping.

@@ -43,7 +43,7 @@ out at 38 µs: each new generation counted the newest members again, in one turn
 
 Every append is paid for on three stores and only a miss reads, hence the smaller block.
 
-An id's registers and counters share one row, so a page is 20 lookups and not 60. I expected that to halve
+An id's registers and counters share one row, so a page is 20 lookups and not 60. We expected that to halve
 the cost. It went from 141 to 117 µs at 12,500 users and from 304 to 273 at 80,000, while writes rose from 9.7 to
 11.0 and from 28.3 to 32.0: an absent key was cheap already. It is kept because a page costs ten times a request's
 writes, and because from a cold disk it saves a read for each post that has a reaction (reasoned). Separate rows

@@ -1,0 +1,49 @@
+# Journal
+
+One file for each decision: the problem, the options, what was measured, and what we got wrong. Entries
+are true of the commits that they name; [ARCHITECTURE.md](../ARCHITECTURE.md) is true of the code now.
+Begin with the first two.
+
+| The design | |
+|---|---|
+| [main-job](main-job.md) | What Hence is measured on, and what we expected it to cost |
+| [one-number-snapshots](one-number-snapshots.md) | Why there are no vector clocks |
+| [leases-without-a-disk](leases-without-a-disk.md) | Barriers, from controllers that remember nothing |
+
+| Storage | |
+|---|---|
+| [ledger-recovery](ledger-recovery.md) | How a ledger changes its members |
+| [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
+| [three-of-three](three-of-three.md) | Why not three of four |
+| [store-engine](store-engine.md) | Choosing the engine |
+| [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |
+
+| Functions | |
+|---|---|
+| [values-in-javascript](values-in-javascript.md) | How values go in and results come out |
+| [limits-on-functions](limits-on-functions.md) | CPU and memory limits in a shared engine |
+| [bundler](bundler.md) | TypeScript and npm imports from one binary |
+| [fan-out](fan-out.md) | Murmurline: on write, on read, or mixed |
+
+| Requests and executors | |
+|---|---|
+| [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
+| [gateway-cpu](gateway-cpu.md) | A target that was missed |
+| [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
+| [retry-storm](retry-storm.md) | Retries that multiplied with depth |
+| [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
+| [scaling-by-cpu-time](scaling-by-cpu-time.md) | How many executors to run |
+| [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
+| [local-clusters](local-clusters.md) | Starting and stopping processes with no supervisor |
+
+| Evidence | |
+|---|---|
+| [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
+| [simulation](simulation.md) | The whole cluster from a seed |
+| [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
+| [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
+| [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
+
+Two things that entries mention are not in this repository. **The design** is the plan, with its trial
+measurements, that was written before any code; its [numbered rules](../docs/rules.md) are kept here.
+**The yardstick** is an outside load driver and checker for Murmurline, which also runs the same app on Redis.
