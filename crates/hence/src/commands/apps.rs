@@ -74,12 +74,13 @@ impl Rollback {
 #[derive(clap::Args)]
 pub struct Scale {
     app: String,
+    /// With 0, an idle app has none, and the next call starts one
     #[arg(long, value_name = "N")]
     min: Option<u32>,
     /// With 0, calls are refused as retryable
     #[arg(long, value_name = "N")]
     max: Option<u32>,
-    /// How long the last executor outlives the last call
+    /// How many seconds the last executor outlives the last call
     #[arg(long, value_name = "N")]
     idle_s: Option<u32>,
 }

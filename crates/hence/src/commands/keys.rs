@@ -9,7 +9,7 @@ use crate::terminal::{print, table};
 
 const LABEL_LENGTH: usize = 11;
 
-/// Prints a key that may call the app, and do nothing else
+/// Prints a key that can call the app and do nothing else
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Key {
@@ -20,6 +20,7 @@ pub struct Key {
     /// List the app's keys by their labels, which are their first characters
     #[arg(long, group = "action")]
     list: bool,
+    /// Stop the key with this label from working
     #[arg(long, group = "action", value_name = "LABEL")]
     revoke: Option<String>,
 }

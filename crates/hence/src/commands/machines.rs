@@ -19,7 +19,7 @@ pub struct Init {
     /// etcds:// for members that `hence etcd` runs; etcd:// for an etcd without TLS
     #[arg(long, value_name = "etcds://HOST:PORT,...")]
     registry: cluster::Etcd,
-    /// Fixed for the cluster's life. About one for each 10,000 writes a second that it will grow to
+    /// How many ledgers share the writes, for good. About one for each 10,000 writes a second that it will grow to
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=4096))]
     ledgers: u16,
     #[command(flatten)]

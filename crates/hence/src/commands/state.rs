@@ -12,7 +12,9 @@ use crate::terminal::{print, table};
 #[derive(clap::Args, serde::Deserialize)]
 pub struct State {
     app: String,
+    /// Leave it out to list the families
     family: Option<String>,
+    /// Leave it out to list the ids
     id: Option<String>,
     /// The most ids, members, fields or entries to show
     #[arg(long, value_name = "N", default_value_t = 100)]

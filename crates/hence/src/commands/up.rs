@@ -26,13 +26,13 @@ pub struct Up {
     /// Nodes that hold the ledgers and stores, over three failure domains [default: 6]
     #[arg(long, value_name = "N")]
     storage: Option<u16>,
-    /// [default: 2]
+    /// Nodes that take calls over HTTP [default: 2]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     gateways: Option<u16>,
-    /// Fixed for the cluster's life [default: one for six storage nodes]
+    /// How many ledgers share the writes. Fixed for the cluster's life [default: one for six storage nodes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
     ledgers: Option<u16>,
-    /// [default: embedded in the folder]
+    /// Where the cluster's map is kept [default: embedded in the folder]
     #[arg(long, value_name = "etcd://HOST:PORT,...")]
     registry: Option<Etcd>,
     /// Have nodes speak mutual TLS, as they do on many machines
