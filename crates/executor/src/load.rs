@@ -6,7 +6,7 @@ use std::time::Duration;
 use lattice::Text;
 use wire::Table;
 
-const MAX_READY: usize = 128;
+const MAX_READY: usize = 256;
 const MAX_READY_WORK: Duration = Duration::from_millis(25);
 /// A longer step was more likely descheduled than expensive.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(10);
@@ -73,7 +73,7 @@ mod tests {
             (0..200).for_each(|_| load.stepped(Duration::from_micros(micros)));
             (0..).find(|&ready| load.is_swamped(ready)).unwrap()
         };
-        assert_eq!([room(50), room(1100), room(1_000_000)], [129, 23, 3]);
+        assert_eq!([room(50), room(1100), room(1_000_000)], [257, 23, 3]);
     }
 
     #[test]

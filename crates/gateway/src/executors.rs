@@ -12,13 +12,14 @@ use wire::message::invoke::{Invoke, Roster};
 use wire::{Address, Io, Moment, Peer, Table};
 
 /// At this load an executor is sent no more, and requests wait here, where any executor can get them.
-const WINDOW: usize = 64;
+const WINDOW: usize = 128;
 /// `Busy` halves an executor's window, down to this, and each answer widens it by one.
 const LEAST_WINDOW: usize = 1;
-/// How much more load an affinity puts up with, to stay where its data is cached.
-const LOYALTY: usize = 12;
+/// How much more load an affinity puts up with, to stay where its data is cached. It must be
+/// more than gathers while an executor naps or waits for a core: a request that moves misses everything.
+const LOYALTY: usize = 32;
 /// Counts as load on an executor that is slow to answer a ping, or has lately been unable to serve.
-const DOUBT: usize = 32;
+const DOUBT: usize = 80;
 /// How far to look for room, so that a full fleet costs no more to search than a small one.
 const CANDIDATES: usize = 24;
 

@@ -57,6 +57,7 @@ impl Executor {
         };
         let config = executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(Some(SLICE)) };
         let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
+        driver.pace(super::PACE);
         tell_agent("ready");
         Ok(driver.run(&mut machine)?)
     }

@@ -25,8 +25,9 @@ pub use executor::Executor;
 use crate::cluster::Cluster;
 use crate::watch;
 
-/// Measured in `journal/gateway-cpu.md`. Longer saves more CPU, and shows in the tail.
-const GATEWAY_PACE: Duration = Duration::from_micros(500);
+/// How long the roles on a read's path nap between turns when they are woken often. It buys an eighth
+/// of the cluster's CPU at middling load, for a few milliseconds.
+const PACE: Duration = Duration::from_millis(1);
 
 pub struct Config {
     pub node: Node,
@@ -99,7 +100,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
 
     let (ended, first_to_end) = mpsc::channel();
     for (role, mut driver) in drivers {
-        driver.pace(config.pace.unwrap_or(if role == Role::Gateway { GATEWAY_PACE } else { Duration::ZERO }));
+        driver.pace(config.pace.unwrap_or(if role == Role::Gateway { PACE } else { Duration::ZERO }));
         let identity = identity.clone();
         let dir = Path::new(&config.node.dir).join(role_name(role));
         let run: Run = match role {
@@ -138,6 +139,7 @@ fn gateway(
 }
 
 fn relay(mut driver: Driver, identity: Identity) -> Run {
+    driver.pace(PACE);
     Box::new(move || Ok(driver.run(&mut relay::Relay::new(identity, crate::random_seed()))?))
 }
 
@@ -150,6 +152,7 @@ fn ledger(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
 
 fn store(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
     let waker = driver.waker();
+    driver.pace(PACE);
     Box::new(move || Ok(driver.run(&mut store::Store::on_disk(identity, dir, move || waker.wake()))?))
 }
 
