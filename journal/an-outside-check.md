@@ -80,7 +80,7 @@ and 6 to 12 s of history, so that evictions, folds and splits happen all the tim
 | 58d09b3 | 10, executors' faults and that of (b), four times each | 25,970 | **Fail** (d) |
 
 **(a) Slow to become whole.** After four seconds of one-way cuts, `hence verify`
-passed 11.3 s after the healing, where the brief allows 10. The logs showed about 40 epochs for each ledger in
+passed 11.3 s after the healing, where 10 is promised. The logs showed about 40 epochs for each ledger in
 260 s: every suspicion brought in a member that needed a whole copy, and the ledger then moved back, even
 during the cut. Ledgers now copy before they move, prefer members that have a copy, and grow more patient
 after a false suspicion (b96e82b).

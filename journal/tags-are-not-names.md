@@ -14,4 +14,4 @@ chooses, so a collision can be searched for. We did not run that search; the tes
 **Fix** (61495b9): compare the family too. Every other lookup by tag, in the cache, its retired versions and the
 executor's overlay, was read again and compares the whole key.
 
-**Not done.** A simulation in which tags have only a few bits would make collisions common, and would have found this.
+**Not done.** A simulation in which tags have only a few bits would make collisions common, and should find the next such slip.
