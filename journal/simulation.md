@@ -51,7 +51,7 @@ or `verify`'s report of a damaged copy for a fault.
 
 It missed a bug that the check on real processes found: writes stopped while etcd was frozen, if a ledger
 had just sealed itself in order to move. It demanded progress only after healing. It now also leaves a
-fault in place, and one seed in about 23,000 has hit that window (5554 at 58d09b3: the ledger sealed within
+fault in place, and one seed in about 20,000 has hit that window (5554 at 58d09b3: the ledger sealed within
 2 ms of the registry stopping). **That is not fixed**, and such a seed fails as `availability`. No answer is
 wrong, and writes resume with the registry.
 
