@@ -61,9 +61,8 @@ Each began its copy in its own turn, but both finished together, and left their 
 The same run took 14.4 s to pass `hence verify` after a healing. A move is now made only in its ledger's turn, and one
 that merely evens the load waits until no node has come or gone for 30 s.
 
-The window is still there for the moves that remain. The way to close it (reasoned, not built) is to replace a backup
-without a seal: record the new members first, let the same leader go on with the same log, and believe the newcomer
-only once it has synced a batch. A change of leader would still need the seal.
+The check went on hitting the window, so moves no longer seal at all, and a broken connection is made again:
+see [moves-without-a-seal.md](moves-without-a-seal.md).
 
 ## Evidence
 

@@ -1,7 +1,7 @@
 //! Asking whether the registry is there, before giving up an epoch that could still go on.
 //!
 //! A seal cannot be taken back, as a proposal that got no answer may yet take effect. So with the
-//! registry down, a move or a false suspicion would stop a sound ledger until it returned.
+//! registry down, a false suspicion would stop a sound ledger until it returned.
 
 use std::time::Duration;
 

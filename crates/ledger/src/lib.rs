@@ -13,6 +13,8 @@
 //! compare-and-swap picks one. The new epoch says where the old one ended, and everyone cuts their
 //! log there. Nothing is cut before that, so a recovery that loses has done no harm.
 //!
+//! A sound ledger that only wants other members is not sealed, but handed over: see `leader::plan`.
+//!
 //! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
 //! from joining late or from a damaged file, and fills them from whoever has the piece.
 //!

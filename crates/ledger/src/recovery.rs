@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causal::{Time, rules};
-use wire::map::{Epoch, NodeId, Role};
+use wire::map::{Epoch, Member, NodeId, Role};
 use wire::message::control::Amendment;
 use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
@@ -34,11 +34,17 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 /// A node that has missed more epochs than this keeps only what it knew to be saved.
 const ENDS_KEPT: usize = 8;
 
+/// The epoch that follows `epoch`, if that ends at `end`.
+pub fn successor(epoch: &Epoch, end: Time, members: Vec<Member>, start: Time) -> Epoch {
+    let ends = [end].into_iter().chain(epoch.ends.iter().copied()).take(ENDS_KEPT).collect();
+    Epoch { number: epoch.number + 1, members, start, ends }
+}
+
 pub struct Recovery {
     epoch: Epoch,
     /// Until then another member is left to get on with it.
     begins: Moment,
-    /// The members that a planned move is to.
+    /// The members that a new ledger is meant to have.
     wish: Option<Trio>,
     answers: BTreeMap<NodeId, Answer>,
     /// Asked, and not yet heard from.
@@ -65,11 +71,11 @@ struct Answer {
 }
 
 impl Recovery {
-    pub fn new(epoch: &Epoch, begins: Moment, suspects: Vec<NodeId>, wish: Option<Trio>) -> Recovery {
+    pub fn new(epoch: &Epoch, begins: Moment, suspects: Vec<NodeId>) -> Recovery {
         Recovery {
             epoch: epoch.clone(),
             begins,
-            wish,
+            wish: None,
             answers: BTreeMap::new(),
             awaited: BTreeSet::new(),
             suspects: suspects.into_iter().collect(),
@@ -155,7 +161,7 @@ impl Recovery {
             heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
         // Failing that, the longest of all three is wrong only if all three disks are.
         let longest_of_all = heard().filter(|(_, is)| is.last <= last).count() == self.epoch.members.len()
-            && self.epoch.ends.first().is_some_and(|&inherited| inherited <= last)
+            && (self.epoch.is_handed_over() || self.epoch.ends.first().is_some_and(|&end| end <= last))
             && heard().any(|(was, is)| is.member.disk == was.disk);
         let longest_left = self.forced.is_some_and(|forced| now.since(forced) >= LAST_CALL)
             && self.answers.values().all(|answer| answer.standing.last <= last);

@@ -17,7 +17,6 @@ use crate::backup::Backup;
 use crate::context::Context;
 use crate::knock;
 use crate::leader::{Leader, Turn};
-use crate::placement::Trio;
 use crate::recovery::Recovery;
 use crate::refill::Refill;
 use crate::replica::Replica;
@@ -26,6 +25,7 @@ use crate::replica::Replica;
 const DEFERENCE: Duration = Duration::from_millis(200);
 /// How long an apprentice goes on copying without word from the leader.
 const APPRENTICESHIP: Duration = Duration::from_secs(2);
+const CLAIM_AGAIN: Duration = Duration::from_millis(50);
 const ASK_TO_LEAVE: Duration = Duration::from_secs(1);
 
 pub struct Seat {
@@ -33,6 +33,8 @@ pub struct Seat {
     /// later one than any map so far.
     epoch: Option<Epoch>,
     duty: Duty,
+    /// The last epoch that this process led. No log of that epoch is longer than its own.
+    led: Option<u64>,
     pub replica: Replica,
     refill: Refill,
 }
@@ -40,6 +42,12 @@ pub struct Seat {
 enum Duty {
     Leading(Box<Leader>),
     Backing(Backup),
+    /// It is to lead, once it has the end of the last leader's log.
+    Heir {
+        of: NodeId,
+        since: Moment,
+        next_claim: Moment,
+    },
     Sealed(Box<Recovery>),
     /// Not a member. It may still hold a copy, and will then ask whether that is needed.
     Aside {
@@ -64,7 +72,7 @@ impl Duty {
 impl Seat {
     pub fn new(replica: Replica) -> Seat {
         let duty = Duty::Aside { keep_until: Moment::NEVER, next_ask: Moment::NEVER };
-        Seat { epoch: None, duty, replica, refill: Refill::default() }
+        Seat { epoch: None, duty, led: None, replica, refill: Refill::default() }
     }
 
     pub fn leader(&mut self) -> Option<&mut Leader> {
@@ -81,7 +89,7 @@ impl Seat {
     }
 
     fn is_at_work(&self) -> bool {
-        matches!(self.duty, Duty::Leading(_) | Duty::Backing(_))
+        matches!(self.duty, Duty::Leading(_) | Duty::Backing(_) | Duty::Heir { .. })
     }
 
     fn is_refilling(&self) -> bool {
@@ -103,55 +111,59 @@ impl Seat {
             return Ok(());
         }
         self.replica.enter(epoch, cx)?;
-        let now = cx.now();
+        let (now, last_leader) = (cx.now(), self.leading_node());
         (self.epoch, self.refill) = (Some(epoch.clone()), Refill::default());
 
         let place = epoch.members.iter().position(|member| member.node == cx.me.node);
-        let inherited = epoch.ends.first() == Some(&self.replica.log.last);
+        let inherited = epoch.ends.first() == Some(&self.replica.log.last)
+            || (epoch.is_handed_over() && self.led == Some(epoch.number - 1));
         let duty = match place.map(|place| (place, epoch.members[place] == cx.me)) {
-            Some((0, true)) if inherited => Duty::Leading(Box::new(Leader::new(epoch, cx))),
+            Some((0, true)) if inherited => self.lead(epoch, cx),
+            Some((0, true)) if let (true, Some(of)) = (epoch.is_handed_over(), last_leader) => {
+                Duty::Heir { of, since: now, next_claim: now }
+            }
             Some((1.., true)) => Duty::Backing(Backup::new(now)),
             None if epoch.number > 0 => Duty::aside(cx),
-            _ => Duty::Sealed(Box::new(Recovery::new(epoch, now, Vec::new(), None))),
+            _ => Duty::Sealed(Box::new(Recovery::new(epoch, now, Vec::new()))),
         };
-        if let Duty::Leading(_) = duty {
-            let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
-            tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, "leading");
-        }
         self.take_up(duty, cx);
         Ok(())
     }
 
+    fn lead(&mut self, epoch: &Epoch, cx: &mut Context) -> Duty {
+        let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
+        tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, "leading");
+        self.led = Some(epoch.number);
+        Duty::Leading(Box::new(Leader::new(epoch, &self.replica, cx)))
+    }
+
+    fn inherit(&mut self, tail: Batch, cx: &mut Context) -> io::Result<()> {
+        if let (Duty::Heir { .. }, Some(epoch)) = (&self.duty, self.epoch.clone()) {
+            self.replica.extend(tail, cx)?;
+            self.duty = self.lead(&epoch, cx);
+        }
+        Ok(())
+    }
+
     /// Stops acknowledging for good. After `delay`, if there is no next epoch, it will make one.
-    fn seal(
-        &mut self,
-        why: &str,
-        delay: Duration,
-        suspects: Vec<NodeId>,
-        wish: Option<Trio>,
-        cx: &mut Context,
-    ) {
+    fn seal(&mut self, why: &str, delay: Duration, suspects: Vec<NodeId>, cx: &mut Context) {
         let Some(epoch) = &self.epoch else { return };
         if self.is_at_work() {
             tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?suspects, "sealed: {why}");
-            let recovery = Recovery::new(epoch, cx.now() + delay, suspects, wish);
+            let recovery = Recovery::new(epoch, cx.now() + delay, suspects);
             self.take_up(Duty::Sealed(Box::new(recovery)), cx);
         } else if !matches!(self.duty, Duty::Sealed(_)) {
             self.duty = Duty::Courted;
         }
     }
 
-    fn suspect_silence(&mut self, silent: Vec<NodeId>, cx: &mut Context) {
+    fn suspect(&mut self, silent: Vec<NodeId>, cx: &mut Context) {
         cx.patience.suspect(&silent, cx.now());
-        self.seal("a member is silent", Duration::ZERO, silent, None, cx);
+        self.seal("a member is silent", Duration::ZERO, silent, cx);
     }
 
-    fn suspect(&mut self, why: &str, suspects: Vec<NodeId>, cx: &mut Context) {
-        self.seal(why, Duration::ZERO, suspects, None, cx);
-    }
-
-    fn leading_node(&self) -> Vec<NodeId> {
-        self.epoch.iter().flat_map(|epoch| epoch.members.first()).map(|leader| leader.node).collect()
+    fn leading_node(&self) -> Option<NodeId> {
+        Some(self.epoch.as_ref()?.members.first()?.node)
     }
 
     fn standing(&mut self, cx: &Context) -> Standing {
@@ -167,7 +179,7 @@ impl Seat {
     }
 
     pub fn receive(&mut self, peer: Peer, node: NodeId, step: Step, cx: &mut Context) -> io::Result<()> {
-        if let Step::Epoch(epoch) | Step::Seal { epoch, .. } = &step {
+        if let Step::Epoch(epoch) | Step::Claim(epoch) | Step::Seal { epoch, .. } = &step {
             self.learn(epoch, cx)?;
         }
         match step {
@@ -176,26 +188,39 @@ impl Seat {
             Step::Batch(Batch { epoch, .. })
             | Step::CatchUp(Batch { epoch, .. })
             | Step::Tail(Batch { epoch, .. })
+            | Step::Handover(Batch { epoch, .. })
+            | Step::Enlist { epoch, .. }
+            | Step::Claim(Epoch { number: epoch, .. })
             | Step::Seal { epoch: Epoch { number: epoch, .. }, .. }
                 if !self.is_in(epoch) =>
             {
                 self.epoch.iter().for_each(|epoch| cx.reply(peer, Step::Epoch(epoch.clone())));
             }
-            Step::Batch(batch) => self.back(peer, &batch, cx)?,
-            Step::Synced { epoch, health } => {
+            Step::Batch(batch) => self.back(peer, batch, cx)?,
+            Step::Synced { epoch, last, reserved, health } => {
                 if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
-                    leader.synced(node, health, &mut self.replica, cx)?;
+                    leader.synced(node, (last, reserved), health, &mut self.replica, cx)?;
                 }
             }
             Step::Probe => cx.reply(peer, Step::Standing(self.standing(cx))),
             Step::CatchUp(saved) => self.catch_up(peer, saved, cx)?,
+            Step::Enlist { member, .. } => {
+                if member == cx.me && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. }) {
+                    self.duty = Duty::Backing(Backup::new(cx.now()));
+                }
+            }
+            Step::Claim(epoch) if self.led == Some(epoch.number - 1) => {
+                cx.reply(peer, Step::Handover(self.replica.tail(Time::ZERO)));
+            }
+            Step::Claim(_) => {}
+            Step::Handover(tail) => self.inherit(tail, cx)?,
             Step::Seal { sure, .. } => {
                 let delay = if sure { DEFERENCE } else { Duration::ZERO };
-                self.seal("another member asked", delay, Vec::new(), None, cx);
+                self.seal("another member asked", delay, Vec::new(), cx);
                 cx.reply(peer, Step::Standing(self.standing(cx)));
             }
             Step::Tail(tail) => {
-                self.seal("another member is recovering", DEFERENCE, Vec::new(), None, cx);
+                self.seal("another member is recovering", DEFERENCE, Vec::new(), cx);
                 self.replica.extend(tail, cx)?;
                 cx.reply(peer, Step::Standing(self.standing(cx)));
             }
@@ -212,17 +237,14 @@ impl Seat {
         Ok(())
     }
 
-    fn back(&mut self, leader: Peer, batch: &Batch, cx: &mut Context) -> io::Result<()> {
-        let follows = batch.after == self.replica.log.last;
+    fn back(&mut self, leader: Peer, batch: Batch, cx: &mut Context) -> io::Result<()> {
         match &mut self.duty {
-            Duty::Backing(backup) if follows => return backup.sync(leader, batch, &mut self.replica, cx),
-            Duty::Backing(_) => self.suspect("a batch went missing", Vec::new(), cx),
-            Duty::Sealed(_) if follows && !rules::holds(5) => {
-                return Backup::new(cx.now()).sync(leader, batch, &mut self.replica, cx);
+            Duty::Backing(backup) => backup.sync(leader, batch, &mut self.replica, cx),
+            Duty::Sealed(_) if !rules::holds(5) => {
+                Backup::new(cx.now()).sync(leader, batch, &mut self.replica, cx)
             }
-            _ => {}
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     fn catch_up(&mut self, leader: Peer, saved: Batch, cx: &mut Context) -> io::Result<()> {
@@ -252,18 +274,10 @@ impl Seat {
 
     pub fn lost(&mut self, peer: Peer, cx: &mut Context) {
         self.refill.lost(peer, cx);
+        let leading = self.leading_node();
         match &mut self.duty {
-            Duty::Leading(leader) => {
-                leader.publisher.lost(peer);
-                let members = self.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| member.node);
-                let gone: Vec<NodeId> = members.filter(|&node| cx.peer(node) == Some(peer)).collect();
-                if !gone.is_empty() {
-                    self.suspect("lost a backup's connection", gone, cx);
-                }
-            }
-            Duty::Backing(backup) if backup.leader == Some(peer) => {
-                self.suspect("lost the leader's connection", self.leading_node(), cx);
-            }
+            Duty::Leading(leader) => leader.lost(peer, cx),
+            Duty::Backing(backup) => leading.into_iter().for_each(|leader| backup.lost(peer, leader, cx)),
             Duty::Sealed(recovery) => recovery.lost(peer, cx),
             _ => {}
         }
@@ -302,14 +316,27 @@ impl Seat {
         match &mut self.duty {
             Duty::Leading(leader) => match leader.poll(patience, &mut self.replica, cx)? {
                 Turn::Until(next) => return Ok(next),
-                Turn::Suspect(silent) => self.suspect_silence(silent, cx),
-                Turn::Move(trio) => self.seal("moving", Duration::ZERO, Vec::new(), Some(trio), cx),
+                Turn::Silent(silent) => self.suspect(silent, cx),
+                Turn::Gone(gone) => self.seal("a backup is gone", Duration::ZERO, gone, cx),
             },
             Duty::Backing(backup) => match backup.deadline(patience, cx) {
                 deadline if cx.now() < deadline => return Ok(deadline),
                 _ if !cx.registry_answers() => return Ok(cx.now() + knock::AGAIN),
-                _ => self.suspect_silence(self.leading_node(), cx),
+                _ if backup.leader_is_gone() => {
+                    self.seal("the leader is gone", Duration::ZERO, Vec::from_iter(self.leading_node()), cx);
+                }
+                _ => self.suspect(Vec::from_iter(self.leading_node()), cx),
             },
+            &mut Duty::Heir { of, since, .. } if cx.now() >= since + patience && cx.registry_answers() => {
+                self.suspect(vec![of], cx);
+            }
+            Duty::Heir { of, next_claim, .. } => {
+                if cx.now() >= *next_claim {
+                    *next_claim = cx.now() + CLAIM_AGAIN;
+                    self.epoch.iter().for_each(|epoch| cx.send(*of, Step::Claim(epoch.clone())));
+                }
+                return Ok(*next_claim);
+            }
             _ => {}
         }
         Ok(Moment::NEVER)
@@ -328,13 +355,13 @@ impl Seat {
             .iter()
             .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
         if all_gone && !matches!(self.duty, Duty::Sealed(_)) && !self.is_at_work() {
-            self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new(), None)));
+            self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new())));
         }
         match &mut self.duty {
             Duty::Sealed(recovery) => recovery.force(cx.now()),
             Duty::Leading(_) if self.refill.is_stuck(cx) => {
                 Refill::give_up(&mut self.replica, cx);
-                self.suspect("an operator gave up some history", Vec::new(), cx);
+                self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
             }
             _ => {}
         }
@@ -363,7 +390,7 @@ impl Seat {
             )),
             Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted => return None,
             Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
-            Duty::Backing(_) => {}
+            Duty::Backing(_) | Duty::Heir { .. } => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;
                 let mut gauge =

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use causal::{Signer, Time};
 use wire::Machine;
+use wire::map::Role;
 use wire::message::admin::Status;
 use world::Random;
 
@@ -24,6 +25,8 @@ const AFTERMATH: Duration = Duration::from_millis(500);
 const OPERATOR_ARRIVES: Duration = Duration::from_secs(3);
 /// From a trial's fault until all is answered and visible. Clients may wait on a frozen gateway first.
 const TO_SERVE_THROUGH: Duration = Duration::from_secs(10);
+/// How long to wait for a move. There may be nowhere to move to.
+const TO_PROPOSE: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Simulation {
@@ -34,6 +37,7 @@ pub struct Simulation {
     nemesis: Option<Nemesis>,
     on_trial: bool,
     faults: usize,
+    proposals: usize,
 }
 
 impl Simulation {
@@ -43,7 +47,16 @@ impl Simulation {
         let cluster = Cluster::found(&plan, &mut random);
         cluster.world.note(format_args!("{plan:?}"));
         let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());
-        Simulation { plan, random, cluster, workload, nemesis: None, on_trial: false, faults: 0 }
+        Simulation {
+            plan,
+            random,
+            cluster,
+            workload,
+            nemesis: None,
+            on_trial: false,
+            faults: 0,
+            proposals: 0,
+        }
     }
 
     pub fn run(mut self) -> Result<Summary, Failure> {
@@ -55,7 +68,8 @@ impl Simulation {
             self.round(length)?;
         }
         if self.plan.trial {
-            self.trial()?;
+            self.trial(|this| begin_trial(&mut this.random, &mut this.cluster))?;
+            self.trial(Self::stop_registry_in_a_move)?;
         }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
@@ -93,7 +107,7 @@ impl Simulation {
     }
 
     /// Service must go on while a fault lasts, and new writes must become visible.
-    fn trial(&mut self) -> Result<(), Failure> {
+    fn trial(&mut self, begin: fn(&mut Self)) -> Result<(), Failure> {
         self.cluster.restore_all();
         self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
         self.workload.start(self.now());
@@ -101,7 +115,7 @@ impl Simulation {
         self.pass(warming);
         self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
 
-        begin_trial(&mut self.random, &mut self.cluster);
+        begin(self);
         self.on_trial = true;
         let deadline = self.now() + TO_SERVE_THROUGH;
         self.pass(AFTERMATH);
@@ -116,6 +130,30 @@ impl Simulation {
         self.on_trial = false;
         self.cluster.heal();
         self.await_until(self.now() + TO_CONVERGE, |this| this.audit().map(drop))
+    }
+
+    /// Drains a ledger's member, and stops the registry about when the move is proposed. Then every
+    /// connection between ledger nodes breaks.
+    fn stop_registry_in_a_move(&mut self) {
+        let epoch = self.random.pick(&self.cluster.map().ledgers);
+        let member = self.cluster.node_with_id(self.random.pick(&epoch.members).node);
+        member.and_then(|node| self.cluster.toggle_draining(node));
+        let (proposals, deadline) = (self.proposals, self.now() + TO_PROPOSE);
+        while self.proposals == proposals && self.now() < deadline {
+            self.pass(Duration::from_millis(1));
+        }
+        let late = self.random.millis(0..6);
+        self.pass(late);
+        self.cluster.world.note(format_args!("a trial: no registry, in the middle of a move"));
+        self.cluster.stop_registry();
+
+        let later = self.random.millis(0..30);
+        self.pass(later);
+        let nodes = self.cluster.nodes_with(Role::Ledger);
+        let hosts: Vec<_> = nodes.into_iter().map(|node| self.cluster.nodes[node].host).collect();
+        for (index, &one) in hosts.iter().enumerate() {
+            hosts[..index].iter().for_each(|&other| self.cluster.world.break_connections(one, other));
+        }
     }
 
     fn is_answered(&mut self) -> Result<(), String> {
@@ -231,6 +269,7 @@ impl Simulation {
                     self.workload.receive(send, response, self.now(), &mut self.cluster.history.borrow_mut());
                 }
                 Some(Notice::Proposal) => {
+                    self.proposals += 1;
                     self.nemesis.iter_mut().for_each(|nemesis| nemesis.notice_proposal(&mut self.cluster));
                 }
                 None => {}

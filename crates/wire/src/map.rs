@@ -107,7 +107,16 @@ pub struct Epoch {
     /// Earlier epochs stamped and closed nothing above this, and this one stamps only above it.
     pub start: Time,
     /// The time of the last entry that counts from each of the last few epochs, the newest first.
+    /// It is `Time::MAX` for one whose whole log was handed on.
     pub ends: Vec<Time>,
+}
+
+impl Epoch {
+    /// Whether it takes over the last leader's whole log. That leader went on working while this
+    /// was being recorded, so `start` says only how far it had closed when it asked.
+    pub fn is_handed_over(&self) -> bool {
+        self.ends.first() == Some(&Time::MAX)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

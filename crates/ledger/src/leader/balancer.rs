@@ -1,7 +1,7 @@
 //! Moving members when nothing has failed: off slow or draining nodes, into a third zone, onto new
-//! nodes. A move is an ordinary change of epoch, which the leader begins by sealing itself.
+//! nodes. This decides on a move, and `plan` makes it.
 //!
-//! Before a sound epoch is given up, the newcomer serves as an **apprentice**: it copies the
+//! First the newcomer serves as an **apprentice**: it copies the
 //! history, and so shows that it can be reached and can sync. There are three copies throughout.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use causal::Time;
 use wire::Moment;
-use wire::map::{Epoch, NodeId};
+use wire::map::{Epoch, Member, NodeId};
 use wire::message::replicate::{Batch, Health, Marks, Standing, Step};
 
 use crate::context::Context;
@@ -18,18 +18,15 @@ use crate::placement::{self, Trio};
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
 const TURN: Duration = Duration::from_millis(500);
 /// A move that only evens the load waits this many times the usual calm after any node has come or
-/// gone. Every move is a pause, and a moment in which the registry must not fail.
+/// gone. Every move is a pause.
 const SETTLING: u32 = 15;
 const LOOK: Duration = Duration::from_millis(100);
-const DECISION_STANDS: Duration = Duration::from_millis(300);
 /// How long a node that failed as an apprentice is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Balancer {
     next_look: Moment,
     apprentice: Option<Apprentice>,
-    /// A move that waits only for the registry to answer, and until when.
-    decided: Option<(Trio, Moment)>,
     shunned: BTreeMap<NodeId, Moment>,
 }
 
@@ -44,12 +41,7 @@ struct Apprentice {
 
 impl Balancer {
     pub fn new(cx: &Context) -> Balancer {
-        Balancer {
-            next_look: cx.now() + cx.tuning.calm,
-            apprentice: None,
-            decided: None,
-            shunned: BTreeMap::new(),
-        }
+        Balancer { next_look: cx.now() + cx.tuning.calm, apprentice: None, shunned: BTreeMap::new() }
     }
 
     pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
@@ -65,14 +57,17 @@ impl Balancer {
         health: &BTreeMap<NodeId, Health>,
         marks: Marks,
         cx: &mut Context,
-    ) -> Option<Trio> {
-        if cx.now() >= self.next_look {
-            self.next_look = cx.now() + LOOK;
-            let decided = self.look(epoch, health, marks, cx).map(|trio| (trio, cx.now() + DECISION_STANDS));
-            self.decided = decided.or(self.decided);
+    ) -> Option<Vec<Member>> {
+        if cx.now() < self.next_look {
+            return None;
         }
-        let (trio, _) = self.decided.filter(|&(_, until)| cx.now() < until)?;
-        cx.registry_answers().then_some(trio)
+        self.next_look = cx.now() + LOOK;
+        let apprentice = self.apprentice.as_ref().and_then(|it| it.standing).map(|it| it.member);
+        let mut trio = self.look(epoch, health, marks, cx)?;
+        // Only a whole member can lead at once.
+        trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
+        let process = |node| epoch.members.iter().copied().chain(apprentice).find(|it| it.node == node);
+        trio.into_iter().map(process).collect()
     }
 
     fn look(

@@ -7,7 +7,9 @@
 
 mod balancer;
 mod judge;
+mod plan;
 mod publisher;
+mod round;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -18,7 +20,9 @@ use balancer::Balancer;
 use causal::{Stamp, Time, rules};
 use judge::{Docket, Ruling};
 use lattice::Write;
+use plan::Plan;
 use publisher::Publisher;
+use round::{REDIAL, Round};
 use wire::map::{Epoch, NodeId};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Step};
@@ -27,7 +31,6 @@ use wire::{Moment, Peer};
 use crate::backup;
 use crate::clock::{Timings, on_tick};
 use crate::context::Context;
-use crate::placement::Trio;
 use crate::replica::Replica;
 
 /// Beyond this much waiting to be stamped, attempts are turned away.
@@ -48,6 +51,7 @@ pub struct Leader {
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     round: Option<Round>,
+    plan: Option<Plan>,
     last_began: Moment,
     /// How many batches have had just one entry since one had more. Waiting to gather more would
     /// only slow down a lone writer, or the writers of one guard, who must go one at a time.
@@ -84,25 +88,21 @@ struct Submission {
     bytes: usize,
 }
 
-/// The batch in flight.
-struct Round {
-    first: Option<Time>,
-    bytes: usize,
-    /// The backups that have not synced it yet.
-    awaited: Vec<NodeId>,
-    verdicts: Vec<(Asker, Verdict)>,
-}
-
 /// What a leader's turn comes to.
 pub enum Turn {
     Until(Moment),
-    Suspect(Vec<NodeId>),
-    Move(Trio),
+    Silent(Vec<NodeId>),
+    Gone(Vec<NodeId>),
 }
 
 impl Leader {
-    pub fn new(epoch: &Epoch, cx: &mut Context) -> Leader {
+    pub fn new(epoch: &Epoch, replica: &Replica, cx: &mut Context) -> Leader {
         cx.hear(epoch.start);
+        // The last leader may have closed all that it reserved, and left a batch in flight.
+        let round = epoch.is_handed_over().then(|| {
+            cx.hear(replica.marks().reserved);
+            Round::new(replica.tail(Time::ZERO), epoch, None)
+        });
         for backup in &epoch.members[1..] {
             cx.send(backup.node, Step::Epoch(epoch.clone()));
         }
@@ -115,7 +115,8 @@ impl Leader {
             epoch: epoch.clone(),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            round: None,
+            round,
+            plan: None,
             last_began: cx.now(),
             lone_batches: LONE_BATCHES,
             next_paced: Time::ZERO,
@@ -151,17 +152,28 @@ impl Leader {
     pub fn synced(
         &mut self,
         backup: NodeId,
+        (last, reserved): (Time, Time),
         health: Health,
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<()> {
         self.health.insert(backup, health);
-        self.round.iter_mut().for_each(|round| round.awaited.retain(|&node| node != backup));
-        let Some(round) = self.round.take_if(|round| round.awaited.is_empty()) else { return Ok(()) };
+        if last == replica.log.last && reserved >= replica.marks().reserved {
+            self.round.iter_mut().for_each(|round| round.synced(backup));
+        }
+        let Some(round) = self.round.take_if(|round| round.is_saved()) else { return Ok(()) };
+        if let Some(plan) = self.plan.as_mut().filter(|plan| round.includes(plan.newcomer)) {
+            plan.propose(&self.epoch, self.closed, cx);
+        }
         self.rounds.add(cx.now().since(self.last_began));
         self.reserved = replica.marks().reserved;
         round.verdicts.into_iter().for_each(|(asker, verdict)| asker.tell(verdict, cx.io));
         replica.mark_saved(replica.log.last, cx)
+    }
+
+    pub fn lost(&mut self, peer: Peer, cx: &Context) {
+        self.publisher.lost(peer);
+        self.round.iter_mut().for_each(|round| round.lost(peer, cx));
     }
 
     /// `patience` is how long a backup may take over a small batch.
@@ -170,13 +182,18 @@ impl Leader {
         let time = cx.time();
         self.close(time, tick);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
-        if let Some(trio) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx) {
-            return Ok(Turn::Move(trio));
+        if self.plan.is_none()
+            && let Some(members) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx)
+        {
+            tracing::info!(ledger = cx.ledger, epoch = self.epoch.number, "moving");
+            self.plan = Some(Plan::new(&self.epoch, members));
         }
 
+        self.round.iter_mut().for_each(|round| round.send(&self.epoch, cx));
         if let Some(round) = &self.round {
-            if cx.now() >= self.deadline(round, patience) && cx.registry_answers() {
-                return Ok(Turn::Suspect(round.awaited.clone()));
+            let gone = round.unreachable();
+            if (!gone.is_empty() || cx.now() >= self.deadline(round, patience)) && cx.registry_answers() {
+                return Ok(if gone.is_empty() { Turn::Silent(round.awaited()) } else { Turn::Gone(gone) });
             }
         } else if cx.now() >= self.next_commit(cx) {
             self.commit(replica, cx)?;
@@ -184,19 +201,18 @@ impl Leader {
 
         let next = self.round.as_ref().map_or_else(
             || self.next_commit(cx),
-            |round| self.deadline(round, patience).max(cx.now() + tick),
+            |round| self.deadline(round, patience).clamp(cx.now() + tick, cx.now() + tick.max(REDIAL)),
         );
         // A tick that must wait for the batch in flight needs no turn of its own.
         let next_tick = on_tick(time, tick) + tick;
-        let held_up =
-            self.round.as_ref().and_then(|round| round.first).is_some_and(|first| first <= next_tick);
+        let held_up = self.round.as_ref().and_then(Round::first).is_some_and(|first| first <= next_tick);
         let next_close = if held_up { Moment::NEVER } else { cx.clock.when(next_tick) };
         Ok(Turn::Until(next.min(next_publication).min(next_close)))
     }
 
     fn close(&mut self, mut time: Time, tick: Duration) {
         if rules::holds(1)
-            && let Some(first) = self.round.as_ref().and_then(|round| round.first)
+            && let Some(first) = self.round.as_ref().and_then(Round::first)
         {
             time = time.min(Time(first.0 - 1));
         }
@@ -243,13 +259,13 @@ impl Leader {
                 if docket.entries.len() > 1 { 0 } else { self.lone_batches.saturating_add(1) };
             self.next_paced = on_tick(cx.time() + BEFORE_TICK, cx.tuning.pace) + cx.tuning.pace - BEFORE_TICK;
         }
-        let first = docket.entries.first().map(|entry| entry.time());
         let (after, marks) = (replica.log.last, self.marks(replica, cx));
         let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };
 
-        let awaited: Vec<NodeId> = self.epoch.members[1..].iter().map(|backup| backup.node).collect();
-        awaited.iter().for_each(|&backup| cx.send(backup, Step::Batch(batch.clone())));
-        self.round = Some(Round { first, bytes: docket.bytes, awaited, verdicts });
+        let mut round =
+            Round::new(batch.clone(), &self.epoch, self.plan.as_ref().and_then(|plan| plan.newcomer));
+        (round.bytes, round.verdicts) = (docket.bytes, verdicts);
+        self.round.insert(round).send(&self.epoch, cx);
         replica.append(&batch, cx)?;
         self.health.insert(cx.me.node, replica.health(cx.files));
         Ok(())

@@ -86,7 +86,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Cuts the log where its own epoch ended. What remains was saved, and is a prefix of `epoch`'s.
+    /// Cuts the log where its own epoch ended. What remains is a prefix of `epoch`'s, and was saved
+    /// unless the log has only been handed over since.
     pub fn enter(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
         let ends = epoch.ends.get(..(epoch.number - self.log.epoch) as usize);
         let end = ends.map_or(Some(self.marks().saved), |ends| ends.iter().copied().min());
@@ -100,7 +101,7 @@ impl Replica {
             return Ok(());
         }
         let last = end.min(self.log.last);
-        let marks = Marks { saved: last, ..self.marks() };
+        let marks = if end == Time::MAX { self.marks() } else { Marks { saved: last, ..self.marks() } };
         self.append(&Batch { epoch: epoch.number, after: last, entries: Vec::new(), marks }, cx)
     }
 

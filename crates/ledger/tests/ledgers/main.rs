@@ -3,6 +3,7 @@
 mod client;
 mod cluster;
 mod failures;
+mod moves;
 mod rules;
 mod script;
 mod seeded;

@@ -81,6 +81,15 @@ impl Run {
         }
     }
 
+    /// Moves are rare among faults, and over in a moment. Here one is begun among sound nodes, and
+    /// the registry hears of it late, so that faults fall in the middle.
+    fn begin_a_slow_move(&mut self) {
+        let node = self.random.pick(&self.cluster.map().ledgers[0].members).node;
+        self.cluster.edit(|map| map.nodes.iter_mut().for_each(|(id, it)| it.draining = *id == node));
+        self.cluster.registry.borrow_mut().down = true;
+        self.wait(seconds(5));
+    }
+
     fn harm_disk(&mut self, node: NodeId) {
         if self.disks_harmed == DISKS_AT_RISK {
             return;
@@ -149,8 +158,38 @@ fn run(seed: u64) {
     run.finish();
 }
 
+fn run_with_moves(seed: u64) {
+    let mut run = Run::new(seed);
+    for _ in 0..3 {
+        run.begin_a_slow_move();
+        let lands_at = run.random.below(4);
+        for step in 0..8 {
+            if step == lands_at {
+                run.cluster.registry.borrow_mut().down = false;
+                let (registry, version) = (run.cluster.registry.clone(), run.cluster.map().version);
+                let _ = run.cluster.world.run_until(millis(300), |_| registry.borrow().map.version > version);
+            }
+            let pause = run.random.millis(0..3);
+            run.wait(pause);
+            run.fault();
+        }
+        run.wait(seconds(1));
+        run.mend();
+    }
+    run.finish();
+}
+
 #[test]
 fn every_request_is_applied_once_through_any_faults() {
+    for_each_seed(run);
+}
+
+#[test]
+fn every_request_is_applied_once_through_faults_in_the_middle_of_moves() {
+    for_each_seed(run_with_moves);
+}
+
+fn for_each_seed(run: fn(u64)) {
     let range = std::env::var("SEEDS").unwrap_or("0..100".into());
     let (first, end) = range.split_once("..").expect("SEEDS is FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();

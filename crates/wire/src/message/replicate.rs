@@ -27,10 +27,13 @@ pub enum Step {
     /// A new leader's clock, for the other ledgers to keep up with.
     Clock(Time),
 
-    /// From the leader, one at a time. An empty one is a heartbeat.
+    /// From the leader, one at a time. An empty one is a heartbeat. It may come twice.
     Batch(Batch),
+    /// Says what the backup holds, so that an answer to one batch cannot pass for another's.
     Synced {
         epoch: u64,
+        last: Time,
+        reserved: Time,
         health: Health,
     },
 
@@ -39,6 +42,15 @@ pub enum Step {
     /// To a node that the leader means to move to: copy what has been saved, and say how that is
     /// going with a `Standing`. The batch is empty, and follows the last saved entry.
     CatchUp(Batch),
+    /// That node is to be a fourth member for the rest of this epoch, if it is still this process.
+    Enlist {
+        epoch: u64,
+        member: Member,
+    },
+    /// From the leader of an epoch that is handed over, to the leader of the one before.
+    Claim(Epoch),
+    /// The answer: the end of that leader's log, to which it will add nothing.
+    Handover(Batch),
     /// Acknowledge nothing more in this epoch, and answer with a `Standing`. `sure` says that the
     /// sender can bring about the next epoch unaided.
     Seal {

@@ -1,0 +1,90 @@
+//! The batch in flight. It is sent again to a backup whose connection breaks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causal::Time;
+use wire::map::{Epoch, Member, NodeId};
+use wire::message::append::Verdict;
+use wire::message::replicate::{Batch, Step};
+use wire::{Moment, Peer};
+
+use super::Asker;
+use crate::backup::LOSSES;
+use crate::context::Context;
+
+/// Between calls to a backup that seems to be gone, but cannot be replaced yet.
+pub const REDIAL: Duration = Duration::from_millis(50);
+
+pub struct Round {
+    batch: Batch,
+    pub bytes: usize,
+    pub verdicts: Vec<(Asker, Verdict)>,
+    newcomer: Option<Member>,
+    /// The backups that have not synced it yet.
+    awaited: BTreeMap<NodeId, Delivery>,
+}
+
+#[derive(Default)]
+struct Delivery {
+    due: Moment,
+    losses: u32,
+}
+
+impl Round {
+    pub fn new(batch: Batch, epoch: &Epoch, newcomer: Option<Member>) -> Round {
+        let backups = epoch.members[1..].iter().chain(&newcomer);
+        let awaited = backups.map(|backup| (backup.node, Delivery::default())).collect();
+        Round { batch, bytes: 0, verdicts: Vec::new(), newcomer, awaited }
+    }
+
+    pub fn first(&self) -> Option<Time> {
+        self.batch.entries.first().map(|entry| entry.time())
+    }
+
+    /// Sends the batch to whoever is due it.
+    pub fn send(&mut self, epoch: &Epoch, cx: &mut Context) {
+        for (&node, delivery) in &mut self.awaited {
+            if cx.now() < delivery.due {
+                continue;
+            }
+            delivery.due = Moment::NEVER;
+            if delivery.losses > 0 {
+                cx.send(node, Step::Epoch(epoch.clone()));
+            }
+            if let Some(member) = self.newcomer.filter(|member| member.node == node) {
+                cx.send(node, Step::Enlist { epoch: epoch.number, member });
+            }
+            cx.send(node, Step::Batch(self.batch.clone()));
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, cx: &Context) {
+        for (_, delivery) in self.awaited.iter_mut().filter(|(node, _)| cx.peer(**node) == Some(peer)) {
+            delivery.losses = delivery.losses.saturating_add(1);
+            delivery.due = if delivery.losses < LOSSES { cx.now() } else { cx.now() + REDIAL };
+        }
+    }
+
+    pub fn synced(&mut self, backup: NodeId) {
+        self.awaited.remove(&backup);
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// False of a round that began before `newcomer` was enlisted.
+    pub fn includes(&self, newcomer: Option<Member>) -> bool {
+        self.newcomer == newcomer
+    }
+
+    pub fn awaited(&self) -> Vec<NodeId> {
+        self.awaited.keys().copied().collect()
+    }
+
+    pub fn unreachable(&self) -> Vec<NodeId> {
+        let gone = self.awaited.iter().filter(|(_, delivery)| delivery.losses >= LOSSES);
+        gone.map(|(&node, _)| node).collect()
+    }
+}

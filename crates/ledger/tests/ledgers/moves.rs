@@ -1,0 +1,128 @@
+//! A sound ledger goes on whenever the registry stops, and a move is safe whenever it is recorded.
+
+use hence_ledger::Tuning;
+use wire::Message;
+use wire::map::NodeId;
+use wire::message::control::Control;
+use wire::message::replicate::Step;
+use world::Fate;
+
+use crate::cluster::{millis, seconds};
+use crate::script::{Script, stamp_of};
+
+/// Drains the member at `place`. The registry answers all but proposals, which wait for `release`.
+/// Returns the old members.
+fn begin_a_move(script: &mut Script, place: usize) -> [NodeId; 3] {
+    let members = script.members();
+    script.world.set_filter(|envelope| match envelope.message {
+        Message::Control(Control::Propose(_)) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    script.edit(|map| map.nodes.get_mut(&members[place]).expect("it is in the map").draining = true);
+    script.wait(seconds(3));
+    members
+}
+
+#[test]
+fn writes_go_on_while_a_move_is_in_doubt_and_outlive_it() {
+    for place in 0..3 {
+        let mut script = Script::new(6, Tuning::default());
+        let old = begin_a_move(&mut script, place);
+        let stamps: Vec<_> = (0..20).map(|key| script.write(key)).collect();
+        assert_eq!(script.epoch().number, 1);
+
+        script.release();
+        script.await_next_epoch();
+        assert!(script.epoch().is_handed_over() && !script.members().contains(&old[place]));
+        script.registry.borrow_mut().down = true;
+        script.write(20);
+        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        assert_eq!(script.replay().keys, Vec::from_iter(0..=20));
+        assert_eq!((script.epoch().number, script.audit()), (2, Vec::new()));
+    }
+}
+
+#[test]
+fn any_one_new_member_holds_what_was_saved_while_the_move_was_in_doubt() {
+    for (place, survivor) in [0, 2].into_iter().flat_map(|place| (0..3).map(move |it| (place, it))) {
+        let mut script = Script::new(9, Tuning::default());
+        let old = begin_a_move(&mut script, place);
+        let stamp = script.write(1);
+        script.release();
+        script.await_next_epoch();
+        let new = script.members();
+        old.into_iter()
+            .chain(new)
+            .filter(|&node| node != new[survivor])
+            .for_each(|node| script.destroy(node));
+        script.await_next_epoch();
+        script.expect_receipt(1, stamp);
+        assert_eq!(script.replay().keys, [1]);
+    }
+}
+
+#[test]
+fn a_batch_in_flight_is_handed_over_and_counts_once() {
+    for (place, short) in [0, 2].into_iter().flat_map(|place| (1..3).map(move |it| (place, it))) {
+        let mut script = Script::new(6, Tuning::default());
+        let old = begin_a_move(&mut script, place);
+        let (leader, short) = (script.host(old[0]), script.host(old[short]));
+        script.world.cut_one_way(&[leader], &[short]);
+        let attempt = script.attempt(1);
+        script.submit(old[0], attempt);
+        script.wait(millis(5));
+        script.release();
+        script.await_next_epoch();
+        script.wait(millis(5));
+        script.world.break_connections(leader, short);
+        script.world.heal();
+        script.write(1);
+        assert_eq!(script.replay().keys, [1]);
+        assert_eq!((script.epoch().number, script.audit()), (2, Vec::new()));
+    }
+}
+
+#[test]
+fn a_newcomer_that_restarts_does_not_stand_in_for_the_one_proposed() {
+    let mut script = Script::new(4, Tuning::default());
+    let old = begin_a_move(&mut script, 2);
+    let newcomer = (0..4).find(|node| !old.contains(node)).expect("there are four");
+    script.kill(newcomer);
+    script.start(newcomer);
+    let attempt = script.attempt(1);
+    script.submit(old[0], attempt);
+    script.wait(millis(200));
+    assert!(script.verdicts().is_empty());
+    script.release();
+    script.write(1);
+}
+
+#[test]
+fn a_handover_that_never_comes_is_recovered_from() {
+    let mut script = Script::new(6, Tuning::default());
+    begin_a_move(&mut script, 0);
+    let stamp = script.write(1);
+    script.release();
+    script.hold(|_, step| matches!(step, Step::Handover(_)));
+    script.await_next_epoch();
+    script.await_next_epoch();
+    script.release();
+    script.expect_receipt(1, stamp);
+}
+
+#[test]
+fn broken_connections_are_made_again_without_the_registry() {
+    let mut script = Script::new(3, Tuning::default());
+    script.registry.borrow_mut().down = true;
+    let [leader, second, third] = script.members();
+    for key in 0..60 {
+        let attempt = script.attempt(key);
+        script.submit(leader, attempt.clone());
+        script.wait(millis(key % 10) / 8);
+        let [one, other] = [leader, [second, third][key as usize % 2]].map(|node| script.host(node));
+        script.world.break_connections(one, other);
+        stamp_of(script.ask(attempt));
+    }
+    assert_eq!(script.replay().keys, Vec::from_iter(0..60));
+    assert_eq!((script.epoch().number, script.audit()), (1, Vec::new()));
+}
