@@ -185,6 +185,9 @@ pub struct Answer<'a> {
 #[derive(Deserialize)]
 pub struct Seen<'a> {
     pub clocks: [Option<Mark>; WRITERS],
+    /// From `ctx.now()` and `ctx.uuid()`.
+    pub now: u64,
+    pub id: &'a str,
     #[serde(borrow)]
     pub values: Vec<&'a RawValue>,
 }

@@ -27,7 +27,7 @@ type Plan = {
     callsBarrier: boolean;
   };
 };
-type View = { clocks: (Mark | null)[]; values: unknown[] };
+type View = { clocks: (Mark | null)[]; now: number; id: string; values: unknown[] };
 
 const WRITERS = [0, 1, 2, 3, 4, 5];
 /** The draw of values that nobody should ever see. */
@@ -127,7 +127,8 @@ export const look = query(async (ctx, args: { plan: Plan; hop: number }): Promis
     Promise.all(share(plan, hop, plan.looks).map((one) => answer(ctx, plan.room, one))),
     onward(ctx, look, args),
   ]);
-  return [{ clocks: marks.map((mark) => mark ?? null), values }, ...(later as View[][]).flat()];
+  const view = { clocks: marks.map((mark) => mark ?? null), now: ctx.now(), id: ctx.uuid(), values };
+  return [view, ...(later as View[][]).flat()];
 });
 
 export const change = mutation(async (ctx, args: { plan: Plan; hop: number; mark: Mark }) => {

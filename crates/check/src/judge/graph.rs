@@ -67,6 +67,8 @@ pub struct Observation<'a> {
 pub struct View<'a> {
     pub clocks: [Option<Mark>; WRITERS],
     pub vector: Vector,
+    pub now: u64,
+    pub id: &'a str,
     pub values: Vec<(Look, &'a RawValue)>,
 }
 
@@ -222,10 +224,11 @@ fn parse<'a>(operation: &Operation, body: &'a str) -> Option<Parsed<'a>> {
     let functions = plan.route.len() + 1;
     let views = |all: Vec<Seen<'a>>, looked: bool| {
         let expected = if looked { functions } else { 0 };
-        let view = |(hop, Seen { clocks, values }): (usize, Seen<'a>)| {
+        let view = |(hop, Seen { clocks, now, id, values }): (usize, Seen<'a>)| {
             let looks = plan.looks.iter().copied().skip(hop).step_by(functions);
             let whole = looks.len() == values.len();
-            whole.then(|| View { clocks, vector: Vector::of(&clocks), values: looks.zip(values).collect() })
+            let vector = Vector::of(&clocks);
+            whole.then(|| View { clocks, vector, now, id, values: looks.zip(values).collect() })
         };
         (all.len() == expected).then(|| all.into_iter().enumerate().map(view).collect::<Option<Vec<_>>>())?
     };

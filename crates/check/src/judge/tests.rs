@@ -33,7 +33,8 @@ fn remove(cell: Cell) -> Change {
 fn view(seen: [u32; 2], values: &[Value]) -> Value {
     let clock =
         |writer: usize| seen.get(writer).filter(|&&number| number > 0).map(|&number| mark(writer, number));
-    json!({"clocks": (0..WRITERS).map(clock).collect::<Vec<_>>(), "values": values})
+    let clocks: Vec<_> = (0..WRITERS).map(clock).collect();
+    json!({"clocks": clocks, "now": 0, "id": uuid::Uuid::now_v7().to_string(), "values": values})
 }
 
 impl Story {
@@ -219,6 +220,20 @@ fn a_callee_on_another_snapshot() {
         story.add(Purpose::Read, "read", plan, json!({"before": [view([0, 0], &[]), view([1, 0], &[])]}));
     });
     assert_eq!(broken, ["one snapshot"]);
+}
+
+#[test]
+fn a_callee_with_another_time_or_the_same_id() {
+    let mut later = view([0, 0], &[]);
+    later["now"] = json!(1);
+    let twin = view([0, 0], &[]);
+    for views in [[view([0, 0], &[]), later], [twin.clone(), twin]] {
+        let broken = broken_by(|story| {
+            let plan = Plan { route: vec!["elsewhere".into()], ..Plan::default() };
+            story.add(Purpose::Read, "read", plan, json!({"before": views}));
+        });
+        assert_eq!(broken, ["context"]);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod atomicity;
 mod barriers;
 mod causality;
+mod context;
 mod convergence;
 mod durability;
 mod exactly_once;
@@ -33,6 +34,7 @@ pub const PROMISES: &[Promise] = &[
     promise("causality", causality::check, "Whoever sees a write sees every write that it depended on."),
     promise("atomicity", atomicity::check, "A request's writes become visible all together or not at all."),
     promise("one snapshot", one_snapshot::check, "All functions of a request read one snapshot, plus its own writes."),
+    promise("context", context::check, "All functions of a request have one time, and no id is made twice."),
     promise("sessions", sessions::check, "A request sees all that the holders of its tokens saw and wrote."),
     promise("exactly once", exactly_once::check, "A key has one outcome, which every attempt gets, and only it is applied."),
     promise("guards", guards::check, "Mutations with one guard run as if one at a time."),
