@@ -18,6 +18,9 @@ const LEAST_WINDOW: usize = 1;
 /// How much more load an affinity puts up with, to stay where its data is cached. It must be
 /// more than gathers while an executor naps or waits for a core: a request that moves misses everything.
 const LOYALTY: usize = 32;
+/// A queue of this length whose head has waited this long counts for more than its length. Requests
+/// are dear there, as they are on a replacement whose cache is still cold.
+const SLUGGISH: (usize, Duration) = (10, Duration::from_millis(6));
 /// Counts as load on an executor that is slow to answer a ping, or has lately been unable to serve.
 const DOUBT: usize = 80;
 /// How far to look for room, so that a full fleet costs no more to search than a small one.
@@ -39,7 +42,7 @@ const PING: u64 = u64::MAX;
 #[derive(Default)]
 struct Executor {
     /// Sent, and not known to have been taken up.
-    unconfirmed: VecDeque<u64>,
+    unconfirmed: VecDeque<(u64, Moment)>,
     /// How much narrower than `WINDOW` its window is.
     narrowed: usize,
     /// Requests that count on its answer.
@@ -59,14 +62,22 @@ impl Executor {
         self.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first))
     }
 
+    fn owes_pong(&self) -> bool {
+        self.unconfirmed.iter().any(|&(id, _)| id == PING)
+    }
+
+    fn is_sluggish(&self, now: Moment) -> bool {
+        self.unconfirmed.len() >= SLUGGISH.0 && now.since(self.unconfirmed[0].1) >= SLUGGISH.1
+    }
+
     fn ping(&mut self, address: Address, now: Moment, io: &mut dyn Io) {
         match &mut self.pinged {
             Some((_, last)) if now.since(*last) < PING_AGAIN => return,
             Some((_, last)) => *last = now,
             None => self.pinged = Some((now, now)),
         }
-        if !self.unconfirmed.contains(&PING) {
-            self.unconfirmed.push_back(PING);
+        if !self.owes_pong() {
+            self.unconfirmed.push_back((PING, now));
         }
         io.send(Peer::At(address), Invoke::Ping.into());
     }
@@ -138,11 +149,12 @@ impl Executors {
             executor.ping(address, now, io);
             return None;
         }
-        if load > 0 && 2 * load + executor.narrowed >= WINDOW && !executor.unconfirmed.contains(&PING) {
+        if load > 0 && 2 * load + executor.narrowed >= WINDOW && !executor.owes_pong() {
             executor.ping(address, now, io);
         }
         let doubted = unanswered >= DOUBT_AFTER || now < executor.doubted_until;
-        (load + executor.narrowed < WINDOW).then_some(load + if doubted { DOUBT } else { 0 })
+        let penalty = if doubted { DOUBT } else { usize::from(executor.is_sluggish(now)) * (LOYALTY + load) };
+        (load + executor.narrowed < WINDOW).then_some(load + penalty)
     }
 
     /// Whether it is slow to answer a ping.
@@ -156,7 +168,7 @@ impl Executors {
             executor.silent_since = now;
         }
         executor.owed += 1;
-        executor.unconfirmed.push_back(id);
+        executor.unconfirmed.push_back((id, now));
     }
 
     /// A request no longer counts on this executor.
@@ -185,7 +197,7 @@ impl Executors {
             }
             Word::Pong => PING,
         };
-        if let Some(place) = executor.unconfirmed.iter().position(|&other| other == id) {
+        if let Some(place) = executor.unconfirmed.iter().position(|&(other, _)| other == id) {
             executor.unconfirmed.drain(..=place);
         }
     }
