@@ -15,6 +15,7 @@ use crate::job::{JobId, Wake};
 
 /// The relay hedges between stores itself. This is for when the relay is the slow one.
 const SOONEST_HEDGE: Duration = Duration::from_millis(25);
+const LATEST_HEDGE: Duration = Duration::from_secs(1);
 const SOON: Duration = Duration::from_millis(5);
 /// How long a job may go without getting a read answered.
 const GIVE_UP: Duration = Duration::from_secs(3);
@@ -29,6 +30,8 @@ struct Read {
     /// The relay whose answer may go in the cache, which then expects it.
     watched_by: Option<Peer>,
     last_sent_to: Option<Peer>,
+    /// It has been neither refused nor lost there.
+    under_way: bool,
     attempts: u32,
     begun: Moment,
     again: Moment,
@@ -82,6 +85,7 @@ impl Executor {
                 wants,
                 watched_by,
                 last_sent_to: None,
+ under_way: false,
                 attempts: 0,
                 begun: now,
                 again: now,
@@ -97,7 +101,7 @@ impl Executor {
         let Some(relay) = self.subscription.relay(read.attempts as usize) else { return };
         io.send(relay, Watch::Read { id, snapshot: read.snapshot, wants: read.wants.clone() }.into());
         let patience = SOONEST_HEDGE.max(self.misses.round_trip * 8) * (1 << read.attempts.min(4));
-        (read.last_sent_to, read.again) = (Some(relay), io.now() + patience);
+        (read.last_sent_to, read.under_way, read.again) = (Some(relay), true, io.now() + patience);
         read.attempts += 1;
     }
 
@@ -108,7 +112,7 @@ impl Executor {
                     read.wants.iter().for_each(|want| self.work.cache.fill(&want.key, None));
                 }
                 if read.last_sent_to == Some(peer) {
-                    read.again = read.again.min(io.now());
+                    (read.under_way, read.again) = (false, read.again.min(io.now()));
                 }
             }
         }
@@ -122,7 +126,12 @@ impl Executor {
             let read = &self.misses.reads[&id];
             let awaited = self.work.jobs.get(&read.job).is_some_and(|job| job.run.read == Some(id));
             if awaited && now.since(read.begun) < GIVE_UP {
-                self.send_read(id, io);
+                // A relay that still ticks is busy, not stuck. So are the others, most likely.
+                let is_alive = |relay| self.subscription.is_alive(relay, now);
+                let is_queued = read.under_way && read.last_sent_to.is_some_and(is_alive);
+                if !is_queued || now.since(read.begun) > LATEST_HEDGE {
+                    self.send_read(id, io);
+                }
             } else if let Some(job) = self.abandon_read(id) {
                 self.refuse(job, Refusal::Unavailable, io);
             }
@@ -161,6 +170,7 @@ impl Executor {
             };
         }
         if results.iter().any(Result::is_err) {
+            read.under_way = false;
             return read.again = read.again.min(io.now() + SOON * read.attempts);
         }
 

@@ -23,9 +23,10 @@ const LINGER_A_MEGABYTE: Duration = Duration::from_secs(2);
 const LONGEST_LINGER: Duration = Duration::from_secs(60);
 /// How long requests may keep bringing floors above the frontier before the relay is blamed.
 const LAGGING: Duration = Duration::from_millis(500);
-/// If the next relay lags too, the cause is a ledger that cannot keep up, and each relay that is
-/// woken adds to its work. So the wait doubles with each move, up to this.
-const LONGEST_LAGGING: Duration = Duration::from_secs(16);
+/// If the next relay is slow too, the cause is load, and every move adds to it. So all these waits
+/// grow with each relay that is given up on, until one has lasted for `SETTLED`.
+const MOST_PATIENCE: u32 = 16;
+const SETTLED: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -48,8 +49,9 @@ pub struct Subscription {
     last_busy: Moment,
     /// Since when jobs have been giving up on the frontier.
     lagging_since: Option<Moment>,
-    /// How long that is put up with, and when a relay was last left for it.
-    tolerated_lag: (Duration, Moment),
+    /// What the waits are multiplied by, and when it last grew.
+    patience: u32,
+    gave_up: Moment,
     settings: Settings,
 }
 
@@ -64,7 +66,8 @@ impl Subscription {
             advanced: (Time::ZERO, Moment(0)),
             last_busy: Moment(0),
             lagging_since: None,
-            tolerated_lag: (LAGGING, Moment(0)),
+            patience: 1,
+ gave_up: Moment(0),
             settings: Settings::default(),
         }
     }
@@ -87,11 +90,8 @@ impl Subscription {
     /// Whether a job that has waited `since` then for a higher frontier should go on waiting.
     pub fn worth_waiting(&mut self, since: Moment, now: Moment) -> bool {
         let patient = self.lagging_since.is_none() && now.since(since) < self.settings.tick * 2;
-        if !patient && self.lagging_since.is_none() {
-            self.lagging_since = Some(now);
-            if now.since(self.tolerated_lag.1) > 2 * LONGEST_LAGGING {
-                self.tolerated_lag.0 = LAGGING;
-            }
+        if !patient {
+            self.lagging_since.get_or_insert(now);
         }
         patient
     }
@@ -115,6 +115,9 @@ impl Subscription {
         }
         if cache.frontier() != self.advanced.0 {
             (self.advanced, self.lagging_since) = ((cache.frontier(), self.heard), None);
+            if self.heard.since(self.gave_up) > SETTLED {
+ self.patience = 1;
+ }
         }
     }
 
@@ -165,9 +168,7 @@ impl Subscription {
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
             return None;
         } else {
-            if self.lagging_since.is_some_and(|since| now >= since + self.tolerated_lag.0) {
-                self.tolerated_lag = ((2 * self.tolerated_lag.0).min(LONGEST_LAGGING), now);
-            }
+            (self.patience, self.gave_up) = ((4 * self.patience).min(MOST_PATIENCE), now);
             self.move_on(now);
         }
         io.close(relay);
@@ -179,12 +180,21 @@ impl Subscription {
         match self.state {
             State::Off(when) if self.fed => when,
             State::Off(_) => Moment::NEVER,
-            State::Subscribing => self.heard + SUBSCRIBING,
+            State::Subscribing => self.heard + SUBSCRIBING.max(self.longest_silence()) * self.patience,
             State::On => {
-                let silent = self.heard + (self.settings.suspect_after / 2).max(self.settings.tick * 6);
-                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + self.tolerated_lag.0))
+                let silent = self.heard + self.longest_silence() * self.patience;
+                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + LAGGING * self.patience))
             }
         }
+    }
+
+    fn longest_silence(&self) -> Duration {
+        (self.settings.suspect_after / 2).max(self.settings.tick * 6)
+    }
+
+    /// Whether `peer` is the relay in use, and there is no sign that it has stopped.
+    pub fn is_alive(&self, peer: Peer, now: Moment) -> bool {
+        self.feeds_from(peer) && now.since(self.heard) < self.settings.tick * 3 * self.patience
     }
 
     /// Tells the relay which keys the cache has dropped. This must not be put off past a later read

@@ -31,6 +31,9 @@ const DOUBT_AFTER: Duration = Duration::from_millis(25);
 pub const FROZEN_AFTER: Duration = Duration::from_millis(100);
 /// Only sending shows that the other end has dropped a connection.
 const PING_AGAIN: Duration = Duration::from_millis(500);
+/// Each executor's silence is judged against the others': when all are slow the cause is load, and
+/// pings and second attempts would only add to it. This is the most that is allowed for that.
+const MOST_ALLOWANCE: Duration = Duration::from_secs(1);
 const DOUBT_LASTS: Duration = Duration::from_millis(100);
 const FIRST_REST: Duration = Duration::from_millis(2);
 const LONGEST_REST: Duration = Duration::from_millis(40);
@@ -58,8 +61,8 @@ struct Executor {
 }
 
 impl Executor {
-    fn unanswered_for(&self, now: Moment) -> Duration {
-        self.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first))
+    fn unanswered_for(&self, allowance: Duration, now: Moment) -> Duration {
+        self.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first + allowance))
     }
 
     fn owes_pong(&self) -> bool {
@@ -99,7 +102,11 @@ pub enum Word {
 }
 
 #[derive(Default)]
-pub struct Executors(Table<Address, Executor>);
+pub struct Executors {
+    known: Table<Address, Executor>,
+    /// How long an executor takes to say anything at all: a moving average.
+    usual_silence: Duration,
+}
 
 impl Executors {
     /// Where a request should go, if anywhere has room. `avoid` has just failed it.
@@ -140,11 +147,12 @@ impl Executors {
 
     /// `None` if it can take nothing now. Being wanted is what gets a lost executor tried again.
     fn load(&mut self, address: Address, now: Moment, io: &mut dyn Io) -> Option<usize> {
-        let Some(executor) = self.0.get_mut(&address) else { return Some(0) };
+        let allowance = self.allowance();
+        let Some(executor) = self.known.get_mut(&address) else { return Some(0) };
         if now < executor.resting_until {
             return None;
         }
-        let (load, unanswered) = (executor.unconfirmed.len(), executor.unanswered_for(now));
+        let (load, unanswered) = (executor.unconfirmed.len(), executor.unanswered_for(allowance, now));
         if executor.lost || unanswered >= FROZEN_AFTER {
             executor.ping(address, now, io);
             return None;
@@ -157,13 +165,18 @@ impl Executors {
         (load + executor.narrowed < WINDOW).then_some(load + penalty)
     }
 
+    fn allowance(&self) -> Duration {
+        (self.usual_silence * 4).min(MOST_ALLOWANCE)
+    }
+
     /// Whether it is slow to answer a ping.
     pub fn is_silent(&self, address: Address, now: Moment) -> bool {
-        self.0.get(&address).is_some_and(|executor| executor.unanswered_for(now) >= DOUBT_AFTER)
+        let allowance = self.allowance();
+        self.known.get(&address).is_some_and(|executor| executor.unanswered_for(allowance, now) >= DOUBT_AFTER)
     }
 
     pub fn sent(&mut self, address: Address, id: u64, now: Moment) {
-        let executor = self.0.entry(address).or_default();
+        let executor = self.known.entry(address).or_default();
         if executor.owed == 0 {
             executor.silent_since = now;
         }
@@ -173,13 +186,17 @@ impl Executors {
 
     /// A request no longer counts on this executor.
     pub fn release(&mut self, address: Address) {
-        if let Some(executor) = self.0.get_mut(&address) {
+        if let Some(executor) = self.known.get_mut(&address) {
             executor.owed -= 1;
         }
     }
 
     pub fn heard(&mut self, address: Address, word: Word, now: Moment) {
-        let Some(executor) = self.0.get_mut(&address) else { return };
+        let Some(executor) = self.known.get_mut(&address) else { return };
+        if executor.owed > 0 {
+            let silence = now.since(executor.silent_since).min(MOST_ALLOWANCE);
+            self.usual_silence = (self.usual_silence * 127 + silence) / 128;
+        }
         (executor.silent_since, executor.pinged, executor.lost) = (now, None, false);
         let id = match word {
             Word::Answer(id) => {
@@ -204,7 +221,7 @@ impl Executors {
 
     /// Returns whether any request was counting on it.
     pub fn lost(&mut self, address: Address, now: Moment) -> bool {
-        let Some(executor) = self.0.get_mut(&address) else { return false };
+        let Some(executor) = self.known.get_mut(&address) else { return false };
         (executor.lost, executor.pinged, executor.silent_since) = (true, None, now);
         executor.unconfirmed.clear();
         executor.narrowed = 0;
@@ -215,13 +232,13 @@ impl Executors {
     /// Pings those that owe an answer and are silent. Returns those that seem to be frozen, and
     /// how long each has left its ping unanswered.
     pub fn watch(&mut self, now: Moment, io: &mut dyn Io) -> Table<Address, Duration> {
-        let mut frozen = Table::default();
-        self.0.retain(|&address, executor| {
+        let (mut frozen, allowance) = (Table::default(), self.allowance());
+        self.known.retain(|&address, executor| {
             let silence = now.since(executor.silent_since);
-            if executor.owed > 0 && silence >= PING_AFTER {
+            if executor.owed > 0 && silence >= PING_AFTER + allowance {
                 executor.ping(address, now, io);
-                if executor.unanswered_for(now) >= FROZEN_AFTER {
-                    frozen.insert(address, executor.unanswered_for(now));
+                if executor.unanswered_for(allowance, now) >= FROZEN_AFTER {
+                    frozen.insert(address, executor.unanswered_for(allowance, now));
                 }
             }
             executor.owed > 0 || executor.pinged.is_some() || silence < FORGET_AFTER
