@@ -194,7 +194,9 @@ impl Executors {
     pub fn heard(&mut self, address: Address, word: Word, now: Moment) {
         let Some(executor) = self.known.get_mut(&address) else { return };
         if executor.owed > 0 {
-            let silence = now.since(executor.silent_since).min(MOST_ALLOWANCE);
+            // The wait before the ping is left out, or long requests would make the allowance feed itself.
+            let since_ping = executor.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first));
+            let silence = now.since(executor.silent_since).min(PING_AFTER + since_ping).min(MOST_ALLOWANCE);
             self.usual_silence = (self.usual_silence * 127 + silence) / 128;
         }
         (executor.silent_since, executor.pinged, executor.lost) = (now, None, false);
