@@ -15,6 +15,7 @@ use crate::job::{JobId, Wake};
 
 /// The relay hedges between stores itself. This is for when the relay is the slow one.
 const SOONEST_HEDGE: Duration = Duration::from_millis(25);
+/// A relay that still ticks gets this long.
 const LATEST_HEDGE: Duration = Duration::from_secs(1);
 const SOON: Duration = Duration::from_millis(5);
 /// How long a job may go without getting a read answered.
@@ -85,7 +86,7 @@ impl Executor {
                 wants,
                 watched_by,
                 last_sent_to: None,
- under_way: false,
+                under_way: false,
                 attempts: 0,
                 begun: now,
                 again: now,

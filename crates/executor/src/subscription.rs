@@ -67,7 +67,7 @@ impl Subscription {
             last_busy: Moment(0),
             lagging_since: None,
             patience: 1,
- gave_up: Moment(0),
+            gave_up: Moment(0),
             settings: Settings::default(),
         }
     }
@@ -116,8 +116,8 @@ impl Subscription {
         if cache.frontier() != self.advanced.0 {
             (self.advanced, self.lagging_since) = ((cache.frontier(), self.heard), None);
             if self.heard.since(self.gave_up) > SETTLED {
- self.patience = 1;
- }
+                self.patience = 1;
+            }
         }
     }
 

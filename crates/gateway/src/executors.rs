@@ -172,7 +172,9 @@ impl Executors {
     /// Whether it is slow to answer a ping.
     pub fn is_silent(&self, address: Address, now: Moment) -> bool {
         let allowance = self.allowance();
-        self.known.get(&address).is_some_and(|executor| executor.unanswered_for(allowance, now) >= DOUBT_AFTER)
+        self.known
+            .get(&address)
+            .is_some_and(|executor| executor.unanswered_for(allowance, now) >= DOUBT_AFTER)
     }
 
     pub fn sent(&mut self, address: Address, id: u64, now: Moment) {
