@@ -37,3 +37,25 @@ leader we know no way short of a vote among the members, kept on disk.
 `crates/ledger/tests/ledgers/moves.rs` scripts the races, and a second family of seeded runs puts faults in the middle of
 moves. The simulator has a new trial: it drains a member, stops the registry within 6 ms of the proposal, breaks every
 connection between ledger nodes, and demands service. 3,000 of its seeds passed, and 1,600 of each seeded family.
+
+The command at the top passed on its first run after the change (`e803019`). Its longest write in each round was 361 ms at the
+median and 3,696 ms at worst; the worst is unexplained, and a build shared its cores.
+
+## How long writes wait when a node fails
+
+`hence-check run --seed 1 --rooms 2 --rounds 7` with the faults below, on a debug build with four ledgers, sharing twelve cores
+with other work (load average 29 to 39). It passed. Each figure is the longest wait in a round, in ms: the median of seven, and
+the worst. Seven rounds give no 99th percentile.
+
+| Fault | A write | A read |
+|---|---|---|
+| Kill a storage node | 166 / 922 | 66 / 141 |
+| Freeze a storage node | 555 / 603 | 88 / 518 |
+| Kill a zone | 576 / 1,327 | 223 / 284 |
+| Freeze a zone | 606 / 1,664 | 339 / 451 |
+| Freeze a zone for long | 1,174 / 2,366 | 663 / 1,726 |
+
+In six of the 20 losses of a zone that we looked into, no write at all was answered for 1.0 to 1.3 s. In the one that we traced, the members sealed
+a second late, which is to say that the registry took that long to answer them. The likely cause, not confirmed, is an election
+in etcd, whose timeout we leave at its default of a second. The 2,366 ms came ten seconds into a freeze, with no seal near it,
+while moves that took 53 ms at the median were taking 344 to 608.

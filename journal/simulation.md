@@ -52,8 +52,8 @@ or `verify`'s report of a damaged copy for a fault.
 It missed a bug that the check on real processes found: writes stopped while etcd was frozen, if a ledger
 had just sealed itself in order to move. It demanded progress only after healing. It now also leaves a
 fault in place, and one seed in about 20,000 has hit that window (5554 at 58d09b3: the ledger sealed within
-2 ms of the registry stopping). **That is not fixed**, and such a seed fails as `availability`. No answer is
-wrong, and writes resume with the registry.
+2 ms of the registry stopping). Moves no longer seal
+([moves-without-a-seal.md](moves-without-a-seal.md)), and a trial now aims at that moment.
 
 One change made the test weaker. When rot was added (b6492bc), `verify` finding a ledger short of a copy
 became a reason to try again in every round, though only rot excuses it. A review of test changes caught that.
