@@ -46,3 +46,5 @@ saturation naps should change nothing, as turns fill the period anyway.
 Those runs were of commit `033ac37`. Naps would also slow a few clients that each wait for their answer, so the pacer
 now goes without for 50 ms in each second, and stays off if napping brings a quarter less work. That rule is tested
 in simulated time only.
+
+**Later**, naps of 1 ms were turned on for all four roles after all: see [tuning](tuning.md).
