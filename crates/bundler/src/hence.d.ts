@@ -130,3 +130,14 @@ declare module "hence" {
     appendMany(ctx: MutationContext, ids: readonly string[], entry: T): void;
   }
 }
+
+/** Its lines go to `hence logs` and `hence dev`. */
+declare var console: Console;
+interface Console {
+  log(...values: unknown[]): void;
+  info(...values: unknown[]): void;
+  warn(...values: unknown[]): void;
+  error(...values: unknown[]): void;
+  debug(...values: unknown[]): void;
+  trace(...values: unknown[]): void;
+}

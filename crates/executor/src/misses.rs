@@ -102,7 +102,7 @@ impl Executor {
         let Some(relay) = self.subscription.relay(read.attempts as usize) else { return };
         io.send(relay, Watch::Read { id, snapshot: read.snapshot, wants: read.wants.clone() }.into());
         let patience = SOONEST_HEDGE.max(self.misses.round_trip * 8) * (1 << read.attempts.min(4));
-        (read.last_sent_to, read.under_way, read.again) = (Some(relay), true, io.now() + patience);
+        (read.last_sent_to, read.under_way, read.again) = (Some(relay), true, io.now() + patience.min(self.subscription.longest_wait()));
         read.attempts += 1;
     }
 
@@ -130,7 +130,7 @@ impl Executor {
                 // A relay that still ticks is busy, not stuck. So are the others, most likely.
                 let is_alive = |relay| self.subscription.is_alive(relay, now);
                 let is_queued = read.under_way && read.last_sent_to.is_some_and(is_alive);
-                if !is_queued || now.since(read.begun) > LATEST_HEDGE {
+                if !is_queued || now.since(read.begun) > LATEST_HEDGE.min(self.subscription.longest_wait()) {
                     self.send_read(id, io);
                 }
             } else if let Some(job) = self.abandon_read(id) {

@@ -180,12 +180,21 @@ impl Subscription {
         match self.state {
             State::Off(when) if self.fed => when,
             State::Off(_) => Moment::NEVER,
-            State::Subscribing => self.heard + SUBSCRIBING.max(self.longest_silence()) * self.patience,
+            State::Subscribing => self.heard + self.patiently(SUBSCRIBING.max(self.longest_silence())),
             State::On => {
-                let silent = self.heard + self.longest_silence() * self.patience;
-                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + LAGGING * self.patience))
+                let silent = self.heard + self.patiently(self.longest_silence());
+                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + self.patiently(LAGGING)))
             }
         }
+    }
+
+    fn patiently(&self, wait: Duration) -> Duration {
+        (wait * self.patience).min(self.longest_wait().max(wait))
+    }
+
+    /// However slow everything is, a request must have time left to try elsewhere.
+    pub fn longest_wait(&self) -> Duration {
+        self.settings.request_limit / 8
     }
 
     fn longest_silence(&self) -> Duration {
@@ -194,7 +203,7 @@ impl Subscription {
 
     /// Whether `peer` is the relay in use, and there is no sign that it has stopped.
     pub fn is_alive(&self, peer: Peer, now: Moment) -> bool {
-        self.feeds_from(peer) && now.since(self.heard) < self.settings.tick * 3 * self.patience
+        self.feeds_from(peer) && now.since(self.heard) < self.patiently(self.settings.tick * 3)
     }
 
     /// Tells the relay which keys the cache has dropped. This must not be put off past a later read
