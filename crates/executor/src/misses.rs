@@ -102,7 +102,8 @@ impl Executor {
         let Some(relay) = self.subscription.relay(read.attempts as usize) else { return };
         io.send(relay, Watch::Read { id, snapshot: read.snapshot, wants: read.wants.clone() }.into());
         let patience = SOONEST_HEDGE.max(self.misses.round_trip * 8) * (1 << read.attempts.min(4));
-        (read.last_sent_to, read.under_way, read.again) = (Some(relay), true, io.now() + patience.min(self.subscription.longest_wait()));
+        (read.last_sent_to, read.under_way, read.again) =
+            (Some(relay), true, io.now() + patience.min(self.subscription.longest_wait()));
         read.attempts += 1;
     }
 
