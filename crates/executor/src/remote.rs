@@ -257,10 +257,10 @@ impl Executor {
             (*since, *attempts) = (sent.at.min(*since), sent.attempts.min(*attempts));
         }
         remote.callees.retain(|address, _| owing.contains_key(address));
-        let mut frozen = Vec::new();
+        let (mut frozen, longest_wait) = (Vec::new(), self.subscription.longest_wait().max(FROZEN_AFTER));
         for (&address, callee) in &mut remote.callees {
             let (since, attempts) = owing[&address];
-            let patience = FROZEN_AFTER * u32::from(attempts).pow(3);
+            let patience = (FROZEN_AFTER * u32::from(attempts).pow(3)).min(longest_wait);
             match callee.pinged {
                 Some(pinged) if now.since(pinged) > patience => frozen.push(address),
                 None if now.since(callee.heard.max(since)) > PING_AFTER => {
