@@ -75,4 +75,14 @@ With a rule taken out, its race fails. Of the 100 seeded runs, as they stood at 
 
 Without rule 6 at least the first 47 failed. Random faults alone would have missed rules 3 and 5.
 
-**Not done.** Nothing scrubs a disk: damage is found when a file is read, at a restart, or by `hence verify`.
+**An audit that read memory.** Simulator seed 1052793 lost saved records. A bit rotted in one member's log, and
+`hence verify` passed, as the digest took recent entries from memory. The other two members were destroyed, and the
+survivor's restart stopped at the bad frame. Now a digest first reads back every log file and table, 256 KiB or one
+table a turn. On damage the member writes its marks and unsaved entries to a new segment, rewrites as copies whatever
+a restart would drop, and gets the unreadable rest from the others. It is not whole until that is on disk, and the
+audit starts again. Halting was rejected, since it throws away good entries that may have no other copy; so was
+skipping bad frames at load, since one may have been a cut. The time this adds to a large audit was not measured,
+and a damaged segment is rewritten in one turn. The first version left out the disk's label, and seed 1042 found that:
+the survivor came back as another disk, and the ledger waited for an operator. The label is now mended too.
+
+**Not done.** Nothing scrubs a disk in the background: damage is found when a file is read, at a restart, or by `hence verify`.

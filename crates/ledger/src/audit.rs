@@ -1,7 +1,8 @@
 //! Comparing a ledger's members, for `hence verify`.
 //!
 //! Members cut their files in different places, so files cannot be compared. Instead each one reads
-//! back a stretch that all have saved, and adds up the hashes of what it finds there.
+//! back a stretch that all have saved, and adds up the hashes of what it finds there. Some of that
+//! comes from memory, so each first checks its files, and gives no sum if they needed mending.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,7 +18,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
-use crate::replica::Replica;
+use crate::replica::{Replica, Scrub};
 
 const RETRY: Duration = Duration::from_millis(250);
 /// A ledger that is changing epoch, or trims what is being read, gets this many tries.
@@ -29,18 +30,30 @@ pub struct Digest {
     through: Time,
     left: [(Part, Stretch); 2],
     sum: u64,
+    scrub: Option<Scrub>,
 }
 
 impl Digest {
     pub fn new(horizon: Horizon, through: Time) -> Digest {
         let parts = [(Part::Records, horizon.trimmed), (Part::Receipts, horizon.forgotten)];
-        Digest { through, left: parts.map(|(part, after)| (part, Stretch { after, through })), sum: 0 }
+        Digest {
+            through,
+            left: parts.map(|(part, after)| (part, Stretch { after, through })),
+            sum: 0,
+            scrub: None,
+        }
     }
 
     /// Returns the answer once there is one.
     pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<Option<Oversee>> {
         let (ledger, through) = (cx.ledger, self.through);
         let answer = |digest| Ok(Some(Oversee::Digested { ledger, through, digest }));
+        let scrub = self.scrub.get_or_insert_with(|| Scrub::new(replica));
+        if scrub.advance(replica, cx)? {
+            return Ok(None);
+        } else if scrub.found_damage {
+            return answer(None);
+        }
         let Some((part, left)) = self.left.iter_mut().find(|(_, left)| !left.is_empty()) else {
             return answer(Some(self.sum));
         };

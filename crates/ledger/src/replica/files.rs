@@ -114,6 +114,14 @@ struct Label {
     disk: u64,
 }
 
+impl Label {
+    fn bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        frame(0, self, &mut bytes);
+        bytes
+    }
+}
+
 /// A chore's place in the queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
@@ -163,10 +171,18 @@ impl Files {
             unwritten: VecDeque::new(),
             syncs: Timings::default(),
         };
-        let mut bytes = Vec::new();
-        frame(0, &files.label, &mut bytes);
-        files.disk.commit(LABEL, 0, &bytes)?;
+        files.disk.commit(LABEL, 0, &files.label.bytes())?;
         Ok((files, names))
+    }
+
+    /// Writes the label again if it is damaged. A restart would take this for another disk.
+    pub fn mend_label(&mut self) -> io::Result<()> {
+        let bytes = self.label.bytes();
+        if self.disk.read(LABEL, 0, bytes.len())? != bytes {
+            tracing::warn!("the disk's label is damaged, and will be written again");
+            self.disk.commit(LABEL, 0, &bytes)?;
+        }
+        Ok(())
     }
 
     /// Random, and new whenever the disk is found empty.

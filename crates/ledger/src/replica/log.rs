@@ -56,12 +56,13 @@ impl Log {
             let bytes = cx.files.read_whole(name)?;
             let mut used = false;
             for (range, batch) in batches(name, &bytes) {
+                let end = range.end;
                 if name.kind == Kind::Log {
                     log.apply(&batch, name, range, cx.tuning.recent_bytes);
                 } else if !log.apply_copy(&batch, name, range) {
                     break;
                 }
-                log.segments.note(name, &batch);
+                log.segments.note(name, &batch, end);
                 used = true;
             }
             if !used {
@@ -135,18 +136,64 @@ impl Log {
         let (name, mut bytes) = (cx.files.new_name(cx.ledger, Kind::Copy), Vec::new());
         name.frame(&batch, &mut bytes);
         if self.apply_copy(&batch, name, 0..bytes.len() as u64) {
-            self.segments.note(name, &batch);
+            self.segments.note(name, &batch, bytes.len() as u64);
             cx.files.put(name, bytes);
         }
     }
 
     fn apply_copy(&mut self, batch: &Batch, file: Name, bytes: Range<u64>) -> bool {
         let stretch = Stretch { after: batch.after, through: batch.marks.saved };
-        let fits = stretch.through <= self.marks.saved && self.held(stretch).next().is_none();
-        if fits {
-            self.extents.insert(stretch.through, Extent { stretch, file, bytes });
+        if stretch.through > self.marks.saved {
+            return false;
         }
-        fits
+        // After a restart, the sound start of a damaged segment may hold some of the same entries.
+        let missing = gaps(stretch, self.held(stretch));
+        for &stretch in &missing {
+            self.extents.insert(stretch.through, Extent { stretch, file, bytes: bytes.clone() });
+        }
+        !missing.is_empty()
+    }
+
+    /// How much of each file a restart is expected to read, in the order that it would.
+    pub fn lengths(&self) -> &BTreeMap<Name, u64> {
+        self.segments.lengths()
+    }
+
+    /// Writes again whatever a restart would lose by stopping at byte `end` of `file`, knowing only
+    /// that entries through `saved` were saved. What cannot be read any more becomes a gap.
+    pub fn rescue(&mut self, file: Name, end: u64, saved: Time, cx: &mut Context) -> io::Result<()> {
+        tracing::warn!("{file} is damaged at byte {end}; what follows will be written again");
+        self.segments.end_at(file, end, cx.files);
+        if file.kind == Kind::Log {
+            let entries: Vec<_> = self.unsaved().cloned().collect();
+            let after = if entries.is_empty() { self.last } else { self.marks.saved };
+            self.append(&Batch { epoch: self.epoch, after, entries, marks: self.marks }, cx)?;
+        }
+        let is_lost = |at: &&Extent| {
+            let in_doubt = at.file.kind == Kind::Log && at.file <= file && at.stretch.through > saved;
+            (at.file == file && at.bytes.end > end) || (file.kind == Kind::Log && in_doubt)
+        };
+        let lost = self.extents.values().filter(is_lost).map(|at| at.stretch);
+        let lost: Vec<Stretch> = lost.filter(|lost| lost.through <= self.marks.saved).collect();
+        let mut copies: Vec<(Stretch, Vec<Arc<Entry>>, usize)> = Vec::new();
+        for stretch in lost {
+            let (entries, reached) = self.read(stretch, usize::MAX, cx.files)?;
+            self.extents.remove(&stretch.through);
+            self.complete = false;
+            if reached < stretch.through {
+                continue;
+            }
+            let weight = entries.iter().map(|entry| entry.weight()).sum();
+            match copies.last_mut() {
+                Some((run, all, bytes)) if run.through == stretch.after && *bytes < cx.tuning.batch_bytes => {
+                    (run.through, *bytes) = (stretch.through, *bytes + weight);
+                    all.extend(entries);
+                }
+                _ => copies.push((stretch, entries, weight)),
+            }
+        }
+        copies.into_iter().for_each(|(stretch, entries, _)| self.fill(stretch, entries, cx));
+        Ok(())
     }
 
     /// The parts of `stretch` that this log holds, oldest first.

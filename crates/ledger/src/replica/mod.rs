@@ -6,6 +6,7 @@ mod files;
 pub mod fuzz;
 mod log;
 mod receipts;
+mod scrub;
 mod segments;
 mod table;
 
@@ -20,6 +21,7 @@ pub use files::{Files, Name};
 use lattice::Record;
 use log::Log;
 use receipts::Receipts;
+pub use scrub::Scrub;
 use wire::Moment;
 use wire::map::Epoch;
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};

@@ -114,7 +114,7 @@ impl Receipts {
         }
     }
 
-    fn close(&mut self, cx: &mut Context) {
+    pub fn close(&mut self, cx: &mut Context) {
         let Open { stretch, receipts, .. } = std::mem::take(&mut self.open);
         self.open.stretch = Stretch { after: stretch.through, ..stretch };
         self.fill(stretch, &receipts, cx);
@@ -166,6 +166,23 @@ impl Receipts {
             }
         }
         Ok(None)
+    }
+
+    /// The ends of the tables' stretches.
+    pub fn ends(&self) -> Vec<Time> {
+        self.tables.keys().copied().collect()
+    }
+
+    /// Whether a restart could load a table. If not, it is written again or becomes a gap.
+    pub fn check(&mut self, end: Time, cx: &mut Context) -> io::Result<bool> {
+        let Some(table) = self.tables.get(&end) else { return Ok(true) };
+        if Table::load(table.name, cx)?.is_some() {
+            return Ok(true);
+        }
+        let (stretch, receipts) = (table.summary.stretch, table.all(cx.files)?);
+        self.drop_damaged(end, cx.files);
+        receipts.into_iter().for_each(|receipts| self.fill(stretch, &receipts, cx));
+        Ok(false)
     }
 
     fn drop_damaged(&mut self, end: Time, files: &mut Files) {

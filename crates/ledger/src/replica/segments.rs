@@ -14,6 +14,8 @@ use crate::context::Context;
 pub struct Segments {
     /// Every file that holds batches, and the newest entry in it.
     newest: BTreeMap<Name, Time>,
+    /// How much of each of them a restart is expected to read.
+    lengths: BTreeMap<Name, u64>,
     /// A process never adds to a segment that it found: that may end in a torn frame.
     active: Option<Active>,
     next: Option<(Name, Ticket)>,
@@ -34,9 +36,24 @@ impl Segments {
         self.newest.is_empty()
     }
 
-    pub fn note(&mut self, name: Name, batch: &Batch) {
+    pub fn note(&mut self, name: Name, batch: &Batch, end: u64) {
+        self.lengths.insert(name, end);
         let newest = self.newest.entry(name).or_default();
         *newest = batch.entries.last().map_or(*newest, |entry| entry.time().max(*newest));
+    }
+
+    pub fn lengths(&self) -> &BTreeMap<Name, u64> {
+        &self.lengths
+    }
+
+    /// Notes that a file is sound only as far as `end`. After a damaged segment, a new one is begun.
+    pub fn end_at(&mut self, name: Name, end: u64, files: &mut Files) {
+        self.lengths.insert(name, end);
+        if name.kind == Kind::Log {
+            self.active = None;
+            // Its name would sort before the new one's.
+            self.next.take().into_iter().for_each(|(next, _)| files.remove(next));
+        }
     }
 
     /// Writes and syncs a batch, and says where it went.
@@ -66,7 +83,7 @@ impl Segments {
             self.next = Some((name, cx.files.prepare(name, capacity, self.spare.take())));
         }
         let end = active.length;
-        self.note(name, batch);
+        self.note(name, batch, end);
         Ok((name, start..end))
     }
 
@@ -77,6 +94,7 @@ impl Segments {
         let done = self.newest.extract_if(.., |name, newest| *newest <= through && *name != active.name);
         let done: Vec<Name> = done.map(|(name, _)| name).collect();
         for &name in &done {
+            self.lengths.remove(&name);
             let unwanted = if name.kind == Kind::Log { self.spare.replace(name) } else { Some(name) };
             unwanted.into_iter().for_each(|name| files.remove(name));
         }

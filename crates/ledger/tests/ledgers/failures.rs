@@ -143,6 +143,25 @@ fn damage_is_noticed_when_it_is_read_and_mended() {
 }
 
 #[test]
+fn after_an_audit_a_disk_that_had_rotted_is_enough_by_itself() {
+    for place in 0..3 {
+        let mut script = Script::new(6, Tuning::default());
+        let stamps: Vec<_> = (0..20).map(|key| script.write(key)).collect();
+        let (members, survivor) = (script.members(), script.members()[place]);
+        // Early in the open segment, all of whose entries are still in memory.
+        script.disk(survivor).corrupt(600 << 16);
+        assert_eq!(script.audit(), NO_PROBLEMS);
+        members.into_iter().filter(|node| *node != survivor).for_each(|node| script.destroy(node));
+        script.kill(survivor);
+        script.start(survivor);
+        script.wait(seconds(3));
+        script.recover();
+        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        assert_eq!(script.replay().keys, Vec::from_iter(0..20));
+    }
+}
+
+#[test]
 fn a_node_whose_disk_is_full_stops_and_says_why() {
     let mut script = Script::new(4, Tuning::default());
     let [leader, ..] = script.members();
