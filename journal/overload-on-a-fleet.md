@@ -52,3 +52,14 @@ the stretch while any follower waits (`67d44aa`). Its gain was not measured.
   after the healing, and the check of progress failed. That is still open. We would try, in order: sharing a
   machine's CPU by app and not by process; not replacing a lost domain's executors when the rest are full, as
   each new one starts cold; and no ticks for an executor with nothing to do.
+
+## Patience had a price
+
+A run of 200,000 seeds on the code with these changes had 12 in which some request was never answered. In the
+traces that we read, an executor stayed with a slow relay, or a call with a slow executor, for longer than a request
+may live. Every such wait is now at most an eighth of the request limit. With the default limit that changes little,
+so an executor that has lately given up on two relays can still spend 3.75 s on each dead one.
+
+One of those seeds, 1083571, showed something else, which is not fixed. A slow leader goes on closing time for the
+controllers while its records queue for the stores. Floors then rise above what any store has, and reads fail where
+they could have been stale. A leader should hold back new writes, and the controllers' frontier, when its streams fall behind.
