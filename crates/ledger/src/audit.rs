@@ -27,6 +27,7 @@ const DIGEST_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A member's side: a sum that is worked out a piece at a time.
 pub struct Digest {
+    horizon: Horizon,
     through: Time,
     left: [(Part, Stretch); 2],
     sum: u64,
@@ -37,6 +38,7 @@ impl Digest {
     pub fn new(horizon: Horizon, through: Time) -> Digest {
         let parts = [(Part::Records, horizon.trimmed), (Part::Receipts, horizon.forgotten)];
         Digest {
+            horizon,
             through,
             left: parts.map(|(part, after)| (part, Stretch { after, through })),
             sum: 0,
@@ -46,8 +48,8 @@ impl Digest {
 
     /// Returns the answer once there is one.
     pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<Option<Oversee>> {
-        let (ledger, through) = (cx.ledger, self.through);
-        let answer = |digest| Ok(Some(Oversee::Digested { ledger, through, digest }));
+        let (ledger, horizon, through) = (cx.ledger, self.horizon, self.through);
+        let answer = |digest| Ok(Some(Oversee::Digested { ledger, horizon, through, digest }));
         let scrub = self.scrub.get_or_insert_with(|| Scrub::new(replica));
         if scrub.advance(replica, cx)? {
             return Ok(None);
@@ -81,8 +83,8 @@ pub struct Auditor {
 struct Audit {
     epoch: Epoch,
     descriptions: BTreeMap<NodeId, Description>,
-    /// Set once digests have been asked for.
-    through: Option<Time>,
+    /// What digests have been asked for. A late one from an earlier try may be of another stretch.
+    asked: Option<(Horizon, Time)>,
     digests: BTreeMap<NodeId, u64>,
     tries: u32,
     due: Moment,
@@ -124,13 +126,13 @@ impl Audit {
             let agree = self.digests.values().min() == self.digests.values().max();
             self.finding =
                 Some(if agree { Ok(()) } else { Err(format!("the members of ledger {ledger} differ")) });
-        } else if self.descriptions.len() == 3 && self.through.is_none() {
+        } else if self.descriptions.len() == 3 && self.asked.is_none() {
             let mut horizon = Horizon::default();
             self.descriptions.values().for_each(|description| horizon.join(description.horizon));
             let through =
                 self.descriptions.values().map(|description| description.saved).min().unwrap_or_default();
             self.ask(Oversee::Digest { ledger, horizon, through }, map, io);
-            (self.through, self.due) = (Some(through), now + DIGEST_PATIENCE);
+            (self.asked, self.due) = (Some((horizon, through)), now + DIGEST_PATIENCE);
         } else if now >= self.due && self.tries < TRIES {
             *self = Audit {
                 epoch: self.epoch.clone(),
@@ -140,7 +142,7 @@ impl Audit {
             };
             self.ask(Oversee::Describe(ledger), map, io);
         } else if now >= self.due {
-            let whole = if self.through.is_some() { self.digests.len() } else { self.descriptions.len() };
+            let whole = if self.asked.is_some() { self.digests.len() } else { self.descriptions.len() };
             self.finding = Some(Err(format!("ledger {ledger} has {whole} of its 3 copies")));
         }
     }
@@ -160,10 +162,12 @@ impl Machine for Auditor {
             {
                 audit.descriptions.insert(node, description);
             }
-            Oversee::Digested { through, digest, .. } if audit.through == Some(through) => match digest {
-                Some(digest) => drop(audit.digests.insert(node, digest)),
-                None => audit.due = io.now() + RETRY,
-            },
+            Oversee::Digested { horizon, through, digest, .. } if audit.asked == Some((horizon, through)) => {
+                match digest {
+                    Some(digest) => drop(audit.digests.insert(node, digest)),
+                    None => audit.due = io.now() + RETRY,
+                }
+            }
             _ => {}
         }
     }

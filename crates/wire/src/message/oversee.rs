@@ -30,6 +30,7 @@ pub enum Oversee {
     /// A sum of their hashes, or `None` if it does not hold them all.
     Digested {
         ledger: LedgerId,
+        horizon: Horizon,
         through: Time,
         digest: Option<u64>,
     },
