@@ -38,6 +38,12 @@ Begin with the first two.
 | [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
 | [local-clusters](local-clusters.md) | Starting and stopping processes with no supervisor |
 
+| Speed | |
+|---|---|
+| [baseline](baseline.md) | The first commit that served |
+| [pushes-misses-and-ticks](pushes-misses-and-ticks.md) | Both sides of three trade-offs |
+| [what-causality-costs](what-causality-costs.md) | Against a build without it |
+
 | Evidence | |
 |---|---|
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
