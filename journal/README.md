@@ -13,6 +13,7 @@ Begin with the first two.
 | Storage | |
 |---|---|
 | [ledger-recovery](ledger-recovery.md) | How a ledger changes its members |
+| [moves-without-a-seal](moves-without-a-seal.md) | Moving a ledger while the registry is down |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [three-of-three](three-of-three.md) | Why not three of four |
 | [store-engine](store-engine.md) | Choosing the engine |
