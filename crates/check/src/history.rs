@@ -12,6 +12,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
+use crate::faults::catalogue::HEALED;
 use crate::plan::Plan;
 
 /// Since the history began, on the recorder's monotonic clock.
@@ -30,6 +31,7 @@ pub enum Event {
     Attempt(Attempt),
     Fault(Fault),
     Verification(Verification),
+    Comparison(Comparison),
     /// A process ended without being killed, or an operator's command failed.
     Mishap(String),
 }
@@ -96,6 +98,16 @@ pub struct Fault {
     pub healed: Micros,
     /// Whether reads and writes are promised to go on while it lasts.
     pub service_goes_on: bool,
+    /// How soon after the healing the replicas must agree.
+    pub whole_within: Micros,
+}
+
+/// One run of `hence verify` by a recorder that does not know when the faults were.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Comparison {
+    pub began: Micros,
+    pub ended: Micros,
+    pub failure: Option<String>,
 }
 
 /// `hence verify`, run again and again after a healing until it passed.
@@ -117,6 +129,7 @@ pub struct History {
     pub attempts: Vec<Attempt>,
     pub faults: Vec<Fault>,
     pub verifications: Vec<Verification>,
+    pub comparisons: Vec<Comparison>,
     pub mishaps: Vec<String>,
 }
 
@@ -131,6 +144,7 @@ impl History {
                 Event::Attempt(attempt) => history.attempts.push(attempt),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Verification(verification) => history.verifications.push(verification),
+                Event::Comparison(comparison) => history.comparisons.push(comparison),
                 Event::Mishap(what) => history.mishaps.push(what),
             }
         }
@@ -138,17 +152,32 @@ impl History {
     }
 
     /// Adds faults that were injected from outside: lines of `BEGAN HEALED NAME`, in Unix seconds.
+    /// The words `within=SECONDS` and `stops` say that less is promised than usual.
     pub fn add_faults(&mut self, lines: &str) -> Result<()> {
         for line in lines.lines().filter(|line| !line.trim().is_empty()) {
             let mut words = line.split_whitespace();
             let mut time = || Some(((words.next()?.parse::<f64>().ok()? - self.unix_s) * 1e6) as Micros);
             let (began, healed) =
                 time().zip(time()).with_context(|| format!("not BEGAN HEALED NAME: {line}"))?;
-            let name = words.collect::<Vec<_>>().join(" ");
-            self.faults.push(Fault { name, detail: String::new(), began, healed, service_goes_on: false });
+            let (mut name, mut service_goes_on, mut whole_within) = (Vec::new(), true, HEALED);
+            for word in words {
+                match word.strip_prefix("within=") {
+                    Some(seconds) => whole_within = seconds.parse::<Micros>()? * SECOND,
+                    None if word == "stops" => service_goes_on = false,
+                    None => name.push(word),
+                }
+            }
+            let (name, detail) = (name.join(" "), String::new());
+            self.faults.push(Fault { name, detail, began, healed, service_goes_on, whole_within });
         }
         self.faults.sort_by_key(|fault| fault.began);
         Ok(())
+    }
+
+    /// The first comparison that began after the healing, and passed.
+    pub fn agreement_after(&self, fault: &Fault) -> Option<&Comparison> {
+        let agrees = |run: &&Comparison| run.began >= fault.healed && run.failure.is_none();
+        self.comparisons.iter().filter(agrees).min_by_key(|run| run.began)
     }
 }
 

@@ -61,8 +61,15 @@ impl<'a> Nemesis<'a> {
         self.heal()?;
         let (healed, detail) = (self.recording.now(), std::mem::take(&mut self.victims).join(" "));
         eprintln!(": {detail} ({:.1} s)", (healed - began) as f64 / 1e6);
-        let (name, service_goes_on) = (kind.name.to_owned(), kind.service_goes_on);
-        self.recording.add(&Event::Fault(Fault { name, detail, began, healed, service_goes_on }));
+        let (name, &Kind { service_goes_on, whole_within, .. }) = (kind.name.to_owned(), kind);
+        self.recording.add(&Event::Fault(Fault {
+            name,
+            detail,
+            began,
+            healed,
+            service_goes_on,
+            whole_within,
+        }));
         if let Err(error) = inflicted {
             self.recording.add(&Event::Mishap(format!("{}: {error:#}", kind.name)));
         }

@@ -56,6 +56,9 @@ pub fn table(graph: &Graph) -> String {
             fault.delays[WHOLE].push(passed - verification.healed);
         }
     }
+    for (period, fault) in periods.iter_mut().zip(&graph.history.faults) {
+        period.delays[WHOLE].extend(graph.history.agreement_after(fault).map(|run| run.began - fault.healed));
+    }
 
     let mut by_name = BTreeMap::<&str, Vec<&Period>>::new();
     for period in periods.iter().chain((!calm.delays[READS].is_empty()).then_some(&calm)) {

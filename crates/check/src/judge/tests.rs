@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Graph, findings};
-use crate::history::{Attempt, Fault, History, Id, Operation, Purpose, SECOND, Verification};
+use crate::history::{Attempt, Comparison, Fault, History, Id, Operation, Purpose, SECOND, Verification};
 use crate::plan::{Cell, Change, Family, Look, Mark, Part, Plan, REFUSAL, WRITERS, WritePlan};
 use crate::promises::PROMISES;
 
@@ -362,6 +362,21 @@ fn replicas_that_agree_too_late() {
 }
 
 #[test]
+fn a_slow_comparison_counts_from_its_start() {
+    let late = &["convergence"][..];
+    for (began, failure, expected) in
+        [(11, None, &NONE[..]), (13, None, late), (1, None, late), (11, Some(""), late)]
+    {
+        let broken = broken_by(|story| {
+            story.history.add_faults("0 2 a cut").unwrap();
+            let (began, failure) = (began * SECOND, failure.map(str::to_owned));
+            story.history.comparisons.push(Comparison { began, ended: began + 16 * SECOND, failure });
+        });
+        assert_eq!(broken, expected);
+    }
+}
+
+#[test]
 fn a_fault_that_is_blamed_on_the_function() {
     let broken = broken_by(|story| {
         story.read([0, 0]);
@@ -375,7 +390,14 @@ fn a_stall_is_excused_only_by_a_fault_that_may_stop_service() {
     for (service_goes_on, expected) in [(false, &NONE[..]), (true, &["progress"])] {
         let broken = broken_by(|story| {
             let (name, detail) = (String::new(), String::new());
-            story.history.faults.push(Fault { name, detail, began: 0, healed: 20 * SECOND, service_goes_on });
+            story.history.faults.push(Fault {
+                name,
+                detail,
+                began: 0,
+                healed: 20 * SECOND,
+                service_goes_on,
+                whole_within: 0,
+            });
             story.read([0, 0]);
             story.last_attempt().ended = 21 * SECOND;
         });

@@ -1,5 +1,8 @@
 //! From inside, `hence verify` must pass in time after each healing. From outside, no request may
 //! miss a write once both the write and the last fault are ten seconds old.
+//!
+//! On one machine the run that passes must end in time. On many it may take longer than the limit just to
+//! read the data, and as it compares one snapshot it is enough that it began in time.
 
 use crate::history::{Micros, SECOND};
 use crate::judge::{Findings, Graph};
@@ -19,8 +22,25 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
             )
         });
     }
-    // Where nobody said when the faults were, any lateness may be their due.
     let faults = &graph.history.faults;
+    for fault in faults.iter().filter(|_| !graph.history.comparisons.is_empty()) {
+        let deadline = fault.healed + fault.whole_within;
+        // Nothing has healed while another fault lasts, and that one's healing is judged instead.
+        let is_overtaken =
+            faults.iter().any(|other| other.began <= fault.healed && other.healed > fault.healed);
+        let agreed = graph.history.agreement_after(fault).map(|run| run.began);
+        findings.require(is_overtaken || agreed.is_some_and(|began| began <= deadline), || {
+            let after = |time: Micros| (time - fault.healed) as f64 / 1e6;
+            let in_time = graph.history.comparisons.iter().filter(|run| (fault.healed..=deadline).contains(&run.began));
+            format!(
+                "after `{}`, the first verify to pass began {:.1?} s after the healing; the last begun in time: {:.1?}",
+                fault.name,
+                agreed.map(after),
+                in_time.max_by_key(|run| run.began).map(|run| (after(run.began), &run.failure)),
+            )
+        });
+    }
+    // Where nobody said when the faults were, any lateness may be their due.
     for observation in graph.observations.iter().filter(|_| !faults.is_empty()) {
         let (began, ended) = (observation.began, observation.attempt.ended);
         if faults.iter().any(|fault| fault.began <= ended && began <= fault.healed + ALLOWED) {
