@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use lattice::Text;
 use runtime::Limits;
+use subscription::{Fed, Subscription};
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Refusal};
 use wire::message::watch::Watch;
@@ -14,7 +15,6 @@ use crate::misses::Misses;
 use crate::programs::Programs;
 use crate::references::References;
 use crate::remote::Remote;
-use crate::subscription::Subscription;
 
 /// How often waiting work is looked at, to send again what has gone unanswered.
 const PATROL: Duration = Duration::from_millis(5);
@@ -151,7 +151,16 @@ impl Machine for Executor {
             Message::Watch(Watch::Filled { id, watched_after, results }) => {
                 self.filled(from, id, watched_after, results, io);
             }
-            Message::Watch(message) => self.subscription.receive(from, message, &mut self.work.cache, io),
+            Message::Watch(message) => {
+                let cache = &mut self.work.cache;
+                if let Some(Fed::Directory(directory)) =
+                    self.subscription.receive(from, message, cache, io.now())
+                {
+                    let (bytes, unread_changes) =
+                        (directory.settings.cache_bytes as usize, directory.settings.push_limit);
+                    cache.limits = cache::Limits { bytes, unread_changes, probation: false };
+                }
+            }
             Message::Append(Append::Verdict { id, verdict }) => self.judged(id, verdict, io),
             Message::Append(Append::Fetched(stamp, record)) => self.references.fetched(stamp, record),
             _ => {}
@@ -164,15 +173,15 @@ impl Machine for Executor {
             self.remove_job(id);
         }
         self.subscription.lost(peer, io.now());
-        self.misses.lost(peer);
+        self.misses.reads.lost(peer, &mut self.work.cache, io.now());
         self.lost_leader(peer, io.now());
         self.lost_callee(peer, io);
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let busy = !self.is_idle();
-        if let Some(abandoned) = self.subscription.poll(busy, &mut self.work.cache, io) {
-            self.misses.lost(abandoned);
+        if let Some(left) = self.subscription.poll(busy, &mut self.work.cache, Vec::new, io) {
+            self.misses.reads.lost(left, &mut self.work.cache, io.now());
         }
         if io.now() >= self.next_patrol {
             self.patrol(io);

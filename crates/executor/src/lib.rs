@@ -26,7 +26,6 @@ mod programs;
 mod references;
 mod remote;
 mod steps;
-mod subscription;
 mod trace;
 
 pub use executor::{Config, Executor, Log, SlowLane};

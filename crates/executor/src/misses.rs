@@ -4,62 +4,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Time, View};
+use subscription::{Answer, Reads};
 use wire::message::invoke::{Outcome, Refusal};
 use wire::message::read::{Fill, Unable, Want};
 use wire::message::span::Activity;
-use wire::message::watch::Watch;
-use wire::{Io, Moment, Peer, Table};
+use wire::{Io, Moment, Peer};
 
 use crate::Executor;
 use crate::job::{JobId, Wake};
 
-/// The relay hedges between stores itself. This is for when the relay is the slow one.
-const SOONEST_HEDGE: Duration = Duration::from_millis(25);
-/// A relay that still ticks gets this long.
-const LATEST_HEDGE: Duration = Duration::from_secs(1);
-const SOON: Duration = Duration::from_millis(5);
-/// How long a job may go without getting a read answered.
-const GIVE_UP: Duration = Duration::from_secs(3);
 const MAX_RESTARTS: u8 = 2;
 /// Dropped keys are reported along with the next read, or after this long.
 const FORGET: Duration = Duration::from_millis(100);
 
-struct Read {
-    job: JobId,
-    snapshot: Time,
-    wants: Arc<[Want]>,
-    /// The relay whose answer may go in the cache, which then expects it.
-    watched_by: Option<Peer>,
-    last_sent_to: Option<Peer>,
-    /// It has been neither refused nor lost there.
-    under_way: bool,
-    attempts: u32,
-    begun: Moment,
-    again: Moment,
-}
-
 #[derive(Default)]
 pub struct Misses {
-    reads: Table<u64, Read>,
-    /// Relays whose connections have ended since the last turn.
-    lost: Vec<Peer>,
-    /// A moving average.
-    round_trip: Duration,
+    pub reads: Reads<JobId>,
     next_forget: Moment,
-}
-
-impl Misses {
-    pub fn lost(&mut self, peer: Peer) {
-        self.lost.push(peer);
-    }
 }
 
 impl Executor {
     pub(crate) fn send_misses(&mut self, io: &mut dyn Io) {
-        self.resend_lost(io);
         let now = io.now();
         if !self.work.missed.is_empty() || now >= self.misses.next_forget {
-            self.subscription.forget(&mut self.work.cache, io);
+            self.subscription.forget(self.work.cache.take_dropped(), io);
             self.misses.next_forget = now + FORGET;
         }
         while let Some(job_id) = self.work.missed.pop() {
@@ -76,77 +44,22 @@ impl Executor {
                 trace.open(id, job.run.missing.first().copied(), Activity::Miss { keys: wants.len() }, now);
             }
             job.run.missed += wants.len() as u32;
-            let watched_by = self.subscription.relay(0).filter(|&relay| self.subscription.feeds_from(relay));
-            if watched_by.is_some() {
-                wants.iter().for_each(|want| self.work.cache.expect(&want.key));
-            }
-            let read = Read {
-                job: job_id,
-                snapshot,
-                wants,
-                watched_by,
-                last_sent_to: None,
-                under_way: false,
-                attempts: 0,
-                begun: now,
-                again: now,
-            };
-            self.misses.reads.insert(id, read);
-            self.send_read(id, io);
-        }
-    }
-
-    /// Each attempt goes to the next relay.
-    fn send_read(&mut self, id: u64, io: &mut dyn Io) {
-        let Some(read) = self.misses.reads.get_mut(&id) else { return };
-        let Some(relay) = self.subscription.relay(read.attempts as usize) else { return };
-        io.send(relay, Watch::Read { id, snapshot: read.snapshot, wants: read.wants.clone() }.into());
-        let patience = SOONEST_HEDGE.max(self.misses.round_trip * 8) * (1 << read.attempts.min(4));
-        (read.last_sent_to, read.under_way, read.again) =
-            (Some(relay), true, io.now() + patience.min(self.subscription.longest_wait()));
-        read.attempts += 1;
-    }
-
-    fn resend_lost(&mut self, io: &mut dyn Io) {
-        while let Some(peer) = self.misses.lost.pop() {
-            for read in self.misses.reads.values_mut() {
-                if read.watched_by.take_if(|relay| *relay == peer).is_some() {
-                    read.wants.iter().for_each(|want| self.work.cache.fill(&want.key, None));
-                }
-                if read.last_sent_to == Some(peer) {
-                    (read.under_way, read.again) = (false, read.again.min(io.now()));
-                }
-            }
+            self.misses.reads.begin(
+                (id, job_id),
+                (snapshot, wants),
+                &self.subscription,
+                &mut self.work.cache,
+                io,
+            );
         }
     }
 
     pub(crate) fn patrol_misses(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        let due: Vec<_> =
-            self.misses.reads.iter().filter(|(_, read)| now >= read.again).map(|(&id, _)| id).collect();
-        for id in due {
-            let read = &self.misses.reads[&id];
-            let awaited = self.work.jobs.get(&read.job).is_some_and(|job| job.run.read == Some(id));
-            if awaited && now.since(read.begun) < GIVE_UP {
-                // A relay that still ticks is busy, not stuck. So are the others, most likely.
-                let is_alive = |relay| self.subscription.is_alive(relay, now);
-                let is_queued = read.under_way && read.last_sent_to.is_some_and(is_alive);
-                if !is_queued || now.since(read.begun) > LATEST_HEDGE.min(self.subscription.longest_wait()) {
-                    self.send_read(id, io);
-                }
-            } else if let Some(job) = self.abandon_read(id) {
-                self.refuse(job, Refusal::Unavailable, io);
-            }
-        }
-    }
-
-    /// Returns the job, if it was still waiting for this read.
-    fn abandon_read(&mut self, id: u64) -> Option<JobId> {
-        let read = self.misses.reads.remove(&id)?;
-        if read.watched_by.is_some() {
-            read.wants.iter().for_each(|want| self.work.cache.fill(&want.key, None));
-        }
-        self.work.jobs.get(&read.job).filter(|job| job.run.read == Some(id)).map(|_| read.job)
+        let jobs = &self.work.jobs;
+        let awaited = |id, job: &JobId| jobs.get(job).is_some_and(|job| job.run.read == Some(id));
+        let mut over = self.misses.reads.patrol(awaited, &self.subscription, &mut self.work.cache, io);
+        over.retain(|(id, job)| awaited(*id, job));
+        over.into_iter().for_each(|(_, job)| self.refuse(job, Refusal::Unavailable, io));
     }
 
     pub(crate) fn filled(
@@ -157,55 +70,33 @@ impl Executor {
         results: Vec<Result<Fill, Unable>>,
         io: &mut dyn Io,
     ) {
-        self.resend_lost(io);
-        let Some(read) = self.misses.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())
-        else {
-            return;
-        };
-        let failed = |why| results.iter().any(|result| result.as_ref().err() == Some(&why));
-        if failed(Unable::Expired) || failed(Unable::TooLarge) {
-            let Some(job) = self.abandon_read(id) else { return };
-            return if failed(Unable::TooLarge) {
-                self.read_too_much(job, io)
-            } else {
-                self.expired(job, io)
-            };
-        }
-        if results.iter().any(Result::is_err) {
-            read.under_way = false;
-            return read.again = read.again.min(io.now() + SOON * read.attempts);
-        }
-
-        let Some(read) = self.misses.reads.remove(&id) else { return };
-        if let Some(trace) = self.work.trace(read.job) {
+        let (subscription, cache) = (&self.subscription, &mut self.work.cache);
+        let answer =
+            self.misses.reads.filled((from, id, watched_after), results, subscription, cache, io.now());
+        let Some(Answer { purpose: job, wants, fills, .. }) = answer else { return };
+        if let Some(trace) = self.work.trace(job) {
             trace.close(id, io.now());
         }
-        let took = io.now().since(read.begun).min(SOONEST_HEDGE * 4);
-        self.misses.round_trip = (self.misses.round_trip * 31 + took) / 32;
-        let watched_after =
-            watched_after.filter(|_| read.watched_by == Some(from) && self.subscription.feeds_from(from));
-        let mut run =
-            self.work.jobs.get_mut(&read.job).map(|job| &mut job.run).filter(|run| run.read == Some(id));
-        run.iter_mut().for_each(|run| run.fetched.reserve(results.len()));
-        for (Want { key, .. }, fill) in read.wants.iter().zip(results.into_iter().flatten()) {
-            if let Some(run) = &mut run {
-                run.fetched_bytes += fill.value.weight();
-                let (name, mut value) = ((key.tag(), key.family, key.id.as_str()), fill.value.clone());
-                if let Some(mut earlier) = run.fetched.take(name) {
-                    earlier.absorb(value);
-                    value = earlier;
-                }
-                run.fetched.put(name, value);
+        let run = self.work.jobs.get_mut(&job).map(|job| &mut job.run);
+        let Some(run) = run.filter(|run| run.read == Some(id)) else { return };
+        let fills = match fills {
+            Ok(fills) => fills,
+            Err(Unable::TooLarge) => return self.read_too_much(job, io),
+            Err(_) => return self.expired(job, io),
+        };
+        run.fetched.reserve(fills.len());
+        for (Want { key, .. }, Fill { mut value, .. }) in wants.iter().zip(fills) {
+            run.fetched_bytes += value.weight();
+            let name = (key.tag(), key.family, key.id.as_str());
+            if let Some(mut earlier) = run.fetched.take(name) {
+                earlier.absorb(value);
+                value = earlier;
             }
-            if read.watched_by.is_some() {
-                self.work.cache.fill(key, watched_after.map(|after| (fill, after)));
-            }
+            run.fetched.put(name, value);
         }
-        if let Some(run) = run {
-            run.read = None;
-            run.wants.clear();
-            self.work.ready.extend(run.missing.drain(..).map(Wake::Resume));
-        }
+        run.read = None;
+        run.wants.clear();
+        self.work.ready.extend(run.missing.drain(..).map(Wake::Resume));
     }
 
     /// The job's snapshot is older than the stores' history. A request can take a new one.

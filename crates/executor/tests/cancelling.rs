@@ -83,7 +83,7 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
         (CALLER, Invoke::Roster(roster.into()).into()),
         (CALLER, Invoke::Call(call).into()),
         (Peer::At(relay), Watch::Directory(Arc::new(directory)).into()),
-        (Peer::At(relay), Watch::Subscribed { after: frontier }.into()),
+        (Peer::At(relay), Watch::Subscribed { after: frontier, replayed: false }.into()),
     ] {
         executor.receive(from, message, io);
         executor.poll(io);

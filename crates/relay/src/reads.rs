@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cache::Cache;
 use causal::Time;
 use lattice::Place;
 use wire::map::{Map, NodeId, Role};
@@ -33,6 +34,12 @@ impl Room {
 
     pub fn take(&mut self, fill: &Fill) {
         self.0 = self.0.and_then(|left| left.checked_sub(codec::size(fill)));
+    }
+
+    /// What a shared cache has for a want, while there is room for it.
+    pub fn share(&mut self, want: &Want, snapshot: Time, cache: &Cache<()>) -> Option<Fill> {
+        let known = if self.is_overfull() { None } else { cache.share(&want.key, snapshot) };
+        known.filter(|fill| fill.value.answers(&want.selector)).inspect(|fill| self.take(fill))
     }
 
     pub fn is_overfull(self) -> bool {

@@ -71,7 +71,7 @@ impl Relay {
         io.send(peer, Watch::Directory(self.directory.clone()).into());
         let Some((after, gap)) = after.and_then(|after| Some((after, recent.after(after)?))) else {
             self.watchers.add(peer, frontier);
-            return io.send(peer, Watch::Subscribed { after: frontier }.into());
+            return io.send(peer, Watch::Subscribed { after: frontier, replayed: false }.into());
         };
         let frontier = recent.frontier();
         self.watchers.add(peer, frontier.max(after));
@@ -79,7 +79,7 @@ impl Relay {
         // Rule 11: the executor's entries become valid past `after` only with the gap replayed.
         let changes =
             changes(gap, &self.watchers, |tag| rules::holds(11) && self.watchers.watches(peer, tag));
-        io.send(peer, Watch::Subscribed { after }.into());
+        io.send(peer, Watch::Subscribed { after, replayed: true }.into());
         io.send(peer, Watch::Changes { frontier, changes }.into());
     }
 
@@ -93,9 +93,7 @@ impl Relay {
         let sharing = self.watchers.peers().len() >= WORTH_SHARING;
         let (mut slots, mut room) = (Vec::with_capacity(wants.len()), Room::WHOLE);
         for want in wants.iter() {
-            let known = if room.is_overfull() { None } else { self.shared.share(&want.key, snapshot) };
-            let known =
-                known.filter(|fill| fill.value.answers(&want.selector)).inspect(|fill| room.take(fill));
+            let known = room.share(want, snapshot, &self.shared);
             self.wants_asked += 1;
             self.wants_shared += u64::from(known.is_some());
             if sharing {
@@ -131,6 +129,7 @@ impl Relay {
     /// Passes on what the ledgers have closed. Returns when executors must next hear something.
     fn follow(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
+        self.watchers.unwatched.clear();
         if self.source.follower.trimmed() {
             self.start_over(io);
         } else if self.source.rest_unless(self.watchers.peers().len() > 0, now) {
@@ -173,6 +172,9 @@ impl Machine for Relay {
             Message::Watch(Watch::Read { id, snapshot, wants }) => self.read(from, id, snapshot, wants, io),
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
             Message::Watch(Watch::Subscribe { after, tags }) => self.subscribe(from, after, tags, io),
+            Message::Watch(Watch::Probe) => {
+                io.send(from, Watch::Reached(self.source.frontier.unwrap_or_default()).into())
+            }
             Message::Read(Read::Got { id, results }) => {
                 if let Some(map) = self.uplink.map() {
                     self.reads.got(id, results, Site { map, node: self.uplink.node() }, io);

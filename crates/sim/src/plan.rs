@@ -19,6 +19,8 @@ pub struct Plan {
     pub shared_computers: bool,
     /// Whether relays are nodes of their own, and so can fall far behind while stores keep up.
     pub separate_relays: bool,
+    /// Whether executors read through a hub beside their agent.
+    pub hubs: bool,
     pub gateways: usize,
     pub ledgers: usize,
     pub settings: Settings,
@@ -90,6 +92,7 @@ impl Plan {
             slow_motion,
             trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
+            hubs: random.one_in(2),
         }
     }
 }

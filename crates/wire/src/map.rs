@@ -79,6 +79,8 @@ pub enum Role {
     Controller,
     /// Starts and stops the executors of its machine.
     Agent,
+    /// Stands between the executors of its machine and a relay.
+    Hub,
 }
 
 /// A process. Each of its roles is a machine with a thread and a port of its own.

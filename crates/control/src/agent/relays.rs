@@ -12,9 +12,15 @@ const OF_EACH: usize = 3;
 /// But one relay is one thread, which has to keep up with its executors' misses.
 const SHARING_A_RELAY: usize = 3;
 
-/// Best first. Slots spread evenly over their zone's relays, and a relay that comes or goes changes
-/// the first choice of only the slots that it takes or had (rendezvous hashing).
+/// Best first, beginning with the machine's hub if it has one.
 pub fn for_slot(map: &Map, agent: NodeId, slot: u32) -> Vec<(NodeId, Address)> {
+    let hub = map.address(agent, Role::Hub).map(|address| (agent, address));
+    hub.into_iter().chain(relays(map, agent, slot)).collect()
+}
+
+/// Slots spread evenly over their zone's relays, and a relay that comes or goes changes the first
+/// choice of only the slots that it takes or had (rendezvous hashing).
+fn relays(map: &Map, agent: NodeId, slot: u32) -> Vec<(NodeId, Address)> {
     let zone = |node| map.nodes.get(&node).map(|node| &node.zone);
     let mut relays: Vec<(NodeId, Address)> = map.with_role(Role::Relay).collect();
     if relays.iter().all(|(_, address)| address.ip().is_loopback()) {

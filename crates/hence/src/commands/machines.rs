@@ -13,6 +13,9 @@ use wire::map::{Node, Role};
 use crate::cluster::{self, Cluster, Credentials, Description, Tuning};
 use crate::terminal::print;
 
+/// How far above a node's `--port` its metrics and console are.
+const WATCH_PORT: u16 = 7;
+
 /// Makes the folder for a cluster on many machines, with its credentials. Copy it to each of them
 #[derive(clap::Args)]
 pub struct Init {
@@ -120,7 +123,7 @@ pub struct Join {
     data: PathBuf,
     #[arg(long, value_delimiter = ',', required = true)]
     roles: Vec<Duty>,
-    /// For HTTP. Its roles and metrics take the next seven ports, and its executors those from 100 further up
+    /// For HTTP. Its roles and metrics take the next eight ports, and its executors those from 100 further up
     #[arg(long, default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..=65_000))]
     port: u16,
     /// What `hence status` calls it. A node that joins under a name replaces the last [default: HOST:PORT]
@@ -155,6 +158,8 @@ enum Duty {
     /// Runs executors, as many as the controllers ask for
     #[value(alias = "agent")]
     Executor,
+    /// Gathers the reads of this machine's executors, and caches for them. For a machine that runs many
+    Hub,
     Relay,
     Ledger,
     Store,
@@ -168,6 +173,7 @@ impl Duty {
         match self {
             Duty::Gateway => &[Role::Gateway],
             Duty::Executor => &[Role::Agent],
+            Duty::Hub => &[Role::Hub],
             Duty::Relay => &[Role::Relay],
             Duty::Ledger => &[Role::Ledger],
             Duty::Store => &[Role::Store],
@@ -189,8 +195,9 @@ impl Join {
         );
         let (Join { address: host, port, .. }, ip) = (&self, resolve(&self.address)?);
         let roles: BTreeSet<Role> = self.roles.iter().flat_map(Duty::roles).copied().collect();
+        let offset = |role| if role == Role::Hub { WATCH_PORT + 1 } else { 1 + role as u16 };
         let roles: BTreeMap<_, _> =
-            roles.into_iter().map(|role| (role, Address::new(ip, port + 1 + role as u16))).collect();
+            roles.into_iter().map(|role| (role, Address::new(ip, port + offset(role)))).collect();
 
         let http = roles
             .contains_key(&Role::Gateway)
@@ -217,7 +224,7 @@ impl Join {
                 node,
                 listen_everywhere: self.listen_everywhere,
                 pace: self.pace_us.map(std::time::Duration::from_micros),
-                watch: Address::new(ip, port + 7),
+                watch: Address::new(ip, port + WATCH_PORT),
                 http,
                 executors,
             },

@@ -51,6 +51,7 @@ pub fn role_name(role: Role) -> &'static str {
         Role::Store => "store",
         Role::Controller => "controller",
         Role::Agent => "agent",
+        Role::Hub => "hub",
     }
 }
 
@@ -63,7 +64,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     prepare_process(16_384);
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
-    if config.node.roles.keys().all(|role| matches!(role, Role::Agent | Role::Controller)) {
+    if config.node.roles.contains_key(&Role::Agent) && !config.node.roles.contains_key(&Role::Store) {
         // For its executors, whose allocator takes a huge page before they can say no.
         allow_huge_pages(false);
     }
@@ -100,7 +101,8 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
 
     let (ended, first_to_end) = mpsc::channel();
     for (role, mut driver) in drivers {
-        driver.pace(config.pace.unwrap_or(if role == Role::Gateway { PACE } else { Duration::ZERO }));
+        let is_on_reads_path = matches!(role, Role::Gateway | Role::Hub | Role::Relay | Role::Store);
+        driver.pace(config.pace.unwrap_or(if is_on_reads_path { PACE } else { Duration::ZERO }));
         let identity = identity.clone();
         let dir = Path::new(&config.node.dir).join(role_name(role));
         let run: Run = match role {
@@ -108,6 +110,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
                 gateway(driver, identity, http.take().expect("a gateway has an address for HTTP"))
             }
             Role::Relay => relay(driver, identity),
+            Role::Hub => hub(driver, identity),
             Role::Ledger => ledger(driver, identity, dir),
             Role::Store => store(driver, identity, dir),
             Role::Controller => controller(driver, identity, cluster.registry()?),
@@ -139,8 +142,11 @@ fn gateway(
 }
 
 fn relay(mut driver: Driver, identity: Identity) -> Run {
-    driver.pace(PACE);
     Box::new(move || Ok(driver.run(&mut relay::Relay::new(identity, crate::random_seed()))?))
+}
+
+fn hub(mut driver: Driver, identity: Identity) -> Run {
+    Box::new(move || Ok(driver.run(&mut relay::Hub::new(identity, crate::random_seed()))?))
 }
 
 fn ledger(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
@@ -152,7 +158,6 @@ fn ledger(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
 
 fn store(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
     let waker = driver.waker();
-    driver.pace(PACE);
     Box::new(move || Ok(driver.run(&mut store::Store::on_disk(identity, dir, move || waker.wake()))?))
 }
 

@@ -168,6 +168,7 @@ impl Cluster {
                 }
                 Role::Store => world.start(host, address, store::Store::simulated(identity, disks().store)),
                 Role::Relay => world.start(host, address, relay::Relay::new(identity, seed)),
+                Role::Hub => world.start(host, address, relay::Hub::new(identity, seed)),
                 Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),
                 Role::Controller => world.start(
                     host,
@@ -302,9 +303,9 @@ impl Node {
     }
 }
 
-/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent.
+/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 hub.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
-    const CONTROL: &[Role] = &[Role::Controller, Role::Agent];
+    let control = &[Role::Controller, Role::Agent, Role::Hub][..2 + usize::from(plan.hubs)];
     let (relays, storage): (_, &[Role]) = if plan.separate_relays {
         (3, &[Role::Ledger, Role::Store])
     } else {
@@ -313,11 +314,11 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
     let first_controller = if plan.shared_computers { 0 } else { 10 * ZONES };
     let groups = [
         ("storage", storage, 0, plan.storage_nodes),
-        ("control", CONTROL, first_controller, plan.controllers),
+        ("control", control, first_controller, plan.controllers),
         ("relay", &[Role::Relay], 15 * ZONES, relays),
         ("gateway", &[Role::Gateway], 20 * ZONES, plan.gateways),
         ("storage", storage, plan.storage_nodes, 2),
-        ("control", CONTROL, 30 * ZONES + 1, 1),
+        ("control", control, 30 * ZONES + 1, 1),
     ];
     let mut nodes = Vec::new();
     for (kind, roles, first, count) in groups {

@@ -17,10 +17,11 @@ pub enum Watch {
         after: Option<Time>,
         tags: Vec<Tag>,
     },
-    /// `Changes` follow, from `after`. If that is not the time asked for, the relay could not
-    /// replay the gap and watches none of the tags.
+    /// `Changes` follow, from `after`. Unless the gap is `replayed`, none of the tags is watched.
+    /// A hub says this again whenever it has had a gap itself.
     Subscribed {
         after: Time,
+        replayed: bool,
     },
     /// The relay has no frontier yet.
     NotReady,
@@ -33,6 +34,9 @@ pub enum Watch {
         changes: Vec<Arc<Change>>,
     },
     Forget(Vec<Tag>),
+    /// Asks a relay for its frontier, to learn if it is worth going back to.
+    Probe,
+    Reached(Time),
 
     Read {
         id: u64,

@@ -3,16 +3,18 @@
 //! While no relay feeds it, the cache's frontier stands still, and so its entries stay true. The
 //! next relay either replays what was missed or says that it cannot, and only then is the cache
 //! emptied. An executor with nothing to do unsubscribes, and costs nothing at all.
+//!
+//! The first choice of relay is *home*. Those who have left it go back once it keeps up again, or
+//! every failure would leave the load a little more uneven.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Cache, Limits};
+use cache::{Cache, Memo};
 use causal::Time;
+use lattice::{Change, Tag};
 use wire::message::watch::{Directory, Watch};
 use wire::{Address, Io, Moment, Peer, Settings};
-
-use crate::host::Decoded;
 
 const RETRY: Duration = Duration::from_millis(10);
 /// A relay has a large cache's tags to take in before it answers.
@@ -36,9 +38,20 @@ enum State {
     On,
 }
 
+/// What the relay has said. The cache has had it already.
+pub enum Fed {
+    Changes(Vec<Arc<Change>>),
+    Directory(Arc<Directory>),
+    /// The cache has been emptied, and no key that was watched before still is.
+    Gap,
+}
+
 pub struct Subscription {
     /// The first is the one in use.
     relays: Vec<Address>,
+    home: Option<Address>,
+    /// When home was last left or asked how it is, and whether it has said that it keeps up.
+    probed: (Moment, bool),
     state: State,
     directory: Option<Arc<Directory>>,
     /// Whether the cache has a frontier.
@@ -58,6 +71,8 @@ pub struct Subscription {
 impl Subscription {
     pub fn new(relays: Vec<Address>) -> Subscription {
         Subscription {
+            home: relays.first().copied(),
+            probed: (Moment(0), false),
             relays,
             state: State::Off(Moment(0)),
             directory: None,
@@ -72,13 +87,35 @@ impl Subscription {
         }
     }
 
+    /// Takes a new order of relays, best first. The one in use is left only for home.
+    pub fn prefer(&mut self, relays: Vec<Address>) {
+        self.home = relays.first().copied();
+        self.relays.truncate(1);
+        let current = self.relays.first().copied();
+        self.relays.extend(relays.into_iter().filter(|&relay| Some(relay) != current));
+    }
+
     /// `None` until the cache has a frontier.
-    pub fn directory(&self) -> Option<&Directory> {
-        self.directory.as_deref().filter(|_| self.fed)
+    pub fn directory(&self) -> Option<&Arc<Directory>> {
+        self.directory.as_ref().filter(|_| self.fed)
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Hubs are not in the directory: each is known only on its own machine.
+    pub(crate) fn is_with_hub(&self) -> bool {
+        let is_listed = |directory: &Arc<Directory>| directory.relays.contains(&self.relays[0]);
+        self.is_home() && !self.directory.as_ref().is_none_or(is_listed)
+    }
+
+    fn is_home(&self) -> bool {
+        self.relays.first() == self.home.as_ref()
     }
 
     /// The relay to send a read to the `attempt`th time.
-    pub fn relay(&self, attempt: usize) -> Option<Peer> {
+    pub(crate) fn relay(&self, attempt: usize) -> Option<Peer> {
         self.relays.get(attempt % self.relays.len().max(1)).copied().map(Peer::At)
     }
 
@@ -91,47 +128,67 @@ impl Subscription {
     pub fn worth_waiting(&mut self, since: Moment, now: Moment) -> bool {
         let patient = self.lagging_since.is_none() && now.since(since) < self.settings.tick * 2;
         if !patient {
-            self.lagging_since.get_or_insert(now);
+            self.note_lag(now);
         }
         patient
     }
 
-    pub fn receive(&mut self, from: Peer, message: Watch, cache: &mut Cache<Decoded>, io: &mut dyn Io) {
-        if Some(from) != self.relay(0) || matches!(self.state, State::Off(_)) {
-            return;
+    /// Someone needs a snapshot that others have had for a while, and this cache has not.
+    pub fn note_lag(&mut self, now: Moment) {
+        self.lagging_since.get_or_insert(now);
+    }
+
+    pub fn receive<M: Memo>(
+        &mut self,
+        from: Peer,
+        message: Watch,
+        cache: &mut Cache<M>,
+        now: Moment,
+    ) -> Option<Fed> {
+        if let Watch::Reached(frontier) = message {
+            let keeps_up = frontier + self.settings.tick * 2 >= cache.frontier();
+            self.probed.1 = keeps_up && Some(from) == self.home.map(Peer::At);
+            return None;
         }
-        self.heard = io.now();
-        match message {
-            Watch::Changes { frontier, changes } => cache.advance(frontier, &changes),
-            Watch::Subscribed { after } => {
-                if !self.fed || after != cache.frontier() {
-                    cache.reset(after);
-                }
-                (self.state, self.fed, self.lagging_since) = (State::On, true, None);
+        if !self.feeds_from(from) {
+            return None;
+        }
+        self.heard = now;
+        let fed = match message {
+            Watch::Changes { frontier, changes } => {
+                cache.advance(frontier, &changes);
+                Some(Fed::Changes(changes))
             }
-            Watch::Directory(directory) => self.learn(directory, cache),
-            Watch::NotReady => self.move_on(self.heard + RETRY),
-            _ => {}
-        }
+            Watch::Subscribed { after, replayed } => {
+                (self.state, self.fed, self.lagging_since) = (State::On, true, None);
+                (!replayed).then(|| cache.reset(after)).map(|()| Fed::Gap)
+            }
+            Watch::Directory(directory) => {
+                self.learn(directory.clone());
+                Some(Fed::Directory(directory))
+            }
+            Watch::NotReady => {
+                self.move_on(now + RETRY);
+                None
+            }
+            _ => None,
+        };
         if cache.frontier() != self.advanced.0 {
-            (self.advanced, self.lagging_since) = ((cache.frontier(), self.heard), None);
-            if self.heard.since(self.gave_up) > SETTLED {
+            (self.advanced, self.lagging_since) = ((cache.frontier(), now), None);
+            if now.since(self.gave_up) > SETTLED {
                 self.patience = 1;
             }
         }
+        fed
     }
 
-    fn learn(&mut self, directory: Arc<Directory>, cache: &mut Cache<Decoded>) {
-        let current = self.relays[0];
-        self.relays.retain(|relay| *relay == current || directory.relays.contains(relay));
+    fn learn(&mut self, directory: Arc<Directory>) {
+        let (current, home) = (self.relays[0], self.home);
+        self.relays
+            .retain(|&relay| relay == current || Some(relay) == home || directory.relays.contains(&relay));
         let new: Vec<_> = directory.relays.iter().filter(|relay| !self.relays.contains(relay)).collect();
         self.relays.extend(new);
         self.settings = directory.settings.clone();
-        cache.limits = Limits {
-            bytes: self.settings.cache_bytes as usize,
-            unread_changes: self.settings.push_limit,
-            probation: false,
-        };
         self.directory = Some(directory);
     }
 
@@ -147,11 +204,35 @@ impl Subscription {
 
     fn move_on(&mut self, when: Moment) {
         self.relays.rotate_left(1);
-        self.state = State::Off(when);
+        (self.state, self.probed) = (State::Off(when), (when, false));
     }
 
-    /// Returns a relay whose connection it has closed.
-    pub fn poll(&mut self, busy: bool, cache: &mut Cache<Decoded>, io: &mut dyn Io) -> Option<Peer> {
+    /// Returns whether it is to leave the relay in use for home.
+    fn look_home(&mut self, io: &mut dyn Io) -> bool {
+        let Some(home) = self.home.filter(|_| self.state == State::On && !self.is_home()) else {
+            return false;
+        };
+        let (now, (asked, keeps_up)) = (io.now(), self.probed);
+        if keeps_up {
+            self.relays.retain(|&relay| relay != home);
+            self.relays.insert(0, home);
+            (self.state, self.probed) = (State::Off(now), (now, false));
+        } else if now.since(asked) >= self.longest_wait() * self.patience {
+            self.probed.0 = now;
+            io.send(Peer::At(home), Watch::Probe.into());
+        }
+        keeps_up
+    }
+
+    /// `also_watched` gives the tags that are needed besides the cache's. Returns a relay whose
+    /// connection it has closed.
+    pub fn poll<M: Memo>(
+        &mut self,
+        busy: bool,
+        cache: &mut Cache<M>,
+        also_watched: impl FnOnce() -> Vec<Tag>,
+        io: &mut dyn Io,
+    ) -> Option<Peer> {
         let (now, relay) = (io.now(), self.relay(0)?);
         if busy {
             self.last_busy = now;
@@ -160,10 +241,13 @@ impl Subscription {
         if self.fed && now.since(self.last_busy) > linger {
             cache.reset(Time::ZERO);
             (self.state, self.fed) = (State::Off(now), false);
+        } else if self.look_home(io) {
+            // The connection is closed below, and the next turn subscribes.
         } else if now < self.deadline() && !(busy && matches!(self.state, State::Off(when) if when <= now)) {
             return None;
         } else if let State::Off(_) = self.state {
-            let (after, tags) = (self.fed.then(|| cache.frontier()), cache.tags().collect());
+            let (after, mut tags) = (self.fed.then(|| cache.frontier()), also_watched());
+            tags.extend(cache.tags());
             io.send(relay, Watch::Subscribe { after, tags }.into());
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
             return None;
@@ -183,7 +267,9 @@ impl Subscription {
             State::Subscribing => self.heard + self.patiently(SUBSCRIBING.max(self.longest_silence())),
             State::On => {
                 let silent = self.heard + self.patiently(self.longest_silence());
-                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + self.patiently(LAGGING)))
+                // A hub that lags will leave its own relay, given the time.
+                let lag = self.patiently(LAGGING * if self.is_with_hub() { 2 } else { 1 });
+                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + lag))
             }
         }
     }
@@ -202,21 +288,19 @@ impl Subscription {
     }
 
     /// Whether `peer` is the relay in use, and there is no sign that it has stopped.
-    pub fn is_alive(&self, peer: Peer, now: Moment) -> bool {
+    pub(crate) fn is_alive(&self, peer: Peer, now: Moment) -> bool {
         self.feeds_from(peer) && now.since(self.heard) < self.patiently(self.settings.tick * 3)
     }
 
-    /// Tells the relay which keys the cache has dropped. This must not be put off past a later read
-    /// of one of them.
-    pub fn forget(&self, cache: &mut Cache<Decoded>, io: &mut dyn Io) {
-        let tags = cache.take_dropped();
+    /// Tells the relay of keys that are not needed at this moment. A later read watches them again.
+    pub fn forget(&self, tags: Vec<Tag>, io: &mut dyn Io) {
         if let Some(relay) = self.relay(0).filter(|_| !tags.is_empty()) {
             io.send(relay, Watch::Forget(tags).into());
         }
     }
 
     /// Whether a read sent to `peer` now subscribes to its keys.
-    pub fn feeds_from(&self, peer: Peer) -> bool {
+    pub(crate) fn feeds_from(&self, peer: Peer) -> bool {
         !matches!(self.state, State::Off(_)) && Some(peer) == self.relay(0)
     }
 }

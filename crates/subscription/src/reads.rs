@@ -1,0 +1,195 @@
+//! Gets each read answered by some relay, and puts the answer in the cache if that is safe.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cache::{Cache, Memo};
+use causal::Time;
+use wire::message::read::{Fill, Unable, Want};
+use wire::message::watch::Watch;
+use wire::{Io, Moment, Peer, Table};
+
+use crate::Subscription;
+
+/// The relay hedges between stores itself. This is for when the relay is the slow one.
+const SOONEST_HEDGE: Duration = Duration::from_millis(25);
+/// A relay that still ticks gets this long.
+const LATEST_HEDGE: Duration = Duration::from_secs(1);
+const SOON: Duration = Duration::from_millis(5);
+const GIVE_UP: Duration = Duration::from_secs(3);
+
+struct Read<T> {
+    purpose: T,
+    snapshot: Time,
+    wants: Arc<[Want]>,
+    /// The relay whose answer may go in the cache, which then expects it.
+    watched_by: Option<Peer>,
+    last_sent_to: Option<Peer>,
+    /// It has been neither refused nor lost there.
+    under_way: bool,
+    attempts: u32,
+    begun: Moment,
+    again: Moment,
+}
+
+/// How a read ended.
+pub struct Answer<T> {
+    pub purpose: T,
+    pub wants: Arc<[Want]>,
+    /// One for each want, or a reason that trying again would not change.
+    pub fills: Result<Vec<Fill>, Unable>,
+    /// Every change to the wanted keys after this time is being sent.
+    pub watched_after: Option<Time>,
+}
+
+/// The reads under way, each with what its owner wants it for.
+pub struct Reads<T> {
+    reads: Table<u64, Read<T>>,
+    /// A moving average.
+    round_trip: Duration,
+}
+
+impl<T> Default for Reads<T> {
+    fn default() -> Self {
+        Reads { reads: Table::default(), round_trip: Duration::ZERO }
+    }
+}
+
+impl<T> Read<T> {
+    /// Each attempt goes to the next relay.
+    fn send(&mut self, id: u64, usual: Duration, subscription: &Subscription, io: &mut dyn Io) {
+        let Some(relay) = subscription.relay(self.attempts as usize) else { return };
+        io.send(relay, Watch::Read { id, snapshot: self.snapshot, wants: self.wants.clone() }.into());
+        let patience = SOONEST_HEDGE.max(usual * 8) * (1 << self.attempts.min(4));
+        (self.last_sent_to, self.under_way) = (Some(relay), true);
+        self.again = io.now() + patience.min(subscription.longest_wait());
+        self.attempts += 1;
+    }
+
+    /// A relay that still ticks is busy, not stuck. So are the others, most likely. And a hub tries
+    /// other relays itself.
+    fn is_queued(&self, subscription: &Subscription, now: Moment) -> bool {
+        let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait());
+        self.under_way
+            && self.last_sent_to.is_some_and(|relay| subscription.is_alive(relay, now))
+            && (is_recent || subscription.is_with_hub())
+    }
+
+    fn unwatch<M: Memo>(&mut self, cache: &mut Cache<M>) {
+        if self.watched_by.take().is_some() {
+            self.wants.iter().for_each(|want| cache.fill(&want.key, None));
+        }
+    }
+}
+
+impl<T> Reads<T> {
+    pub fn len(&self) -> usize {
+        self.reads.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub fn purposes(&mut self) -> impl Iterator<Item = &mut T> {
+        self.reads.values_mut().map(|read| &mut read.purpose)
+    }
+
+    /// `id` must never be used again.
+    pub fn begin<M: Memo>(
+        &mut self,
+        (id, purpose): (u64, T),
+        (snapshot, wants): (Time, Arc<[Want]>),
+        subscription: &Subscription,
+        cache: &mut Cache<M>,
+        io: &mut dyn Io,
+    ) {
+        let watched_by = subscription.relay(0).filter(|&relay| subscription.feeds_from(relay));
+        if watched_by.is_some() {
+            wants.iter().for_each(|want| cache.expect(&want.key));
+        }
+        let (begun, last_sent_to, under_way) = (io.now(), None, false);
+        let mut read = Read {
+            purpose,
+            snapshot,
+            wants,
+            watched_by,
+            last_sent_to,
+            under_way,
+            attempts: 0,
+            begun,
+            again: begun,
+        };
+        read.send(id, self.round_trip, subscription, io);
+        self.reads.insert(id, read);
+    }
+
+    /// The connection to `peer` has ended, and with it whatever that relay watched.
+    pub fn lost<M: Memo>(&mut self, peer: Peer, cache: &mut Cache<M>, now: Moment) {
+        for read in self.reads.values_mut() {
+            if read.watched_by == Some(peer) {
+                read.unwatch(cache);
+            }
+            if read.last_sent_to == Some(peer) {
+                (read.under_way, read.again) = (false, read.again.min(now));
+            }
+        }
+    }
+
+    /// Sends overdue reads again. Returns those that it has given up, or that are no longer `awaited`.
+    pub fn patrol<M: Memo>(
+        &mut self,
+        awaited: impl Fn(u64, &T) -> bool,
+        subscription: &Subscription,
+        cache: &mut Cache<M>,
+        io: &mut dyn Io,
+    ) -> Vec<(u64, T)> {
+        let (now, usual) = (io.now(), self.round_trip);
+        let over = self.reads.extract_if(|&id, read| {
+            if now < read.again {
+                return false;
+            }
+            let is_over = !awaited(id, &read.purpose) || now.since(read.begun) >= GIVE_UP;
+            if is_over {
+                read.unwatch(cache);
+            } else if !read.is_queued(subscription, now) {
+                read.send(id, usual, subscription, io);
+            }
+            is_over
+        });
+        over.map(|(id, read)| (id, read.purpose)).collect()
+    }
+
+    /// Takes a [`Watch::Filled`]. `None` if the read goes on, or had ended already.
+    pub fn filled<M: Memo>(
+        &mut self,
+        (from, id, watched_after): (Peer, u64, Option<Time>),
+        results: Vec<Result<Fill, Unable>>,
+        subscription: &Subscription,
+        cache: &mut Cache<M>,
+        now: Moment,
+    ) -> Option<Answer<T>> {
+        let read = self.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())?;
+        let has = |why: &Unable| results.iter().any(|result| result.as_ref().err() == Some(why));
+        let hopeless = [Unable::TooLarge, Unable::Expired].into_iter().find(has);
+        if hopeless.is_none() && results.iter().any(Result::is_err) {
+            (read.under_way, read.again) = (false, read.again.min(now + SOON * read.attempts));
+            return None;
+        }
+
+        let mut read = self.reads.remove(&id)?;
+        let watched_after =
+            watched_after.filter(|_| read.watched_by == Some(from) && subscription.feeds_from(from));
+        let fills = hopeless.map_or_else(|| results.into_iter().collect::<Result<Vec<_>, _>>(), Err);
+        match (&fills, watched_after) {
+            (Ok(fills), Some(after)) => {
+                for (want, fill) in read.wants.iter().zip(fills) {
+                    cache.fill(&want.key, Some((fill.clone(), after)));
+                }
+            }
+            _ => read.unwatch(cache),
+        }
+        self.round_trip = (self.round_trip * 31 + now.since(read.begun).min(SOONEST_HEDGE * 4)) / 32;
+        Some(Answer { purpose: read.purpose, wants: read.wants, fills, watched_after })
+    }
+}
