@@ -15,6 +15,7 @@ Begin with the first two.
 | [ledger-recovery](ledger-recovery.md) | How a ledger changes its members |
 | [moves-without-a-seal](moves-without-a-seal.md) | Moving a ledger while the registry is down |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
+| [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [three-of-three](three-of-three.md) | Why not three of four |
 | [store-engine](store-engine.md) | Choosing the engine |
 | [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |

@@ -60,6 +60,6 @@ traces that we read, an executor stayed with a slow relay, or a call with a slow
 may live. Every such wait is now at most an eighth of the request limit. With the default limit that changes little,
 so an executor that has lately given up on two relays can still spend 3.75 s on each dead one.
 
-One of those seeds, 1083571, showed something else, which is not fixed. A slow leader goes on closing time for the
-controllers while its records queue for the stores. Floors then rise above what any store has, and reads fail where
-they could have been stale. A leader should hold back new writes, and the controllers' frontier, when its streams fall behind.
+One of those seeds, 1083571, showed something else. A slow leader went on closing time for the
+controllers while its records queued for the stores. Floors then rose above what any store had, and reads failed where
+they could have been stale. [Publishing in passes](publishing-in-passes.md) fixed that.

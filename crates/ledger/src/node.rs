@@ -156,9 +156,7 @@ impl LedgerNode {
             Publish::Follow { ledger, stream, after, spans } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 let taken = self.with_seat(ledger, io, |seat, _| {
-                    Ok(seat
-                        .leader()
-                        .map(|it| it.publisher.follow(from, stream, after.unwrap_or(it.closed), spans)))
+                    Ok(seat.leader().map(|it| it.publisher.follow(from, stream, after, spans)))
                 });
                 if taken.flatten().is_none() {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());

@@ -9,6 +9,7 @@ mod balancer;
 mod judge;
 mod plan;
 mod publisher;
+mod reading;
 mod round;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -125,7 +126,7 @@ impl Leader {
             reserved: epoch.start,
             closed: epoch.start,
             health: epoch.members.iter().map(|member| (member.node, Health::default())).collect(),
-            publisher: Publisher::default(),
+            publisher: Publisher::starting_at(epoch.start),
             balancer: Balancer::new(cx),
         }
     }
@@ -229,6 +230,7 @@ impl Leader {
     fn next_commit(&self, cx: &Context) -> Moment {
         match self.queue.len() {
             0 => self.next_renewal(cx),
+            _ if self.publisher.is_behind() => self.next_renewal(cx),
             1..ENOUGH if self.lone_batches < LONE_BATCHES && self.queued_bytes < cx.tuning.batch_bytes => {
                 cx.clock.when(self.next_paced)
             }

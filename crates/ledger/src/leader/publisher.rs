@@ -1,30 +1,44 @@
 //! The leader's end of each follower's stream.
 //!
 //! A stream is only a position in the log. A follower that is slow or far behind costs no memory
-//! here: it is served from disk as it makes room in its window. Streams queue for their turns, and
-//! only so much is done between commits, however many followers want however much.
+//! here: it is served from disk as it makes room in its window.
+//!
+//! Records go out in **passes**: a stretch of the log is read once, and sent to every stream that
+//! stands anywhere in it. Each turn has one pass for the foremost streams, and then a ration for the
+//! stragglers, so only so much is done between commits.
+//!
+//! A stream with no spans carries only the closed time, and floors are made of that. If it ran ahead
+//! of the records, requests would ask for snapshots that no store has, and fail where they could have
+//! been stale. So it is held to what most other streams have been sent, and so are new commits. A
+//! follower that is itself the obstacle counts as served: it must stop neither barriers nor writes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use causal::Time;
-use lattice::{Place, Record, Span};
+use lattice::Span;
 use wire::message::publish::{Publish, WINDOW_BYTES};
-use wire::message::replicate::{Entry, Stretch};
+use wire::message::replicate::Stretch;
 use wire::{Moment, Peer};
 
+use super::reading::{Reading, Share};
 use crate::context::Context;
 use crate::replica::Replica;
+
+/// In batches a turn. It is more than a turn can commit, so stragglers gain on the log.
+const STRAGGLERS_RATION: usize = 2;
 
 #[derive(Default)]
 pub struct Publisher {
     streams: BTreeMap<Peer, Stream>,
-    /// The streams that are owed a message, each once.
-    queue: VecDeque<Peer>,
-    /// Kept while any stream waits, or a large one would be read and decoded again for each of them.
-    reading: Reading,
+    /// Whether any stream may be owed a message.
+    owing: bool,
+    /// Stragglers take turns, and this one had the last.
+    last_straggler: Option<Peer>,
     closed: Time,
+    /// Most streams that could be sent the records up to here have been.
+    published: Time,
     /// When to tell followers that this leader is alive, should closing have stalled.
     next_reassurance: Moment,
 }
@@ -34,25 +48,23 @@ struct Stream {
     id: u64,
     spans: Vec<Span>,
     sent: Time,
-    queued: bool,
+    /// It is due a message, and waits for nothing but this leader.
+    owed: bool,
     /// Each message that the follower has not taken yet: its `through` and its weight.
     untaken: VecDeque<(Time, usize)>,
     untaken_bytes: usize,
 }
 
-/// What was last read from the log. Most streams are at the same place, and share it.
-#[derive(Default)]
-struct Reading {
-    stretch: Stretch,
-    entries: Vec<Arc<Entry>>,
-    bytes: usize,
-}
-
 impl Publisher {
-    pub fn follow(&mut self, peer: Peer, id: u64, after: Time, spans: Vec<Span>) {
-        let stream = self.streams.entry(peer).or_default();
-        *stream = Stream { id, spans, sent: after, queued: stream.queued, ..Stream::default() };
-        stream.enqueue(peer, &mut self.queue);
+    pub fn starting_at(closed: Time) -> Publisher {
+        Publisher { closed, published: closed, ..Publisher::default() }
+    }
+
+    /// With no `after`, the stream starts from now.
+    pub fn follow(&mut self, peer: Peer, id: u64, after: Option<Time>, spans: Vec<Span>) {
+        let sent = after.unwrap_or(self.published);
+        self.streams.insert(peer, Stream { id, spans, sent, owed: true, ..Stream::default() });
+        self.owing = true;
     }
 
     pub fn taken(&mut self, peer: Peer, id: u64, through: Time) {
@@ -60,8 +72,8 @@ impl Publisher {
         while let Some((_, bytes)) = stream.untaken.pop_front_if(|(sent, _)| *sent <= through) {
             stream.untaken_bytes -= bytes;
         }
-        if stream.sent < self.closed {
-            stream.enqueue(peer, &mut self.queue);
+        if stream.can_take(self.closed) {
+            (stream.owed, self.owing) = (true, true);
         }
     }
 
@@ -73,49 +85,84 @@ impl Publisher {
         self.streams.len()
     }
 
+    /// Whether most followers are waiting for records that have been closed.
+    pub fn is_behind(&self) -> bool {
+        self.published < self.closed
+    }
+
     pub fn poll(&mut self, closed: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<Moment> {
-        let (now, ledger) = (cx.now(), cx.ledger);
+        let now = cx.now();
         if closed > self.closed || now >= self.next_reassurance {
             (self.closed, self.next_reassurance) = (closed, now + 2 * cx.map.settings.tick);
-            self.streams.iter_mut().for_each(|(&peer, stream)| stream.enqueue(peer, &mut self.queue));
-        }
-
-        let (mut reading, mut work) = (std::mem::take(&mut self.reading), 0);
-        while work < cx.tuning.batch_bytes
-            && let Some(peer) = self.queue.pop_front()
-        {
-            let Some(stream) = self.streams.get_mut(&peer) else { continue };
-            stream.queued = false;
-            if cx.io.backlog(peer) > WINDOW_BYTES {
-                continue;
-            }
-            let (after, mut records) = (stream.sent, Vec::new());
-            if stream.spans.is_empty() {
-                stream.sent = after.max(closed);
-            } else if after < closed && stream.untaken_bytes < WINDOW_BYTES {
-                if reading.stretch.is_empty() || reading.stretch.after != after {
-                    reading = Reading::of(Stretch { after, through: closed }, replica, cx)?;
-                }
-                // A gap above the horizon is still being copied, and is worth waiting for.
-                if reading.stretch.is_empty() && after < replica.marks().horizon.trimmed {
-                    cx.io.send(peer, Publish::Trimmed { ledger, stream: stream.id }.into());
-                    self.lost(peer);
-                    continue;
-                }
-                (records, work) = (stream.take(&reading), work + reading.bytes);
-                if after < stream.sent && stream.sent < closed {
-                    stream.enqueue(peer, &mut self.queue);
-                }
-            }
-            let message =
-                Publish::Records { ledger, stream: stream.id, after, through: stream.sent, records };
-            cx.io.send(peer, message.into());
-        }
-        if self.queue.is_empty() {
+            self.streams.values_mut().for_each(|stream| stream.owed = true);
+        } else if !self.owing {
             return Ok(self.next_reassurance);
         }
-        self.reading = reading;
-        Ok(now)
+        for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| stream.owed) {
+            if cx.io.backlog(peer) > WINDOW_BYTES {
+                stream.owed = false;
+            } else if stream.wants_records() && !stream.can_take(closed) {
+                stream.send(peer, stream.sent, Share::default(), cx);
+            }
+        }
+
+        if let Some(foremost) = self.waiting().map(|stream| stream.sent).max() {
+            self.pass(foremost, replica, cx)?;
+        }
+        let mut work = 0;
+        while work < STRAGGLERS_RATION * cx.tuning.batch_bytes
+            && let Some(after) = self.next_straggler()
+        {
+            work += self.pass(after, replica, cx)?;
+        }
+        self.publish_time(cx);
+        self.owing = self.streams.values().any(Stream::is_waiting);
+        Ok(if self.owing { now } else { self.next_reassurance })
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = &Stream> {
+        self.streams.values().filter(|stream| stream.is_waiting())
+    }
+
+    fn next_straggler(&mut self) -> Option<Time> {
+        let later = self.streams.range((self.last_straggler.map_or(Unbounded, Excluded), Unbounded));
+        let (&peer, stream) = later.chain(&self.streams).find(|(_, stream)| stream.is_waiting())?;
+        self.last_straggler = Some(peer);
+        Some(stream.sent)
+    }
+
+    /// Reads on from `after`, and serves whoever can use that. Returns how much it read.
+    fn pass(&mut self, after: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<usize> {
+        let wanted = Stretch { after, through: self.closed };
+        let (entries, through) = replica.log.read(wanted, cx.tuning.batch_bytes, cx.files)?;
+        let stands_here = |stream: &Stream| {
+            stream.is_waiting() && (stream.sent == after || (after..through).contains(&stream.sent))
+        };
+        // A gap above the horizon is still being copied, and is worth waiting for.
+        if through == after && after < replica.marks().horizon.trimmed {
+            for (peer, stream) in self.streams.extract_if(.., |_, stream| stands_here(stream)) {
+                cx.io.send(peer, Publish::Trimmed { ledger: cx.ledger, stream: stream.id }.into());
+            }
+            return Ok(0);
+        }
+        let mut reading = Reading::of(&entries);
+        for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| stands_here(stream)) {
+            stream.send(peer, through, reading.share(stream.sent, &stream.spans), cx);
+            stream.owed = through > after && stream.can_take(self.closed);
+        }
+        Ok(entries.iter().map(|entry| entry.weight()).sum())
+    }
+
+    fn publish_time(&mut self, cx: &mut Context) {
+        let streams = self.streams.values().filter(|stream| stream.wants_records());
+        let mut reached: Vec<Time> = streams.map(|it| if it.owed { it.sent } else { self.closed }).collect();
+        reached.sort_unstable();
+        self.published = self.published.max(reached.get(reached.len() / 2).copied().unwrap_or(self.closed));
+        for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| !stream.wants_records()) {
+            if stream.owed || (stream.sent < self.published && cx.io.backlog(peer) <= WINDOW_BYTES) {
+                stream.send(peer, stream.sent.max(self.published), Share::default(), cx);
+            }
+        }
     }
 
     pub fn resign(self, cx: &mut Context) {
@@ -125,45 +172,27 @@ impl Publisher {
     }
 }
 
-impl Reading {
-    fn of(wanted: Stretch, replica: &mut Replica, cx: &mut Context) -> io::Result<Reading> {
-        let (entries, through) = replica.log.read(wanted, cx.tuning.batch_bytes, cx.files)?;
-        let bytes = entries.iter().map(|entry| entry.weight()).sum();
-        Ok(Reading { stretch: Stretch { through, ..wanted }, entries, bytes })
-    }
-}
-
 impl Stream {
-    fn enqueue(&mut self, peer: Peer, queue: &mut VecDeque<Peer>) {
-        if !std::mem::replace(&mut self.queued, true) {
-            queue.push_back(peer);
-        }
+    fn wants_records(&self) -> bool {
+        !self.spans.is_empty()
     }
 
-    /// Moves past what was read, and returns the parts that the follower wants.
-    fn take(&mut self, reading: &Reading) -> Vec<Arc<Record>> {
-        let records: Vec<_> =
-            reading.entries.iter().filter_map(|entry| self.part_of(&entry.record)).collect();
-        self.sent = reading.stretch.through;
-        let bytes = records.iter().map(|record| record.weight()).sum();
+    fn is_waiting(&self) -> bool {
+        self.owed && self.wants_records()
+    }
+
+    fn can_take(&self, closed: Time) -> bool {
+        self.wants_records() && self.sent < closed && self.untaken_bytes < WINDOW_BYTES
+    }
+
+    fn send(&mut self, peer: Peer, through: Time, Share { records, bytes }: Share, cx: &mut Context) {
         if bytes > 0 {
-            self.untaken.push_back((self.sent, bytes));
+            self.untaken.push_back((through, bytes));
             self.untaken_bytes += bytes;
         }
-        records
-    }
-
-    fn part_of(&self, record: &Arc<Record>) -> Option<Arc<Record>> {
-        let wanted = |id: &str| {
-            let place = Place::of(id);
-            let index = self.spans.partition_point(|span| span.last < place);
-            self.spans.get(index).is_some_and(|span| span.contains(place))
-        };
-        // Most records touch one id, and are wanted whole or not at all: those need no copy.
-        if self.spans == [Span::ALL] || record.writes.iter().flat_map(|write| &write.ids).all(|id| wanted(id))
-        {
-            return (!record.writes.is_empty()).then(|| record.clone());
-        }
-        record.filtered(|_, id| wanted(id)).map(Arc::new)
+        let message =
+            Publish::Records { ledger: cx.ledger, stream: self.id, after: self.sent, through, records };
+        cx.io.send(peer, message.into());
+        (self.sent, self.owed) = (through, false);
     }
 }

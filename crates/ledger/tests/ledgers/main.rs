@@ -8,3 +8,4 @@ mod rules;
 mod script;
 mod seeded;
 mod service;
+mod streams;

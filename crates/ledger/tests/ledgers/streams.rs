@@ -1,0 +1,100 @@
+//! How the closed time that controllers hear keeps step with the records that stores are sent.
+
+use causal::Time;
+use hence_ledger::Tuning;
+use lattice::{Op, Span};
+use wire::message::publish::{Publish, WINDOW_BYTES};
+use wire::{Address, Message, Peer};
+
+use crate::cluster::{millis, seconds};
+use crate::script::{Script, stamp_of};
+
+/// A follower that never says that it has taken anything.
+struct Listener {
+    address: Address,
+    closed: Time,
+    records: usize,
+}
+
+impl Listener {
+    fn new(script: &mut Script, name: &str, spans: &[Span]) -> Listener {
+        let (address, leader) = (script.world.add_probe(name), script.address(script.members()[0]));
+        let follow = Publish::Follow { ledger: 0, stream: 0, after: Some(Time::ZERO), spans: spans.to_vec() };
+        script.world.send(address, Peer::At(leader), follow);
+        Listener { address, closed: Time::ZERO, records: 0 }
+    }
+
+    fn listen(&mut self, script: &mut Script) -> Time {
+        for (_, message) in script.world.received(self.address) {
+            if let Message::Publish(Publish::Records { through, records, .. }) = message {
+                (self.closed, self.records) = (through, self.records + records.len());
+            }
+        }
+        self.closed
+    }
+}
+
+fn stores(script: &mut Script, count: usize) -> Vec<Listener> {
+    (0..count).map(|index| Listener::new(script, &format!("store{index}"), &[Span::ALL])).collect()
+}
+
+/// Fails if the controller ever hears of a time that some store has not been sent 20 ms later.
+fn keep_step(script: &mut Script, controller: &mut Listener, stores: &mut [Listener], records: usize) {
+    for _ in 0..1000 {
+        let floor = controller.listen(script);
+        script.wait(millis(20));
+        assert!(stores.iter_mut().all(|store| store.listen(script) >= floor), "floors have passed a store");
+    }
+    assert!(stores.iter().all(|store| store.records == records));
+    assert!(controller.listen(script) > script.wall() - seconds(1));
+}
+
+fn slow_down_the_leader(script: &mut Script) {
+    let leader = script.address(script.members()[0]);
+    script.world.set_turn_time(leader, millis(60)..millis(100));
+}
+
+#[test]
+fn a_slow_leader_closes_no_faster_than_it_publishes() {
+    let mut script = Script::new(3, Tuning { batch_bytes: 128, ..Tuning::default() });
+    let (mut controller, mut stores) = (Listener::new(&mut script, "floors", &[]), stores(&mut script, 8));
+    script.wait(millis(100));
+    slow_down_the_leader(&mut script);
+    for key in 0..60 {
+        let (leader, attempt) = (script.members()[0], script.attempt(key));
+        script.submit(leader, attempt);
+    }
+    keep_step(&mut script, &mut controller, &mut stores, 60);
+}
+
+#[test]
+fn floors_wait_while_a_slow_leader_brings_its_stores_up_to_date() {
+    let mut script = Script::new(3, Tuning { batch_bytes: 128, ..Tuning::default() });
+    for key in 0..60 {
+        script.write(key);
+    }
+    let mut controller = Listener::new(&mut script, "floors", &[]);
+    slow_down_the_leader(&mut script);
+    let mut stores = stores(&mut script, 8);
+    script.wait(millis(300));
+    let held = controller.listen(&mut script);
+    script.wait(millis(300));
+    assert!(stores.iter_mut().all(|store| store.listen(&mut script) < held));
+    assert_eq!(controller.listen(&mut script), held);
+    script.wait(seconds(3));
+    keep_step(&mut script, &mut controller, &mut stores, 60);
+}
+
+#[test]
+fn stores_that_take_nothing_hold_back_neither_floors_nor_writes() {
+    let mut script = Script::new(3, Tuning::default());
+    let (mut controller, mut stores) = (Listener::new(&mut script, "floors", &[]), stores(&mut script, 2));
+    for key in 0..12 {
+        let mut attempt = script.attempt(key);
+        attempt.writes[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
+        let stamp = stamp_of(script.ask(attempt));
+        script.wait(millis(30));
+        assert!(controller.listen(&mut script) >= stamp.time());
+    }
+    assert!(stores[0].listen(&mut script) < controller.closed);
+}
