@@ -37,7 +37,7 @@ const ENDS_KEPT: usize = 8;
 /// The epoch that follows `epoch`, if that ends at `end`.
 pub fn successor(epoch: &Epoch, end: Time, members: Vec<Member>, start: Time) -> Epoch {
     let ends = [end].into_iter().chain(epoch.ends.iter().copied()).take(ENDS_KEPT).collect();
-    Epoch { number: epoch.number + 1, members, start, ends }
+    Epoch { number: epoch.number + 1, members, start, ends, forced: epoch.forced.clone() }
 }
 
 pub struct Recovery {
@@ -223,8 +223,8 @@ impl Recovery {
         let members = standings.iter().map(|standing| standing.member).collect();
         // After an operator's command, the true reservation may have been lost with the disks.
         let guess = self.forced.map_or(Time::ZERO, |_| cx.time() + LAST_CALL);
-        let ends = [last].into_iter().chain(self.epoch.ends.iter().copied()).take(ENDS_KEPT).collect();
-        let epoch = Epoch { number: self.epoch.number + 1, members, start: self.reserved.max(guess), ends };
+        let mut epoch = successor(&self.epoch, last, members, self.reserved.max(guess));
+        epoch.forced.extend(self.forced.map(|_| (self.epoch.number, last)));
         cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
     }
 

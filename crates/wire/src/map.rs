@@ -111,6 +111,10 @@ pub struct Epoch {
     /// The time of the last entry that counts from each of the last few epochs, the newest first.
     /// It is `Time::MAX` for one whose whole log was handed on.
     pub ends: Vec<Time>,
+    /// The number and end of every epoch that an operator ended. These are kept for good, as only
+    /// they can void what a member that is long away knows to be saved.
+    #[serde(default)]
+    pub forced: Vec<(u64, Time)>,
 }
 
 impl Epoch {

@@ -250,6 +250,15 @@ impl Files {
         self.unwritten.len() > 64
     }
 
+    /// Waits for the disk, and so holds up every ledger of this node.
+    pub fn finish_chores(&mut self) -> io::Result<()> {
+        while self.done < self.queued {
+            self.poll()?;
+            std::thread::yield_now();
+        }
+        Ok(())
+    }
+
     /// Notes which chores have been finished.
     pub fn poll(&mut self) -> io::Result<()> {
         if self.done < self.queued {

@@ -3,6 +3,11 @@
 //! The log is a sequence of batches, each of which names the entry that it follows. One that
 //! follows an earlier entry than the last cuts the log back; one that follows a later entry leaves
 //! a gap. Loading replays the same batches through the same code.
+//!
+//! Damage loses the rest of a file, and with it perhaps a batch that cut the log. The void entries
+//! stay void: no time is stamped twice, so the next batch that is read cannot follow one of them.
+//! It follows an earlier entry, and cuts them again, or a later one, and a gap drops whatever was
+//! not known to be saved. If no batch follows, the disk is merely an old one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -68,6 +73,13 @@ impl Log {
             if !used {
                 cx.files.remove(name);
             }
+        }
+        // Only saved entries can be copied again. A log that has lost others ends before them, or
+        // it could be the longest of all and yet have no tail to give.
+        let unsaved = Stretch { after: log.marks.saved, through: log.last };
+        if !gaps(unsaved, log.held(unsaved)).is_empty() {
+            log.cut(unsaved.after);
+            log.last = unsaved.after;
         }
         Ok(log)
     }

@@ -94,9 +94,13 @@ impl Replica {
         let ends = epoch.ends.get(..(epoch.number - self.log.epoch) as usize);
         let end = ends.map_or(Some(self.marks().saved), |ends| ends.iter().copied().min());
         let Some(end) = end else { return Ok(()) };
+        let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.log.epoch);
+        let end = forced.fold(end, |end, &(_, forced)| end.min(forced));
         if end < self.marks().saved {
             tracing::warn!("ledger {} was recovered without this node's copy, which must go", cx.ledger);
             self.discard(cx.files);
+            // Beside a newer log, whatever a crash left of it would pass for saved.
+            cx.files.finish_chores()?;
         }
         if self.log.is_empty() {
             self.log.epoch = epoch.number;
@@ -172,11 +176,12 @@ impl Replica {
         self.last_copy = cx.files.last_ticket();
     }
 
+    /// The end of the log goes last, so that whatever a crash leaves still says what it belongs to.
     pub fn discard(&mut self, files: &mut Files) {
         let Replica { log, receipts, .. } = std::mem::take(self);
         self.log.epoch = log.epoch;
-        log.discard(files);
         receipts.discard(files);
+        log.discard(files);
     }
 }
 

@@ -102,7 +102,9 @@ impl Segments {
     }
 
     pub fn discard(self, files: &mut Files) {
-        let names = self.spare.into_iter().chain(self.newest.into_keys());
-        names.chain(self.next.map(|(name, _)| name)).for_each(|name| files.remove(name));
+        let (logs, copies): (Vec<_>, Vec<_>) =
+            self.newest.into_keys().partition(|name| name.kind == Kind::Log);
+        let names = copies.into_iter().chain(self.next.map(|(name, _)| name)).chain(self.spare).chain(logs);
+        names.for_each(|name| files.remove(name));
     }
 }

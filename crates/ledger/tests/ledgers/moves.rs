@@ -12,7 +12,7 @@ use crate::script::{Script, stamp_of};
 
 /// Drains the member at `place`. The registry answers all but proposals, which wait for `release`.
 /// Returns the old members.
-fn begin_a_move(script: &mut Script, place: usize) -> [NodeId; 3] {
+pub fn begin_a_move(script: &mut Script, place: usize) -> [NodeId; 3] {
     let members = script.members();
     script.world.set_filter(|envelope| match envelope.message {
         Message::Control(Control::Propose(_)) => Fate::Hold,

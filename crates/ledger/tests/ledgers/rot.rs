@@ -1,0 +1,179 @@
+//! Damage to a disk may cost what it held, but never brings back what was void.
+
+use hence_ledger::{Disk, MemoryDisk};
+use wire::map::NodeId;
+use wire::message::append::Verdict;
+use wire::message::invoke::Outcome;
+
+use crate::cluster::{millis, seconds};
+use crate::moves::begin_a_move;
+use crate::script::{Script, small};
+
+const NO_PROBLEMS: [&str; 0] = [];
+/// The request whose first attempt reaches one disk, and is then cut off.
+const VOID: u64 = 1000;
+
+/// Where a frame is, and how long.
+struct Frame {
+    file: String,
+    offset: usize,
+    length: usize,
+}
+
+impl Frame {
+    fn all(mut disk: MemoryDisk) -> Vec<Frame> {
+        let mut frames = Vec::new();
+        for file in disk.list().unwrap() {
+            let (bytes, mut offset) = (disk.read(&file, 0, usize::MAX).unwrap(), 0);
+            while let Some(length) = bytes.get(offset..).and_then(<[u8]>::first_chunk) {
+                let length = 12 + u32::from_le_bytes(*length) as usize;
+                frames.push(Frame { file: file.clone(), offset, length });
+                offset += length;
+            }
+        }
+        frames
+    }
+
+    /// Flips a bit of its checksum.
+    fn rot(&self, mut disk: MemoryDisk) {
+        let at = self.offset as u64 + 4;
+        let byte = disk.read(&self.file, at, 1).unwrap()[0];
+        disk.commit(&self.file, at, &[byte ^ 1]).unwrap();
+    }
+}
+
+/// Leaves a member whose log holds an entry that never counted, then the cut, then `later` entries.
+/// It has copies and tables too, and the ledger cannot do without it.
+fn cut_a_log(later: u64) -> (Script, NodeId) {
+    let mut script = Script::new(4, small());
+    (0..5).for_each(|key| _ = script.write(key));
+    let [node, ..] = script.members();
+    let (host, others) = (script.host(node), [&script.hosts[..], &[script.controller]].concat());
+    let others: Vec<_> = others.into_iter().filter(|other| *other != host).collect();
+    script.world.partition(&[host], &others);
+    let attempt = script.attempt(VOID);
+    script.submit(node, attempt);
+    script.await_next_epoch();
+    (5..10).for_each(|key| _ = script.write(key));
+    script.world.heal();
+    script.wait(millis(500));
+    script.destroy(script.members()[2]);
+    script.await_next_epoch();
+    assert!(script.members().contains(&node));
+    (10..10 + later).for_each(|key| _ = script.write(key));
+    script.wait(millis(100));
+    (script, node)
+}
+
+#[test]
+fn whichever_frame_rots_a_restart_revives_nothing_that_was_cut() {
+    for later in [0, 40] {
+        let (script, node) = cut_a_log(later);
+        let frames = Frame::all(script.disk(node).clone());
+        assert!(
+            later == 0
+                || ["log", "copy", "receipts"]
+                    .iter()
+                    .all(|kind| frames.iter().any(|it| it.file.ends_with(kind)))
+        );
+        for frame in frames {
+            let (mut script, node) = cut_a_log(later);
+            script.kill(node);
+            frame.rot(script.disk(node).clone());
+            // The second start reads what the first wrote after the damage.
+            for _ in 0..2 {
+                script.kill(node);
+                script.start(node);
+                script.await_next_epoch();
+                script.wait(millis(300));
+            }
+            // The audit shows that its records and receipts are those of the other two.
+            assert_eq!(script.audit(), NO_PROBLEMS, "{} at {}", frame.file, frame.offset);
+            assert_eq!(script.replay().keys, Vec::from_iter(0..10 + later));
+            assert!(matches!(script.request(VOID), Verdict::Saved(_)));
+        }
+    }
+}
+
+#[test]
+fn a_log_does_not_claim_an_unsaved_entry_that_has_rotted() {
+    let mut script = Script::new(4, small());
+    let stamp = script.write(1);
+    let [leader, ..] = begin_a_move(&mut script, 2);
+    let (host, hosts) = (script.host(leader), script.hosts.clone());
+    script.world.cut_one_way(&[host], &hosts);
+    // It fills its segment, so the frame that enters the next epoch begins another.
+    let mut attempt = script.attempt(2);
+    attempt.outcome = Outcome::Returned("7".repeat(4000).as_str().into());
+    script.submit(leader, attempt);
+    script.wait(millis(100));
+    script.release();
+    script.await_next_epoch();
+    script.wait(millis(5));
+
+    hosts.iter().for_each(|&host| script.world.cut_power(host));
+    let disk = script.disk(leader).clone();
+    Frame::all(disk.clone()).iter().find(|frame| frame.length > 4000).expect("it was synced").rot(disk);
+    script.world.heal();
+    (0..4).for_each(|node| script.start(node));
+    script.expect_receipt(1, stamp);
+    assert_eq!(script.audit(), NO_PROBLEMS);
+}
+
+/// Has an operator give up request `VOID`, whose only copy is on the node that is returned.
+fn recover_without_a_copy() -> (Script, NodeId) {
+    let mut script = Script::new(5, small());
+    script.write(0);
+    script.wait(millis(200));
+    let [node, second, third] = script.members();
+    let images = [second, third].map(|node| (node, script.disk(node).image()));
+    (VOID..VOID + 40).for_each(|key| _ = script.write(key));
+    script.wait(millis(200));
+    [node, second, third].into_iter().for_each(|node| script.kill(node));
+    for (node, image) in images {
+        script.disk(node).restore(image);
+        script.start(node);
+    }
+    script.wait(seconds(1));
+    script.recover();
+    script.write(1);
+    (script, node)
+}
+
+/// Brings `node` back as a member, and checks that it holds what the others do.
+fn readmit(script: &mut Script, node: NodeId) {
+    script.start(node);
+    script.wait(seconds(1));
+    let kept: Vec<_> = script.members().into_iter().filter(|member| *member != node).take(2).collect();
+    (0..5).filter(|other| *other != node && !kept.contains(other)).for_each(|other| script.kill(other));
+    script.wait(seconds(3));
+    assert!(script.members().contains(&node));
+    assert_eq!(script.audit(), NO_PROBLEMS);
+}
+
+#[test]
+fn a_copy_that_an_operator_gave_up_stays_void_though_its_removal_is_cut_short() {
+    for moment in 0..40 {
+        let (mut script, node) = recover_without_a_copy();
+        let members = script.members();
+        (0..5).filter(|other| !members[..2].contains(other)).for_each(|other| script.kill(other));
+        script.wait(millis(500));
+        script.start(node);
+        script.wait(millis(moment));
+        script.kill(node);
+        readmit(&mut script, node);
+    }
+}
+
+#[test]
+fn a_copy_that_an_operator_gave_up_stays_void_however_many_epochs_it_misses() {
+    let (mut script, node) = recover_without_a_copy();
+    for _ in 0..12 {
+        let member = script.members()[2];
+        script.kill(member);
+        script.start(member);
+        script.await_next_epoch();
+        script.wait(millis(300));
+    }
+    readmit(&mut script, node);
+}
