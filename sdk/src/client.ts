@@ -1,4 +1,6 @@
+import { Budget } from "./budget.js";
 import { HenceError } from "./error.js";
+import { Gateways } from "./gateways.js";
 import { newKey, randomHex } from "./key.js";
 import { Session } from "./session.js";
 
@@ -6,7 +8,7 @@ export interface ClientOptions {
   app: string;
   /** From `hence key APP`. */
   key: string;
-  /** From `hence status`. The client stays with one until it fails. */
+  /** From `hence status`. Each affinity keeps to one of them while that one is up. */
   gateways: string[];
   /** Default: a new one. A server that acts for many users keeps one for each. */
   session?: Session;
@@ -57,13 +59,14 @@ const LONGEST_PAUSE_MS = 2000;
 export class Client<App = Record<string, unknown>> {
   readonly session: Session;
   readonly #options: ClientOptions;
-  #gateway: number;
+  readonly #gateways: Gateways;
+  readonly #budget = new Budget();
 
   constructor(options: ClientOptions) {
     if (options.gateways.length === 0) throw new TypeError("give the URL of at least one gateway");
     this.#options = options;
     this.session = options.session ?? new Session();
-    this.#gateway = Math.floor(Math.random() * options.gateways.length);
+    this.#gateways = new Gateways(options.gateways);
   }
 
   /** Retries until there is an outcome, always with one key, so a mutation is applied at most once. */
@@ -71,23 +74,30 @@ export class Client<App = Record<string, unknown>> {
     name: Name,
     ...[args, options = {}]: Parameters<App[Name]>
   ): Promise<Result<App[Name]>> {
-    const { gateways, giveUpAfterMs = 60_000 } = this.#options;
+    const { giveUpAfterMs = 60_000 } = this.#options;
     const body = JSON.stringify(args === undefined ? {} : args);
     const deadline = performance.now() + giveUpAfterMs;
     let key = options.idempotencyKey ?? newKey();
     let patienceMs = this.#options.patienceMs ?? 2000;
+    const affinity = options.affinity ?? this.#options.affinity;
+    const tried = new Set<string>();
 
     for (let attempt = 0; ; attempt++) {
-      const gateway = this.#gateway;
+      const gateway = this.#gateways.choose(affinity, tried);
+      const began = performance.now();
       const answer = await (options.session ?? this.session).exchange(async (tokens) => {
         const limit = AbortSignal.timeout(Math.ceil(Math.max(1, Math.min(patienceMs, deadline - performance.now()))));
         const signal = options.signal ? AbortSignal.any([options.signal, limit]) : limit;
-        const headers = this.#headers(tokens, key, options.affinity ?? this.#options.affinity);
-        const answer = await this.#post(gateways[gateway], name, { headers, body, signal });
+        const headers = this.#headers(tokens, key, affinity);
+        const answer = await this.#post(gateway, name, { headers, body, signal });
         if (limit.aborted) patienceMs *= 2;
         return answer;
       });
-      if (answer.status === 200) return JSON.parse(answer.body);
+      if (answer.status > 0 && answer.status < 500) this.#gateways.answered(gateway, began);
+      if (answer.status === 200) {
+        this.#budget.earn();
+        return JSON.parse(answer.body);
+      }
       options.signal?.throwIfAborted();
 
       const { code, detail } = problemIn(answer);
@@ -103,9 +113,14 @@ export class Client<App = Record<string, unknown>> {
         throw new HenceError(detail, code, answer.status, settled ? "no" : "unknown", key);
       }
 
-      // Calls that fail together move on by one gateway, not by one each.
-      if (this.#gateway === gateway) this.#gateway = (gateway + 1) % gateways.length;
-      const pauseMs = answer.retryAfterMs + Math.random() * Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS * 2 ** attempt);
+      // A gateway that is only full keeps its users: elsewhere they would find a cold cache, and cost more.
+      if (answer.status !== 429) {
+        this.#gateways.failed(gateway, began);
+        tried.add(gateway);
+      }
+      const backoffMs = this.#budget.spend() ? FIRST_PAUSE_MS * 2 ** attempt : Infinity;
+      const spreadMs = Math.min(LONGEST_PAUSE_MS, backoffMs) + answer.retryAfterMs * attempt;
+      const pauseMs = answer.retryAfterMs + Math.random() * spreadMs;
       if (performance.now() + pauseMs >= deadline) throw new HenceError(detail, code, answer.status, "unknown", key);
       await new Promise((wake) => setTimeout(wake, pauseMs));
     }

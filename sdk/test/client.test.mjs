@@ -62,6 +62,20 @@ test("a call goes round broken, silent and refusing gateways with one key", asyn
   assert.equal(keys(...all).size, 1);
 });
 
+test("an affinity keeps to one gateway, in every client, and leaves one that is down", async (t) => {
+  let down;
+  const all = [];
+  for (let i = 0; i < 5; i++) all.push(await gateway(t, (response) => (down === i ? problem(response, 503, "no_lease") : ok(response, "t"))));
+  const counts = () => all.map(({ seen }) => seen.length);
+  for (let i = 0; i < 4; i++) await client(i % 2 ? all : [...all].reverse(), { affinity: "ada" }).call("f");
+  down = counts().indexOf(4);
+  const hence = client(all, { affinity: "ada" });
+  for (let i = 0; i < 3; i++) await hence.call("f");
+  assert.deepEqual(counts().sort(), [0, 0, 0, 3, 5]);
+  for (let user = 0; user < 200; user++) await hence.call("f", {}, { affinity: `u${user}` });
+  assert.ok(counts().every((count, i) => i === down || count > 20));
+});
+
 test("Retry-After is respected", async (t) => {
   const times = [];
   const one = await gateway(t, (response) => (times.push(performance.now()) < 2 ? problem(response, 429, "busy", { "Retry-After": "1" }) : ok(response, "t")));

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::anomaly::{Anomaly, Kind};
 use crate::audit::Expected;
+use crate::balancer::Route;
 use crate::client::{Miss, new_key};
 use crate::http::{Request, Response};
 use crate::lane::Lane;
@@ -187,7 +188,7 @@ impl Visit<'_> {
             _ => self.session.block(author),
         }
         self.expect(Expected::Hidden { id: post.id.clone(), from: user.clone() });
-        self.session.gateway = self.rng.u32(..);
+        self.session.strays = true;
         let response = self.send(Action::Thread, json!({"user": user, "post": post.id})).await?;
         match page::thread(response.body(), &post.id)? {
             Some(_) => Err(Some(Kind::Privacy.because(format!("{user} opens {} after a barrier", post.id)))),
@@ -233,16 +234,17 @@ impl Visit<'_> {
             Class::Write => (new_key(), Duration::from_millis(1500)),
             _ => (new_key(), Duration::from_secs(5)),
         };
-        let Session { name, token, gateway, .. } = &mut *self.session;
+        let Session { name, token, strays, .. } = &mut *self.session;
+        let route = if std::mem::take(strays) { Route::any() } else { Route::of(name) };
         let request = Request { function: action.function(), arguments, token, key: &key, affinity: name };
         let elsewhere = self.rng.u32(..);
         let rerouted = async || {
             let affinity = &elsewhere.to_string();
-            lane.client.call(Request { affinity, ..request }, &mut { elsewhere }, patience).await
+            lane.client.call(Request { affinity, ..request }, Route::any(), patience).await
         };
         if !key.is_empty() && self.rng.f64() < traffic.duplicate {
             let both =
-                Box::pin(async { tokio::join!(lane.client.call(request, gateway, patience), rerouted()) });
+                Box::pin(async { tokio::join!(lane.client.call(request, route, patience), rerouted()) });
             let (first, second) = both.await;
             if let (Ok(first), Ok(second)) = (&first, &second)
                 && (first.status, first.body()) != (second.status, second.body())
@@ -257,7 +259,7 @@ impl Visit<'_> {
         } else if self.rng.f64() < traffic.reroute {
             Box::pin(rerouted()).await
         } else {
-            lane.client.call(request, gateway, patience).await
+            lane.client.call(request, route, patience).await
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 
 use crate::Target;
+use crate::balancer::{Balancer, Route};
 use crate::http::{Gateway, Request, Response};
 
 /// The longest that the platform works on a request.
@@ -23,27 +24,33 @@ pub enum Miss {
 
 pub struct Client {
     gateways: Vec<Gateway>,
+    balancer: Balancer,
     pub retries: Cell<u64>,
 }
 
 impl Client {
     pub fn new(target: &Target, connections: usize) -> Result<Client> {
-        Ok(Client { gateways: Gateway::all(target, connections)?, retries: Cell::new(0) })
+        let gateways = Gateway::all(target, connections)?;
+        Ok(Client { gateways, balancer: Balancer::new(&target.urls), retries: Cell::new(0) })
     }
 
-    /// Tries `gateway` (any number) first, and leaves there the one that answered.
     /// An attempt is abandoned after `patience`, which then doubles.
     pub async fn call(
         &self,
         request: Request<'_>,
-        gateway: &mut u32,
+        mut route: Route,
         mut patience: Duration,
     ) -> Result<Response, Miss> {
         let deadline = Instant::now() + GIVE_UP;
         let mut pause = Duration::ZERO;
         loop {
-            let attempt = self.gateways[*gateway as usize % self.gateways.len()].send(request);
-            let trouble = match tokio::time::timeout(patience, attempt).await {
+            let attempt = self.balancer.choose(&mut route, Instant::now());
+            let result = tokio::time::timeout(patience, self.gateways[attempt.gateway].send(request)).await;
+            match &result {
+                Ok(Ok(response)) if response.status < 500 => attempt.answered(),
+                _ => attempt.failed(Instant::now()),
+            }
+            let trouble = match result {
                 Ok(Ok(response)) if response.status == 429 => return Err(Miss::Refused),
                 Ok(Ok(response)) if response.status < 500 => return Ok(response),
                 Ok(Ok(response)) => format!("{} {}", response.status, response.text()),
@@ -57,7 +64,6 @@ impl Client {
                 return Err(Miss::Unanswered(trouble));
             }
             self.retries.set(self.retries.get() + 1);
-            *gateway = gateway.wrapping_add(fastrand::u32(1..self.gateways.len().max(2) as u32));
             tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
             pause = (pause * 2 + Duration::from_millis(10)).min(LONGEST_PAUSE);
         }
@@ -68,7 +74,7 @@ impl Client {
         let deadline = Instant::now() + GIVE_UP * 4;
         let function = request.function;
         loop {
-            match self.call(request, &mut fastrand::u32(..), GIVE_UP / 3).await {
+            match self.call(request, Route::of(request.affinity), GIVE_UP / 3).await {
                 Ok(response) if response.status == 200 => return Ok(response),
                 Ok(response) => bail!("`{function}` answered {} {}", response.status, response.text()),
                 Err(Miss::Unanswered(trouble)) => bail!("`{function}` got no answer: {trouble}"),

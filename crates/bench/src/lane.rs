@@ -95,7 +95,7 @@ impl Lane {
         let slots = part.size(args.data.users);
         let session = |slot| {
             let user = part.member(slot);
-            Some(Box::new(Session::new(user, population.name(user), slot + part.index)))
+            Some(Box::new(Session::new(user, population.name(user))))
         };
         let additions = schedule.requests() * args.traffic.mix.share(&[Action::React, Action::Reply]);
         let mut lane = Lane {

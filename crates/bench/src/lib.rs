@@ -19,6 +19,7 @@ mod actions;
 mod anomaly;
 mod args;
 mod audit;
+mod balancer;
 mod client;
 pub mod http;
 mod lane;

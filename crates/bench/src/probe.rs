@@ -8,6 +8,7 @@ use serde_json::json;
 use tokio::time::{sleep, sleep_until};
 
 use crate::anomaly::Anomaly;
+use crate::balancer::Route;
 use crate::client::new_key;
 use crate::http::{Request, Response};
 use crate::lane::Lane;
@@ -59,6 +60,6 @@ async fn probe(lane: &Lane, writer: &str, reader: &str) -> Result<Option<Duratio
 }
 
 async fn send(lane: &Lane, request: Request<'_>) -> Option<Response> {
-    let answer = lane.client.call(request, &mut fastrand::u32(..), Duration::from_millis(500)).await;
+    let answer = lane.client.call(request, Route::any(), Duration::from_millis(500)).await;
     answer.ok().filter(|response| response.status == 200)
 }

@@ -31,7 +31,8 @@ pub struct Session {
     pub user: u32,
     pub name: String,
     pub token: String,
-    pub gateway: u32,
+    /// The next request goes to a gateway picked at random, whatever its affinity.
+    pub strays: bool,
     /// A few posts of the last timeline.
     pub in_view: Vec<Post>,
     /// A hide or block got no answer, so any post may yet vanish.
@@ -42,8 +43,8 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(user: u32, name: String, gateway: u32) -> Session {
-        Session { user, name, gateway, ..Session::default() }
+    pub fn new(user: u32, name: String) -> Session {
+        Session { user, name, ..Session::default() }
     }
 
     pub fn has_seen(&self, item: &Shown) -> bool {

@@ -8,8 +8,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use lattice::Place;
 use wire::message::invoke::{Invoke, Roster};
 use wire::{Address, Io, Moment, Peer, Table};
+
+use crate::reach::Reach;
 
 /// At this load an executor is sent no more, and requests wait here, where any executor can get them.
 const WINDOW: usize = 128;
@@ -118,22 +121,59 @@ impl Executors {
         now: Moment,
         io: &mut dyn Io,
     ) -> Option<Address> {
-        let (random, count) = (io.random(), roster.slots.len());
-        let mut weigh = |address| {
-            let load = self.load(address, now, io)?;
-            Some((address, load + if avoid == Some(address) { WINDOW } else { 0 }))
-        };
-        let Some(affinity) = affinity else {
-            let mut first_from = |start: u32| {
-                let slots = (start as usize..).take(count.min(CANDIDATES));
-                slots.filter_map(|slot| roster.slots[slot % count]).find_map(&mut weigh)
-            };
-            let two = [first_from(random as u32), first_from((random >> 32) as u32)];
-            return two.into_iter().flatten().min_by_key(|&(_, load)| load).map(|(address, _)| address);
-        };
-        // A hot affinity looks further and further, and so spreads over as many executors as it
-        // needs. When all are equally busy, nothing is gained by moving, and none moves.
-        let mut candidates = roster.choices(affinity).take(CANDIDATES).filter_map(weigh);
+        let random = io.random();
+        if let Some(affinity) = affinity {
+            // If all its own choices are dead, the next try must not be at the same ones.
+            let preferred = self.first_with_room(roster.choices(affinity).take(CANDIDATES), avoid, now, io);
+            return preferred.or_else(|| self.choose_from(roster, random as u32, avoid, now, io));
+        }
+        let two = [random as u32, (random >> 32) as u32].map(|start| {
+            from_slot(roster, start).take(CANDIDATES).find_map(|address| self.weigh(address, avoid, now, io))
+        });
+        two.into_iter().flatten().min_by_key(|&(_, load)| load).map(|(address, _)| address)
+    }
+
+    /// The same, but on this machine or else a neighbour, unless none of those is alive.
+    pub fn choose_nearby(
+        &mut self,
+        reach: &Reach,
+        affinity: Option<&str>,
+        avoid: Option<Address>,
+        now: Moment,
+        io: &mut dyn Io,
+    ) -> Option<Address> {
+        let at_home = self.choose(&reach.home, affinity, avoid, now, io);
+        let start = affinity.map_or_else(|| io.random(), |affinity| Place::of(affinity).0) as u32;
+        let nearby = at_home.into_iter().chain(from_slot(&reach.neighbours, start));
+        self.first_with_room(nearby, avoid, now, io).or_else(|| {
+            let mut nearby = reach.home.slots.iter().chain(&reach.neighbours.slots).flatten();
+            let are_gone = nearby.all(|&address| self.is_gone(address, now));
+            are_gone.then(|| self.choose(&reach.all, affinity, avoid, now, io)).flatten()
+        })
+    }
+
+    /// The same, but whatever the affinity, from this slot on.
+    pub fn choose_from(
+        &mut self,
+        roster: &Roster,
+        slot: u32,
+        avoid: Option<Address>,
+        now: Moment,
+        io: &mut dyn Io,
+    ) -> Option<Address> {
+        self.first_with_room(from_slot(roster, slot).take(CANDIDATES), avoid, now, io)
+    }
+
+    /// A hot affinity looks further and further, and so spreads over as many executors as it needs.
+    /// When all are equally busy, nothing is gained by moving, and none moves.
+    fn first_with_room(
+        &mut self,
+        candidates: impl Iterator<Item = Address>,
+        avoid: Option<Address>,
+        now: Moment,
+        io: &mut dyn Io,
+    ) -> Option<Address> {
+        let mut candidates = candidates.filter_map(|address| self.weigh(address, avoid, now, io));
         let mut best = candidates.next()?;
         while best.1 > LOYALTY
             && let Some(next) = candidates.next()
@@ -143,6 +183,22 @@ impl Executors {
             }
         }
         Some(best.0)
+    }
+
+    fn weigh(
+        &mut self,
+        address: Address,
+        avoid: Option<Address>,
+        now: Moment,
+        io: &mut dyn Io,
+    ) -> Option<(Address, usize)> {
+        Some((address, self.load(address, now, io)? + if avoid == Some(address) { WINDOW } else { 0 }))
+    }
+
+    /// Whether it is dead or frozen, as opposed to full.
+    fn is_gone(&self, address: Address, now: Moment) -> bool {
+        let is_frozen = |executor: &Executor| executor.unanswered_for(self.allowance(), now) >= FROZEN_AFTER;
+        self.known.get(&address).is_some_and(|executor| executor.lost || is_frozen(executor))
     }
 
     /// `None` if it can take nothing now. Being wanted is what gets a lost executor tried again.
@@ -249,4 +305,10 @@ impl Executors {
         });
         frozen
     }
+}
+
+/// A roster's executors, from any slot on and round again.
+fn from_slot(roster: &Roster, start: u32) -> impl Iterator<Item = Address> {
+    let (before, after) = roster.slots.split_at(start as usize % roster.slots.len().max(1));
+    after.iter().chain(before).flatten().copied()
 }

@@ -10,7 +10,7 @@ use lattice::Text;
 use wire::map::Role;
 use wire::message::control::{Control, Report};
 use wire::message::invoke::{Answer, Invoke, Outcome, Request};
-use wire::{Io, Machine, Message, Moment, Peer};
+use wire::{Io, Machine, Message, Moment, Peer, Routing};
 
 use crate::call::Directory;
 use crate::code::Code;
@@ -224,6 +224,8 @@ impl Gateway {
         for (name, _) in map.apps.iter().filter(|(_, app)| app.scale.max == 0) {
             self.router.stop(name);
         }
+        let own = map.nodes.get(&self.uplink.node()).and_then(|node| node.roles.get(&Role::Gateway));
+        self.router.keep_to(own.map(|own| own.ip()).filter(|_| map.settings.routing == Routing::Local));
         self.directory = Some(Directory::new(map));
     }
 

@@ -16,6 +16,7 @@ mod http;
 mod leases;
 mod meter;
 mod problem;
+mod reach;
 mod routing;
 mod trace;
 

@@ -5,6 +5,7 @@
 //! answer from any attempt is taken, and a wrong suspicion costs only the work.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::backlog::Backlog;
 use crate::executors::{Executors, FROZEN_AFTER, Word};
+use crate::reach::Reach;
 use crate::trace::Parent;
 use crate::{Problem, Ticket};
 
@@ -23,6 +25,8 @@ use crate::{Problem, Ticket};
 const ATTEMPT_BITS: u32 = 8;
 /// A request may be what kills its executors, and must not go through the whole fleet.
 const MAX_LOSSES: u32 = 12;
+/// After this many failures a request gives up its affinity and its machine, and goes round the roster.
+const FAILURES_NEARBY: u32 = 4;
 const CROWDED_ATTEMPTS: u32 = 3;
 /// A request that is still being turned away at this age may do better at another gateway.
 const PERSIST_FOR: Duration = Duration::from_secs(5);
@@ -54,6 +58,8 @@ struct Pending {
     failed_on: Option<Address>,
     attempts: u32,
     losses: u32,
+    /// Attempts that were lost, frozen or could not be served. Being busy is no failure.
+    failures: u32,
     /// How long its executor may ignore a ping. It doubles with each move, in case the executors are
     /// only starved of CPU, and running everything twice is what keeps them so.
     patience: Duration,
@@ -63,7 +69,7 @@ struct Pending {
 
 #[derive(Default)]
 struct App {
-    roster: Arc<Roster>,
+    reach: Reach,
     backlog: Backlog,
     /// Calls since the last report of demand, and when that was.
     calls: u32,
@@ -75,6 +81,8 @@ pub struct Router {
     pending: Table<Ticket, Pending>,
     apps: BTreeMap<Text, App>,
     executors: Executors,
+    /// This machine, if routing is local.
+    host: Option<IpAddr>,
     pausing: BTreeSet<(Moment, Ticket)>,
     next_watch: Moment,
     next_expiry: Moment,
@@ -89,19 +97,27 @@ impl Pending {
 
     fn choose(
         &self,
-        roster: &Roster,
+        reach: &Reach,
         executors: &mut Executors,
         now: Moment,
         io: &mut dyn Io,
     ) -> Option<Address> {
-        executors.choose(roster, self.job.affinity.as_deref(), self.failed_on, now, io)
+        let affinity = self.job.affinity.as_deref();
+        if self.failures >= FAILURES_NEARBY {
+            let slot = (self.job.arrived.0 as u32).wrapping_add(self.failures);
+            executors.choose_from(&reach.all, slot, self.failed_on, now, io)
+        } else if reach.has_home() {
+            executors.choose_nearby(reach, affinity, self.failed_on, now, io)
+        } else {
+            executors.choose(&reach.all, affinity, self.failed_on, now, io)
+        }
     }
 
     fn send(
         &mut self,
         ticket: Ticket,
         to: Address,
-        roster: &Roster,
+        reach: &Reach,
         executors: &mut Executors,
         now: Moment,
         io: &mut dyn Io,
@@ -112,7 +128,7 @@ impl Pending {
         (self.attempts, self.sent) = (self.attempts + 1, now);
         let (id, time_left) = (self.id(ticket), self.job.deadline.since(now));
         executors.sent(to, id, now);
-        let request = Request { id, roster: roster.version, time_left, ..self.job.request.clone() };
+        let request = Request { id, roster: reach.all.version, time_left, ..self.job.request.clone() };
         io.send(Peer::At(to), Invoke::Request(request).into());
     }
 }
@@ -122,13 +138,20 @@ impl Router {
         let empty = || Arc::new(Roster { app: app.into(), ..Roster::default() });
         self.apps
             .get(app)
-            .map(|known| known.roster.clone())
+            .map(|known| known.reach.all.clone())
             .filter(|roster| roster.app == app)
             .unwrap_or_else(empty)
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
-        self.apps.entry(roster.app.clone()).or_default().roster = roster.clone();
+        self.apps.entry(roster.app.clone()).or_default().reach.follow(roster, self.host);
+    }
+
+    /// Prefers the executors of this machine from now on, or with `None` no longer.
+    pub fn keep_to(&mut self, host: Option<IpAddr>) {
+        if std::mem::replace(&mut self.host, host) != host {
+            self.apps.values_mut().for_each(|app| app.reach.follow(app.reach.all.clone(), host));
+        }
     }
 
     /// How many requests are running or waiting, and how many of those are queued.
@@ -140,7 +163,7 @@ impl Router {
         let app = self.apps.entry(job.request.app.clone()).or_default();
         app.calls = app.calls.saturating_add(1);
         if !app.backlog.admit(job.request.arguments.len(), now) {
-            let any = app.roster.slots.iter().any(Option::is_some);
+            let any = !app.reach.is_empty();
             return self.finished.push((
                 ticket,
                 job,
@@ -154,14 +177,15 @@ impl Router {
             failed_on: None,
             attempts: 0,
             losses: 0,
+            failures: 0,
             patience: FROZEN_AFTER,
             pause: Duration::ZERO,
             abandoned: false,
         };
         if app.backlog.queued() == 0
-            && let Some(executor) = pending.choose(&app.roster, &mut self.executors, now, io)
+            && let Some(executor) = pending.choose(&app.reach, &mut self.executors, now, io)
         {
-            pending.send(ticket, executor, &app.roster, &mut self.executors, now, io);
+            pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
         } else {
             app.backlog.push(ticket, pending.job.arrived);
         }
@@ -204,6 +228,7 @@ impl Router {
             Err(Refusal::Unavailable)
                 if now.since(pending.job.arrived) < PERSIST_FOR || pending.attempts == 1 =>
             {
+                pending.failures += 1;
                 let at = now + pending.pause;
                 pending.pause = (pending.pause * 2 + TRY_QUEUE_EVERY).min(LONGEST_RETRY_PAUSE);
                 return self.try_again(ticket, at);
@@ -223,7 +248,7 @@ impl Router {
         }
         for ticket in self.tickets(|pending| pending.on == Some(address)) {
             let pending = self.pending.get_mut(&ticket).expect("just listed");
-            pending.losses += 1;
+            (pending.losses, pending.failures) = (pending.losses + 1, pending.failures + 1);
             if pending.losses < MAX_LOSSES {
                 self.try_again(ticket, Moment(0));
             } else {
@@ -293,14 +318,14 @@ impl Router {
                         shed.push(ticket);
                     }
                     Some(pending) => {
-                        let Some(executor) = pending.choose(&app.roster, &mut self.executors, now, io) else {
+                        let Some(executor) = pending.choose(&app.reach, &mut self.executors, now, io) else {
                             next = next.min(now + TRY_QUEUE_EVERY);
                             break;
                         };
                         if app.backlog.is_stale(pending.job.arrived, now) {
                             shed.push(ticket);
                         } else {
-                            pending.send(ticket, executor, &app.roster, &mut self.executors, now, io);
+                            pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
                         }
                     }
                 }
@@ -322,13 +347,13 @@ impl Router {
         for (&ticket, pending) in &mut self.pending {
             let silence = pending.on.and_then(|executor| frozen.get(&executor));
             if silence.is_some_and(|&silence| silence >= pending.patience) {
-                let roster = &self.apps[&pending.job.request.app].roster;
+                let reach = &self.apps[&pending.job.request.app].reach;
                 // When a whole host stalls, sending its requests round and round would only add to that.
-                if let Some(other) = pending.choose(roster, &mut self.executors, now, io)
+                if let Some(other) = pending.choose(reach, &mut self.executors, now, io)
                     && !self.executors.is_silent(other, now)
                 {
-                    pending.send(ticket, other, roster, &mut self.executors, now, io);
-                    pending.patience *= 2;
+                    pending.send(ticket, other, reach, &mut self.executors, now, io);
+                    (pending.patience, pending.failures) = (pending.patience * 2, pending.failures + 1);
                     self.resent += 1;
                 }
             }
@@ -350,7 +375,7 @@ impl Router {
 impl App {
     fn demand(&mut self, name: &Text, now: Moment) -> Option<Demand> {
         let held = self.backlog.queued();
-        let has_none = held > 0 && self.roster.slots.iter().all(Option::is_none);
+        let has_none = held > 0 && self.reach.is_empty();
         let period = if has_none { DEMAND_WHILE_NONE } else { DEMAND_EVERY };
         let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period);
         (is_due && (self.calls > 0 || self.backlog.requests() > 0)).then(|| {

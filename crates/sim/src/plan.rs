@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::Settings;
+use wire::{Routing, Settings};
 use world::Random;
 
 use crate::workload::{Habits, Mix};
@@ -57,6 +57,7 @@ impl Plan {
             store_memory_bytes: random.pick(&[16 << 10, 64 << 10, 1 << 20, 1 << 30]),
             store_operations: random.pick(&[100, 400_000, 400_000, 400_000]),
             range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
+            routing: random.pick(&[Routing::Global, Routing::Local]),
             ..Settings::default()
         };
         let delay = Duration::from_micros(random.pick(&[100, 1000, 4000]));

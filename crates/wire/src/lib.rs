@@ -11,7 +11,7 @@ mod settings;
 
 pub use machine::{Address, Io, Machine, Moment, Peer};
 pub use message::Message;
-pub use settings::Settings;
+pub use settings::{Routing, Settings};
 
 /// Hash tables whose order is the same in every run, as a replayed seed needs.
 pub use rustc_hash::{FxHashMap as Table, FxHashSet as TableSet};

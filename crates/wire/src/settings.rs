@@ -34,6 +34,18 @@ pub struct Settings {
     pub store_operations: u32,
     /// A larger range is split.
     pub range_bytes: u64,
+    #[serde(default)]
+    pub routing: Routing,
+}
+
+/// Which executors a gateway sends requests to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Routing {
+    /// Any, by affinity. A user finds the same cache through every gateway.
+    #[default]
+    Global,
+    /// Those on its own machine, while they can serve. Clients must keep a user on one gateway.
+    Local,
 }
 
 impl Default for Settings {
@@ -53,6 +65,7 @@ impl Default for Settings {
             store_disk_bytes: 256 << 30,
             store_operations: 400_000,
             range_bytes: 4 << 30,
+            routing: Routing::Global,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod barriers;
 mod http;
+mod local;
 mod rig;
 mod routing;
 mod stand_ins;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use wire::Settings;
+use wire::{Routing, Settings};
 
 /// How a flag's number becomes a setting, and back.
 struct Unit<T>(fn(u32) -> T, fn(T) -> u128);
@@ -17,6 +17,23 @@ const MILLISECONDS: Unit<Duration> =
     Unit(|count| Duration::from_millis(count.into()), |span| span.as_millis());
 const SECONDS: Unit<Duration> = Unit(|count| Duration::from_secs(count.into()), |span| span.as_secs().into());
 
+#[derive(Clone, Copy, clap::ValueEnum, Serialize, Deserialize)]
+enum RoutingFlag {
+    /// Any, by affinity
+    Global,
+    /// Those on its own machine. Clients must keep a user on one gateway
+    Local,
+}
+
+impl From<RoutingFlag> for Routing {
+    fn from(flag: RoutingFlag) -> Routing {
+        match flag {
+            RoutingFlag::Global => Routing::Global,
+            RoutingFlag::Local => Routing::Local,
+        }
+    }
+}
+
 macro_rules! flags {
     ($($flag:ident: $setting:ident in $unit:ident, $least:literal.., $help:literal;)*) => {
         #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
@@ -26,16 +43,25 @@ macro_rules! flags {
             #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range($least..))]
             #[arg(help = format!("{} [default: {}]", $help, $unit.1(Settings::default().$setting)))]
             $flag: Option<u32>,
-        )*}
+        )*
+            /// Which executors a gateway uses [default: global]
+            #[arg(long, value_enum)]
+            routing: Option<RoutingFlag>,
+        }
 
         impl Tuning {
             fn apply(&self, settings: &mut Settings) {
                 $(settings.$setting = self.$flag.map_or(settings.$setting, $unit.0);)*
+                settings.routing = self.routing.map_or(settings.routing, Routing::from);
             }
 
             /// The flags that would choose these settings.
-            pub fn flags(settings: &Settings) -> Vec<(String, u128)> {
-                vec![$((format!("--{}", stringify!($flag).replace('_', "-")), $unit.1(settings.$setting))),*]
+            pub fn flags(settings: &Settings) -> Vec<(String, String)> {
+                let flag = |name: &str| format!("--{}", name.replace('_', "-"));
+                vec![
+                    $((flag(stringify!($flag)), $unit.1(settings.$setting).to_string()),)*
+                    (flag("routing"), format!("{:?}", settings.routing).to_lowercase()),
+                ]
             }
         }
     };

@@ -106,7 +106,7 @@ pub struct Settings {
 impl Settings {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let flags = Tuning::flags(&tune(cluster, &self.tuning)?);
-        table(&flags.into_iter().map(|(flag, value)| vec![flag, value.to_string()]).collect::<Vec<_>>());
+        table(&flags.into_iter().map(|(flag, value)| vec![flag, value]).collect::<Vec<_>>());
         Ok(())
     }
 }

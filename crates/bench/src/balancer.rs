@@ -1,0 +1,146 @@
+//! Which gateway a request goes to, chosen as a load balancer that hashes `Hence-Affinity` would.
+//!
+//! Each affinity ranks the gateways in an order of its own (rendezvous hashing), and takes the first
+//! that is neither down nor far busier than the rest. So a user stays where their data is cached, a
+//! lost gateway's users spread over all the others, and no hot user or slow machine gathers a queue.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A gateway is passed over when it owes this many answers more than twice the average.
+const SLACK: usize = 4;
+/// A gateway that is down gets one request after this long, to see whether it is back.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+struct Standing {
+    name: u64,
+    owed: Cell<usize>,
+    answered: Cell<Option<Instant>>,
+    down_until: Cell<Option<Instant>>,
+}
+
+pub struct Balancer {
+    gateways: Vec<Standing>,
+    owed: Cell<usize>,
+}
+
+/// One request's way down its ranking.
+pub struct Route {
+    hash: u64,
+    /// The score of the gateway that it tried last.
+    tried: Option<u64>,
+}
+
+impl Route {
+    /// Without an affinity, any gateway will do.
+    pub fn of(affinity: &str) -> Route {
+        let hash = if affinity.is_empty() { fastrand::u64(..) } else { xxh3_64(affinity.as_bytes()) };
+        Route { hash, tried: None }
+    }
+
+    pub fn any() -> Route {
+        Route::of("")
+    }
+
+    fn score(&self, gateway: &Standing) -> u64 {
+        let product = u128::from(self.hash ^ gateway.name) * 0x9e37_79b9_7f4a_7c15;
+        (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93)
+    }
+}
+
+/// An attempt that a gateway owes an answer to, until this is dropped.
+pub struct Attempt<'a> {
+    balancer: &'a Balancer,
+    pub gateway: usize,
+    began: Instant,
+}
+
+impl Balancer {
+    pub fn new(urls: &[String]) -> Balancer {
+        let standing = |url: &String| Standing {
+            name: xxh3_64(url.as_bytes()),
+            owed: Cell::new(0),
+            answered: Cell::new(None),
+            down_until: Cell::new(None),
+        };
+        Balancer { gateways: urls.iter().map(standing).collect(), owed: Cell::new(0) }
+    }
+
+    /// Each call with the same route goes further down its ranking, and in the end round again.
+    pub fn choose(&self, route: &mut Route, now: Instant) -> Attempt<'_> {
+        let most = 2 * self.owed.get() / self.gateways.len() + SLACK;
+        let merit = |(_, gateway): &(usize, &Standing)| {
+            let (score, is_up) =
+                (route.score(gateway), gateway.down_until.get().is_none_or(|end| now >= end));
+            (is_up, route.tried.is_none_or(|tried| score < tried), gateway.owed.get() < most, score)
+        };
+        let (index, gateway) = self.gateways.iter().enumerate().max_by_key(merit).expect("there is a URL");
+        route.tried = Some(route.score(gateway));
+        gateway.down_until.update(|until| until.map(|_| now + TRY_AGAIN_AFTER));
+        gateway.owed.update(|owed| owed + 1);
+        self.owed.update(|owed| owed + 1);
+        Attempt { balancer: self, gateway: index, began: now }
+    }
+}
+
+impl Attempt<'_> {
+    fn standing(&self) -> &Standing {
+        &self.balancer.gateways[self.gateway]
+    }
+
+    pub fn answered(self) {
+        self.standing().answered.set(Some(self.began));
+        self.standing().down_until.set(None);
+    }
+
+    /// One request's trouble is not held against a gateway that has served a later one.
+    pub fn failed(self, now: Instant) {
+        if self.standing().answered.get().is_none_or(|answered| answered <= self.began) {
+            self.standing().down_until.set(Some(now + TRY_AGAIN_AFTER));
+        }
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.standing().owed.update(|owed| owed - 1);
+        self.balancer.owed.update(|owed| owed - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn balancer() -> Balancer {
+        Balancer::new(&(0..150).map(|host| format!("http://10.0.0.{host}")).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn users_spread_evenly_and_a_hot_one_overflows() {
+        let (balancer, now, mut users) = (balancer(), Instant::now(), [0; 150]);
+        (0..150_000)
+            .for_each(|user| users[balancer.choose(&mut Route::of(&format!("u{user}")), now).gateway] += 1);
+        assert!(users.iter().all(|count| (850..1150).contains(count)), "{users:?}");
+        let held: Vec<_> = (0..60).map(|_| balancer.choose(&mut Route::of("star"), now)).collect();
+        assert_eq!(held.iter().filter(|attempt| attempt.gateway == held[0].gateway).count(), SLACK);
+    }
+
+    #[test]
+    fn a_gateway_that_is_down_is_left_and_taken_back() {
+        let (balancer, now, mut route) = (balancer(), Instant::now(), Route::of("ada"));
+        let choose = |at| balancer.choose(&mut Route::of("ada"), at);
+        let (home, second) =
+            (balancer.choose(&mut route, now).gateway, balancer.choose(&mut route, now).gateway);
+        assert_ne!(home, second);
+        choose(now).failed(now);
+        assert_eq!(choose(now).gateway, second);
+        let later = now + TRY_AGAIN_AFTER;
+        let trial = choose(later);
+        assert_eq!((trial.gateway, choose(later).gateway), (home, second));
+        trial.answered();
+        assert_eq!(choose(later).gateway, home);
+    }
+}
