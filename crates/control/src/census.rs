@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
+use wire::cadence::HEARTBEAT;
 use wire::map::{Map, NodeId, Role};
 use wire::message::admin::RoleStatus;
 use wire::message::control::{Detail, Heartbeat};
@@ -11,8 +12,8 @@ use wire::{Moment, Peer};
 
 use crate::placement::{Sighting, Stores};
 
-/// Four heartbeats.
-const SILENCE: Duration = Duration::from_secs(1);
+/// A role that has missed this many heartbeats is down.
+const MISSED: u32 = 4;
 /// Wall clocks this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(60);
 /// How long a new controller waits for most wall clocks to agree, if it has not heard them all.
@@ -25,6 +26,8 @@ pub struct Attendee {
     pub peer: Option<Peer>,
     /// The newest map sent on this connection.
     pub sent_version: u64,
+    /// Whether its last heartbeat showed that it needs a newer map.
+    pub behind: bool,
     heard: Moment,
 }
 
@@ -32,16 +35,22 @@ pub struct Census {
     attendees: BTreeMap<(Role, NodeId), Attendee>,
     /// When this controller started or woke from a pause. It cannot tell who was silent before.
     listening_since: Moment,
+    /// The time between the heartbeats of numerous roles.
+    slow_heartbeat: Duration,
 }
 
 impl Census {
-    pub fn new(now: Moment) -> Census {
-        Census { attendees: BTreeMap::new(), listening_since: now }
+    pub fn new(map: &Map, now: Moment) -> Census {
+        Census {
+            attendees: BTreeMap::new(),
+            listening_since: now,
+            slow_heartbeat: map.heartbeat(Role::Gateway),
+        }
     }
 
-    /// Whether it has listened for long enough that silence means something.
-    pub fn has_heard_all(&self, now: Moment) -> bool {
-        now.since(self.listening_since) > SILENCE
+    /// How long a role may go unheard.
+    fn silence(&self, role: Role) -> Duration {
+        MISSED * if role.is_numerous() { self.slow_heartbeat } else { HEARTBEAT }
     }
 
     /// Returns the attendee, and its previous heartbeat on this connection.
@@ -53,8 +62,8 @@ impl Census {
     ) -> (&mut Attendee, Option<Heartbeat>) {
         let key = (heartbeat.role, heartbeat.node);
         let before = self.attendees.remove(&key).filter(|before| before.peer == Some(peer));
-        let sent_version = before.as_ref().map_or(0, |before| before.sent_version);
-        let attendee = Attendee { heartbeat, peer: Some(peer), sent_version, heard: now };
+        let (sent_version, behind) = before.as_ref().map_or((0, false), |it| (it.sent_version, it.behind));
+        let attendee = Attendee { heartbeat, peer: Some(peer), sent_version, behind, heard: now };
         (self.attendees.entry(key).or_insert(attendee), before.map(|before| before.heartbeat))
     }
 
@@ -64,7 +73,8 @@ impl Census {
         }
     }
 
-    pub fn forget_strangers(&mut self, map: &Map) {
+    pub fn adopt(&mut self, map: &Map) {
+        self.slow_heartbeat = map.heartbeat(Role::Gateway);
         self.attendees.retain(|&(role, node), _| map.address(node, role).is_some());
     }
 
@@ -75,15 +85,17 @@ impl Census {
     /// Those with this role that have been heard from lately.
     pub fn present(&self, role: Role, now: Moment) -> impl Iterator<Item = &Attendee> {
         let attendees = self.attendees.range((role, 0)..=(role, NodeId::MAX)).map(|(_, attendee)| attendee);
-        attendees.filter(move |attendee| attendee.peer.is_some() && now.since(attendee.heard) <= SILENCE)
+        attendees.filter(move |attendee| {
+            attendee.peer.is_some() && now.since(attendee.heard) <= self.silence(role)
+        })
     }
 
     /// With the benefit of the doubt, if this controller has only just begun to listen.
     pub fn is_up(&self, node: NodeId, role: Role, now: Moment) -> bool {
         match self.attendees.get(&(role, node)) {
             Some(Attendee { peer: None, .. }) => false,
-            Some(attendee) if now.since(attendee.heard) <= SILENCE => true,
-            _ => !self.has_heard_all(now),
+            Some(attendee) if now.since(attendee.heard) <= self.silence(role) => true,
+            _ => now.since(self.listening_since) <= self.silence(role),
         }
     }
 

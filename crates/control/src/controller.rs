@@ -134,6 +134,12 @@ impl Machine for Controller {
             },
             (Message::Invoke(message), Some(office)) => match message {
                 Invoke::AskCode(id) => office.library.ask(from, id, &mut *self.registry, io),
+                Invoke::AskRoster { app } => {
+                    let roster = office.fleet.rosters().find(|roster| roster.app == app);
+                    roster
+                        .into_iter()
+                        .for_each(|roster| io.send(from, Invoke::Roster(roster.clone()).into()));
+                }
                 Invoke::Code(_, Some(bundle)) => drop(office.library.add(bundle, io)),
                 _ => {}
             },
@@ -164,8 +170,9 @@ impl Machine for Controller {
         }
         self.keep_map(io);
         let (now, trouble) = (io.now(), self.keeper.trouble());
-        if let Some(Office { desk, map, census, .. }) = &mut self.office {
-            let has = |node, version| {
+        if let Some(Office { desk, map, census, news, .. }) = &mut self.office {
+            let has = |node, version: u64| {
+                let version = version.min(news.of_serving);
                 !census.is_up(node, Role::Gateway, now) || census.map_version(node, Role::Gateway) >= version
             };
             desk.poll(

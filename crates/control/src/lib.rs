@@ -14,6 +14,7 @@ mod fleet;
 mod keeper;
 mod leases;
 mod library;
+mod news;
 mod office;
 mod placement;
 

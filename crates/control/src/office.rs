@@ -21,6 +21,7 @@ use crate::desk::Desk;
 use crate::fleet::Fleet;
 use crate::leases::Leases;
 use crate::library::Library;
+use crate::news::News;
 use crate::placement;
 
 /// Work that grows with the cluster is done this often, not in every turn.
@@ -33,6 +34,7 @@ pub struct Office {
     pub map: Arc<Map>,
     /// The first map in which this controller saw the present council.
     council_since: u64,
+    pub news: News,
     /// It cannot have forgotten a later council by restarting.
     pub knows_council: bool,
     pub census: Census,
@@ -52,15 +54,16 @@ impl Office {
         Office {
             node,
             council_since: map.version,
+            news: News::of(&map),
             knows_council: false,
-            census: Census::new(io.now()),
+            census: Census::new(&map, io.now()),
             pulse: Pulse::default(),
             pulse_taken: io.now(),
             follower: Follower::new(None, Vec::new()),
             leases: Leases::new(&map, io),
             library: Library::default(),
             desk: Desk::default(),
-            fleet: Fleet::new(node, io.now()),
+            fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
             placement_due: false,
             map,
@@ -71,17 +74,23 @@ impl Office {
         if self.leases.follow_council(&map, io) {
             self.council_since = map.version;
         }
-        self.census.forget_strangers(&map);
-        self.fleet.reconsider();
+        self.news = self.news.after(&self.map, &map);
+        self.census.adopt(&map);
+        self.fleet.adopt(&map);
         self.map = map;
     }
 
     /// Sends a map that this controller has just swapped in. A newcomer is no hurry: when hundreds
     /// join together, the others hear of many at a time, with their next heartbeat.
     pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
-        let urgent = map.nodes.len() <= self.map.nodes.len() || map.council() != self.map.council();
+        let newcomer = map.nodes.len() > self.map.nodes.len() && map.council() == self.map.council();
+        let for_gateways = self.news.after(&self.map, map).of_serving == map.version;
         for attendee in self.census.attendees() {
-            let hurried = urgent || matches!(attendee.heartbeat.role, Role::Controller | Role::Gateway);
+            let hurried = match attendee.heartbeat.role {
+                Role::Controller => true,
+                role if role.is_numerous() => for_gateways && role == Role::Gateway,
+                _ => !newcomer,
+            };
             if let (true, Some(peer)) = (hurried, attendee.peer) {
                 attendee.sent_version = map.version;
                 io.send(peer, Control::Map(map.clone()).into());
@@ -94,9 +103,10 @@ impl Office {
         let Heartbeat { role, map_version, guide, .. } = heartbeat;
         let (attendee, before) = self.census.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
-        let stuck = before.as_ref().is_some_and(|before| before.map_version == map_version);
+        let needed = if role.is_numerous() { self.news.of_nodes } else { self.map.version };
+        let stuck = std::mem::replace(&mut attendee.behind, needed > map_version);
         let my_turn = guide.is_none() || guide == own_address || stuck;
-        if my_turn && self.map.version > map_version.max(attendee.sent_version) {
+        if my_turn && needed > map_version.max(attendee.sent_version) {
             attendee.sent_version = self.map.version;
             io.send(from, Control::Map(self.map.clone()).into());
         }
@@ -134,7 +144,7 @@ impl Office {
         let now = io.now();
         if now > self.chores_due + PAUSE {
             // What it knew is old, and its plans may have been overtaken.
-            (self.census, self.fleet) = (Census::new(now), Fleet::new(self.node, now));
+            (self.census, self.fleet) = (Census::new(&self.map, now), Fleet::new(self.node, &self.map, now));
         }
         if let Some(advance) = self.follower.advance() {
             self.leases.advance(advance.frontier, self.map.settings.tick, now);
@@ -188,11 +198,11 @@ impl Office {
 
     fn keep_fleet(&mut self, io: &mut dyn Io) {
         let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
-        for roster in self.fleet.poll(&self.map, self.leads(now), io) {
+        for news in self.fleet.poll(&self.map, self.leads(now), io) {
             for gateway in self.census.attendees() {
                 let Heartbeat { role, guide, .. } = gateway.heartbeat;
                 if let (Role::Gateway, true, Some(peer)) = (role, guide == own_address, gateway.peer) {
-                    io.send(peer, Invoke::Roster(roster.clone()).into());
+                    io.send(peer, news.clone().into());
                 }
             }
         }

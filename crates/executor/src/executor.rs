@@ -126,7 +126,7 @@ impl Executor {
             Invoke::Code(code, bundle) => self.programs.load(code, bundle, &mut self.work),
             Invoke::AskRoster { .. } => self.remote.share_roster(from, io),
             Invoke::Roster(roster) if roster.app == self.app => self.remote.learn(roster, &mut self.work),
-            Invoke::Roster(_) | Invoke::Reply { .. } => {}
+            Invoke::Roster(_) | Invoke::Revision(_) | Invoke::Reply { .. } => {}
         }
     }
 

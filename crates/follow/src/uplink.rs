@@ -1,16 +1,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use wire::cadence::HEARTBEAT;
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Amendment, Control, Heartbeat, Pulse, Report};
 use wire::{Address, Io, Moment, Peer};
 
-const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Until the first map comes, there is nothing better to do than ask.
 const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
-/// A controller's pulse stands this long before another's replaces it, so that two controllers
-/// that disagree do not make a node change its mind several times a second.
-const PULSE_STANDS: Duration = Duration::from_millis(600);
+/// A controller's pulse stands for this many tenths of a heartbeat before another's replaces it, so
+/// that two controllers that disagree do not make a node change its mind with every one.
+const PULSE_STANDS: u32 = 24;
 
 /// Who a node is, and whom it first asks for the map.
 #[derive(Clone, Debug)]
@@ -27,6 +27,7 @@ pub struct Uplink {
     map: Option<Arc<Map>>,
     pulse: Pulse,
     pulse_from: Option<(Peer, Moment)>,
+    period: Duration,
     next_heartbeat: Moment,
 }
 
@@ -38,6 +39,7 @@ impl Uplink {
             map: None,
             pulse: Pulse::default(),
             pulse_from: None,
+            period: FIRST_HEARTBEATS,
             next_heartbeat: Moment(0),
         }
     }
@@ -50,13 +52,19 @@ impl Uplink {
         &self.identity.controllers
     }
 
-    /// It may be out of date, and after a restart older than one that this node has acted on.
+    /// A numerous role is not sent the versions that change only ledgers or ranges. Any role's map
+    /// may be out of date, and after a restart older than one that this node has acted on.
     pub fn map(&self) -> Option<&Arc<Map>> {
         self.map.as_ref()
     }
 
     pub fn pulse(&self) -> &Pulse {
         &self.pulse
+    }
+
+    /// The time between heartbeats.
+    pub fn period(&self) -> Duration {
+        self.period
     }
 
     pub fn next_heartbeat(&self) -> Moment {
@@ -68,6 +76,7 @@ impl Uplink {
         match message {
             Control::Map(map) if map.version > self.map_version() => {
                 self.identity.controllers = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+                self.period = map.heartbeat(self.role);
                 self.map = Some(map);
                 if self.role == Role::Gateway {
                     // An operator's command waits to hear that gateways have its map.
@@ -76,9 +85,8 @@ impl Uplink {
                 return true;
             }
             Control::Pulse(pulse) => {
-                let now = io.now();
-                if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > PULSE_STANDS)
-                {
+                let (now, stands) = (io.now(), self.period.max(HEARTBEAT) * PULSE_STANDS / 10);
+                if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > stands) {
                     if self.pulse_from.is_none_or(|(peer, _)| peer != from) {
                         // The new guide should learn that it is one without delay.
                         self.next_heartbeat = now;
@@ -112,7 +120,7 @@ impl Uplink {
             };
             let heartbeat = Heartbeat { node, role, pid, map_version, wall, guide, report: report() };
             self.broadcast(Control::Heartbeat(heartbeat), io);
-            self.next_heartbeat = io.now() + if self.map.is_some() { HEARTBEAT } else { FIRST_HEARTBEATS };
+            self.next_heartbeat = io.now() + self.period;
         }
         self.next_heartbeat
     }

@@ -260,6 +260,12 @@ impl Machine for Gateway {
                 io.send(from, Invoke::Roster(self.router.roster(&app)).into())
             }
             (_, Message::Invoke(Invoke::Roster(roster))) => self.router.set_roster(roster),
+            (_, Message::Invoke(Invoke::Revision(revision))) => {
+                match self.router.roster(&revision.app).revised(&revision) {
+                    Some(roster) => self.router.set_roster(roster.into()),
+                    None => io.send(from, Invoke::AskRoster { app: revision.app.clone() }.into()),
+                }
+            }
             (Peer::At(controller), Message::Control(Control::Grant { council, asked, floor, cleared })) => {
                 self.leases.grant(controller, council, asked, floor, cleared, io.now());
             }
@@ -287,8 +293,9 @@ impl Machine for Gateway {
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let (now, incarnation) = (io.now(), self.incarnation(io));
         self.start_those_waiting(now, io);
-        let routing =
-            self.router.poll(now, io, |demand, io| self.uplink.broadcast(Control::Demand(demand), io));
+        let routing = self.router.poll(now, self.uplink.period(), io, |demand, io| {
+            self.uplink.broadcast(Control::Demand(demand), io)
+        });
         self.answer_those_finished(now, io);
         // Renewals come so often that they also time the waits for leases and barriers.
         let renewal = self.leases.poll(incarnation, !self.barriers.is_empty(), io);

@@ -6,6 +6,9 @@
 //! is answered once a majority has cleared its time. The two majorities share a controller, so
 //! whichever gateway takes the next request has raised its floor already, or has no lease.
 //!
+//! A barrier waits for every gateway to learn a floor and then to report it. So controllers are asked
+//! in turn, not together: each report then carries a floor that another has only just granted.
+//!
 //! Nothing here trusts two clocks to agree, only that they run at about the same rate.
 
 use std::collections::BTreeMap;
@@ -17,13 +20,16 @@ use wire::message::control::Control;
 use wire::{Address, Io, Moment, Peer};
 
 /// Far more often than a lease needs, because a barrier waits for every gateway's next renewal.
-const RENEWAL: Duration = Duration::from_millis(25);
+/// With many gateways, both give way to [`Map::shortest_renewal`].
+const RENEWAL: Duration = Duration::from_millis(30);
 const RENEWAL_WHILE_WAITING: Duration = Duration::from_millis(10);
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
 const SLACK: u32 = 16;
 
 #[derive(Default)]
 struct Granted {
+    /// When the last renewal was sent.
+    asked: Option<Moment>,
     until: Moment,
     cleared: Time,
 }
@@ -32,24 +38,24 @@ struct Granted {
 pub struct Leases {
     council: u64,
     length: Duration,
+    shortest_renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
     floor: Time,
     /// The two of these that a majority has granted.
     until: Moment,
     cleared: Time,
-    /// When the last renewal was sent.
-    asked: Option<Moment>,
 }
 
 impl Leases {
     pub fn follow(&mut self, map: &Map) {
         self.length = map.settings.lease - map.settings.lease / SLACK;
+        self.shortest_renewal = map.shortest_renewal();
         let controllers = || map.with_role(Role::Controller).map(|(_, address)| address);
         if self.council != map.council()
             || !controllers().all(|address| self.controllers.contains_key(&address))
         {
             self.controllers = controllers().map(|address| (address, Granted::default())).collect();
-            (self.council, self.until, self.asked) = (map.council(), Moment(0), None);
+            (self.council, self.until) = (map.council(), Moment(0));
         }
     }
 
@@ -98,15 +104,20 @@ impl Leases {
         if !causal::rules::holds(causal::rules::CAUSALITY) {
             return Moment::NEVER;
         }
-        let (now, period) = (io.now(), if barrier_waits { RENEWAL_WHILE_WAITING } else { RENEWAL });
-        match self.asked {
-            Some(asked) if now < asked + period => return asked + period,
-            _ => self.asked = Some(now),
+        let wanted = if barrier_waits { RENEWAL_WHILE_WAITING } else { RENEWAL };
+        let period = wanted.max(self.shortest_renewal).as_micros() as u64;
+        let (now, count, mut next) = (io.now(), self.controllers.len() as u64, Moment::NEVER);
+        for (turn, (&controller, granted)) in (0..).zip(&mut self.controllers) {
+            // `holder` is random, which keeps gateways out of step with each other.
+            let phase = holder % period + turn * period / count;
+            let turn_after = |moment: Moment| Moment(moment.0 + period - (moment.0 + phase) % period);
+            if granted.asked.is_none_or(|asked| now >= turn_after(asked)) {
+                granted.asked = Some(now);
+                let renew = Control::Renew { holder, council: self.council, asked: now, floor: self.floor };
+                io.send(Peer::At(controller), renew.into());
+            }
+            next = next.min(turn_after(now));
         }
-        for &controller in self.controllers.keys() {
-            let renew = Control::Renew { holder, council: self.council, asked: now, floor: self.floor };
-            io.send(Peer::At(controller), renew.into());
-        }
-        now + period
+        next
     }
 }

@@ -38,7 +38,6 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(200);
 const WATCH_EVERY: Duration = Duration::from_millis(10);
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 const TRY_QUEUE_EVERY: Duration = Duration::from_millis(2);
-const DEMAND_EVERY: Duration = Duration::from_millis(250);
 const DEMAND_WHILE_NONE: Duration = Duration::from_millis(50);
 
 /// A request that has started, which is to say that its token has been raised under a lease.
@@ -291,6 +290,7 @@ impl Router {
     pub fn poll(
         &mut self,
         now: Moment,
+        report_every: Duration,
         io: &mut dyn Io,
         mut report: impl FnMut(Demand, &mut dyn Io),
     ) -> Moment {
@@ -331,7 +331,7 @@ impl Router {
                 }
                 app.backlog.pop();
             }
-            if let Some(demand) = app.demand(name, now) {
+            if let Some(demand) = app.demand(name, report_every, now) {
                 report(demand, io);
             }
         }
@@ -373,10 +373,10 @@ impl Router {
 }
 
 impl App {
-    fn demand(&mut self, name: &Text, now: Moment) -> Option<Demand> {
+    fn demand(&mut self, name: &Text, every: Duration, now: Moment) -> Option<Demand> {
         let held = self.backlog.queued();
         let has_none = held > 0 && self.reach.is_empty();
-        let period = if has_none { DEMAND_WHILE_NONE } else { DEMAND_EVERY };
+        let period = if has_none { DEMAND_WHILE_NONE } else { every };
         let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period);
         (is_due && (self.calls > 0 || self.backlog.requests() > 0)).then(|| {
             self.reported = Some(now);

@@ -248,10 +248,10 @@ impl Crew {
                     executor.drained = true;
                     drain_limit
                 }
-                (Some(_), Stage::Serving, Some(_)) if !executor.seems_frozen() => {
+                (Some(id), Stage::Serving, Some(_)) if !executor.seems_frozen(self.launcher.cpu(id)) => {
                     io.send(Peer::At(address), Invoke::Ping.into());
                     executor.unanswered_pings += 1;
-                    executor.cpu_at_ping = executor.cpu;
+                    executor.cpu_at_ping = self.launcher.cpu(id);
                     if executor.unanswered_pings > 1 { PING_AGAIN } else { PING_EVERY }
                 }
                 (Some(id), ..) => {
@@ -268,8 +268,7 @@ impl Crew {
 }
 
 impl Executor {
-    fn seems_frozen(&self) -> bool {
-        self.unanswered_pings
-            >= if self.cpu == self.cpu_at_ping { PINGS_UNTIL_FROZEN } else { PINGS_UNTIL_STUCK }
+    fn seems_frozen(&self, cpu: Duration) -> bool {
+        self.unanswered_pings >= if cpu == self.cpu_at_ping { PINGS_UNTIL_FROZEN } else { PINGS_UNTIL_STUCK }
     }
 }

@@ -16,6 +16,9 @@ pub trait Launcher: Send {
     /// The CPU time that it has used since it started.
     fn cpu(&mut self, id: u64) -> Duration;
 
+    /// The share of the whole machine that has been busy since this was last asked.
+    fn machine_busy(&mut self) -> f32;
+
     fn next(&mut self) -> Option<Launched>;
 }
 

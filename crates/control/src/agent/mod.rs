@@ -26,13 +26,15 @@ pub use launcher::{Launch, Launched, Launcher};
 use logs::Logs;
 pub use processes::Processes;
 
-const ROUND: Duration = Duration::from_millis(250);
+/// How often executors are looked at, if nothing happens to them.
+const TEND_EVERY: Duration = Duration::from_millis(250);
 /// The leader answers each roll, which is how an agent knows that it still leads.
-const ROLL_EVERY: Duration = Duration::from_secs(1);
+const HEARTBEATS_A_ROLL: u32 = 4;
 /// A roll lists every executor, so an agent with many gathers its news for longer.
 const GATHER_AN_EXECUTOR: Duration = Duration::from_micros(100);
-/// If two controllers think that they lead, the first is obeyed until it is silent this long.
-const LOYALTY: Duration = Duration::from_millis(2500);
+/// If two controllers think that they lead, the first is obeyed until it is silent for this
+/// many heartbeats.
+const LOYALTY: u32 = 10;
 
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
@@ -57,6 +59,8 @@ pub struct Agent {
     tend_due: Moment,
     last_round: Moment,
     last_roll: Moment,
+    /// Since the last roll.
+    rounds: u32,
 }
 
 impl Agent {
@@ -73,6 +77,7 @@ impl Agent {
             tend_due: Moment(0),
             last_round: Moment(0),
             last_roll: Moment(0),
+            rounds: 0,
         }
     }
 
@@ -101,11 +106,14 @@ impl Agent {
         }
     }
 
+    /// Done with each heartbeat, so that what it sends shares that packet.
     fn round(&mut self, io: &mut dyn Io) {
         let elapsed = io.now().since(std::mem::replace(&mut self.last_round, io.now()));
         let busy = self.crew.cpu_used().into_iter().map(|(app, used)| (app, used.div_duration_f32(elapsed)));
-        let agent = self.uplink.node();
-        self.tell_controllers(Fleet::Load { agent, busy: busy.collect() }, io);
+        let (agent, busy, machine_busy) =
+            (self.uplink.node(), busy.collect(), self.crew.launcher().machine_busy());
+        self.tell_controllers(Fleet::Load { agent, busy, machine_busy }, io);
+        self.rounds += 1;
         if let (true, Some(map)) = (self.relays_changed, self.uplink.map()) {
             self.relays_changed =
                 self.crew.renew_one(|slot| Some(relays::for_slot(map, agent, slot).first()?.1));
@@ -142,9 +150,9 @@ impl Machine for Agent {
                 }
             }
             (Message::Fleet(Fleet::Assign { controller, assignment }), _)
-                if self
-                    .leader
-                    .is_none_or(|(leader, _, heard)| controller <= leader || now > heard + LOYALTY) =>
+                if self.leader.is_none_or(|(leader, _, heard)| {
+                    controller <= leader || now > heard + LOYALTY * self.uplink.period()
+                }) =>
             {
                 self.leader = Some((controller, from, now));
                 (self.assignment, self.tend_due) = (assignment, now);
@@ -168,16 +176,17 @@ impl Machine for Agent {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         self.take_events(io);
-        if io.now() >= self.last_round + ROUND {
+        // A heartbeat that comes early would end a round too short to measure anything by.
+        if io.now() >= self.uplink.next_heartbeat().max(self.last_round + self.uplink.period() / 2) {
             self.round(io);
         }
         if io.now() >= self.tend_due {
-            self.tend_due = self.tend(io);
+            self.tend_due = self.tend(io).min(io.now() + TEND_EVERY);
         }
         let gathering = GATHER_AN_EXECUTOR * self.crew.count() as u32;
-        let mut roll_due = self.last_roll + if self.crew.changed { gathering } else { ROLL_EVERY };
-        if io.now() >= roll_due {
-            (self.last_roll, self.crew.changed, roll_due) = (io.now(), false, io.now() + ROLL_EVERY);
+        let mut roll_due = if self.crew.changed { self.last_roll + gathering } else { Moment::NEVER };
+        if io.now() >= roll_due || self.rounds >= HEARTBEATS_A_ROLL {
+            (self.last_roll, self.rounds, self.crew.changed, roll_due) = (io.now(), 0, false, Moment::NEVER);
             self.tell_controllers(self.roll(), io);
         }
         let heartbeat = self.uplink.poll(io, || Report {
@@ -192,6 +201,6 @@ impl Machine for Agent {
             ],
             ..Report::default()
         });
-        heartbeat.min(roll_due).min(self.tend_due).min(self.last_round + ROUND)
+        heartbeat.min(roll_due).min(self.tend_due)
     }
 }

@@ -14,11 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lattice::Text;
-use wire::map::{Map, NodeId, Role};
+use wire::map::{Map, NodeId, Role, Scale};
 use wire::message::admin::ExecutorStatus;
 use wire::message::control::Demand;
 use wire::message::fleet::{self, Assignment, Berth, Roll, Stage};
-use wire::message::invoke::Roster;
+use wire::message::invoke::{Invoke, Roster};
 use wire::{Io, Moment, Peer};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -26,12 +26,9 @@ use plan::{Offer, Plan};
 use scaler::Scaler;
 
 const ROUND: Duration = Duration::from_millis(250);
-/// A round takes time in proportion to the fleet, so a large fleet's news is gathered for longer.
-const GATHER_A_SLOT: Duration = Duration::from_micros(30);
-/// How long an agent may be silent before its slots go to others.
-const SILENCE: Duration = Duration::from_millis(1500);
-/// The same once its connection has broken: time to dial again, if it is alive.
-const RECONNECTION: Duration = Duration::from_millis(400);
+/// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a
+/// large fleet's news is gathered for longer.
+const GATHER_A_SLOT: Duration = Duration::from_micros(80);
 /// A silent agent's executors may be well. They stay in the roster this long, unless replaced.
 const REMEMBERED: Duration = Duration::from_secs(5);
 
@@ -39,6 +36,7 @@ struct Agent {
     peer: Peer,
     roll: Roll,
     busy: Vec<(Text, f32)>,
+    machine_busy: f32,
     gone_at: Moment,
     /// What it was last told to run, unless it has sent a roll since.
     told: Option<Assignment>,
@@ -59,6 +57,8 @@ struct App {
 
 pub struct Fleet {
     controller: NodeId,
+    /// The time between an agent's reports, and between a gateway's.
+    heartbeat: Duration,
     agents: BTreeMap<NodeId, Agent>,
     apps: BTreeMap<Text, App>,
     /// Calls reported since the last round.
@@ -72,10 +72,11 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(controller: NodeId, now: Moment) -> Fleet {
+    pub fn new(controller: NodeId, map: &Map, now: Moment) -> Fleet {
         let (agents, apps, called) = Default::default();
         Fleet {
             controller,
+            heartbeat: map.heartbeat(Role::Agent),
             agents,
             apps,
             called,
@@ -86,18 +87,33 @@ impl Fleet {
         }
     }
 
+    pub fn adopt(&mut self, map: &Map) {
+        self.heartbeat = map.heartbeat(Role::Agent);
+        self.reconsider();
+    }
+
+    /// How long an agent may be silent before its slots go to others.
+    fn silence(&self) -> Duration {
+        4 * self.heartbeat + Duration::from_millis(500)
+    }
+
+    /// The same once its connection has broken: time to dial again, if it is alive.
+    fn reconnection(&self) -> Duration {
+        self.heartbeat + Duration::from_millis(150)
+    }
+
     /// Cut off from most controllers, it has likely missed calls, and another's plans.
     pub fn cut_off(&mut self, now: Moment) {
         self.apps.clear();
         self.called.clear();
-        self.recovered = now + SILENCE;
+        self.recovered = now + self.silence();
     }
 
     pub fn due(&self) -> Moment {
         self.due
     }
 
-    pub fn reconsider(&mut self) {
+    fn reconsider(&mut self) {
         self.due = self.rested;
     }
 
@@ -111,19 +127,20 @@ impl Fleet {
     }
 
     pub fn receive(&mut self, peer: Peer, message: fleet::Fleet, now: Moment) {
+        let gone_at = now + self.silence();
         match message {
             fleet::Fleet::Roll(roll) => {
                 let before = self.agents.remove(&roll.agent);
                 if before.as_ref().is_none_or(|before| before.roll != roll) {
                     self.reconsider();
                 }
-                let busy = before.map(|before| before.busy).unwrap_or_default();
-                self.agents
-                    .insert(roll.agent, Agent { peer, roll, busy, gone_at: now + SILENCE, told: None });
+                let (busy, machine_busy) =
+                    before.map(|before| (before.busy, before.machine_busy)).unwrap_or_default();
+                self.agents.insert(roll.agent, Agent { peer, roll, busy, machine_busy, gone_at, told: None });
             }
-            fleet::Fleet::Load { agent, busy } => {
+            fleet::Fleet::Load { agent, busy, machine_busy } => {
                 if let Some(agent) = self.agents.get_mut(&agent).filter(|agent| agent.peer == peer) {
-                    (agent.busy, agent.gone_at) = (busy, now + SILENCE);
+                    (agent.busy, agent.machine_busy, agent.gone_at) = (busy, machine_busy, gone_at);
                 }
             }
             fleet::Fleet::Assign { .. } => {}
@@ -131,8 +148,9 @@ impl Fleet {
     }
 
     pub fn lost(&mut self, peer: Peer, now: Moment) {
+        let gone_at = now + self.reconnection();
         for agent in self.agents.values_mut().filter(|agent| agent.peer == peer) {
-            agent.gone_at = agent.gone_at.min(now + RECONNECTION);
+            agent.gone_at = agent.gone_at.min(gone_at);
             self.due = self.due.min(agent.gone_at);
         }
     }
@@ -157,19 +175,19 @@ impl Fleet {
 
     pub fn shortfalls(&self) -> impl Iterator<Item = String> {
         self.apps.iter().filter_map(|(name, app)| {
-            let unplaced = app.plan.as_ref()?.unplaced();
+            let unplaced = app.plan.as_ref()?.unplaceable();
             (unplaced > 0)
                 .then(|| format!("room for {unplaced} executors of {name}: join a machine with an agent"))
         })
     }
 
-    /// A round. Returns the rosters that have changed.
-    pub fn poll(&mut self, map: &Map, leads: bool, io: &mut dyn Io) -> Vec<Arc<Roster>> {
+    /// A round. Returns what gateways must be told of the rosters.
+    pub fn poll(&mut self, map: &Map, leads: bool, io: &mut dyn Io) -> Vec<Invoke> {
         let now = io.now();
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
         let heard_all = map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
-        if now < self.recovered || (!heard_all && now < self.listening_since + SILENCE) {
+        if now < self.recovered || (!heard_all && now < self.listening_since + self.silence()) {
             return Vec::new();
         }
         // If every agent is silent, the fault is more likely here.
@@ -190,7 +208,11 @@ impl Fleet {
                 plan: None,
             });
             if app.roster.as_deref() != Some(&roster) {
-                changed.push(app.roster.insert(Arc::new(roster)).clone());
+                let roster = Arc::new(roster);
+                changed.push(match app.roster.replace(roster.clone()) {
+                    Some(old) => Invoke::Revision(Arc::new(old.revision_to(&roster))),
+                    None => Invoke::Roster(roster),
+                });
             }
         }
         self.scale(map, now);
@@ -233,7 +255,9 @@ impl Fleet {
                 app.roster.as_ref().map_or(0, |roster| roster.slots.iter().flatten().count() as u32);
             let busy = busy.get(name).copied().unwrap_or(0.0);
             let load = scaler::Load { called: self.called.contains(name), busy, serving, cores };
-            app.scaler.observe(deployed.scale, load, now);
+            // A shorter wait than a few of the gateways' reports could end between two of them.
+            let idle = deployed.scale.idle.max(4 * self.heartbeat);
+            app.scaler.observe(Scale { idle, ..deployed.scale }, load, now);
         }
         self.called.clear();
     }
@@ -242,7 +266,7 @@ impl Fleet {
         let now = io.now();
         let usable = |node| map.nodes.get(node).is_some_and(|node| !node.draining || node.spare);
         let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
-        let offer = |agent: &Agent| Offer { cores: agent.roll.cores, room: agent.roll.room, taken: 0 };
+        let offer = |agent: &Agent| Offer::new(&agent.roll, agent.machine_busy);
         let mut offers: BTreeMap<NodeId, Offer> =
             present().filter(|(node, _)| usable(*node)).map(|(&node, agent)| (node, offer(agent))).collect();
 
@@ -252,7 +276,7 @@ impl Fleet {
                 .flat_map(|(&node, agent)| agent.berths(name).map(move |&berth| (node, berth)))
                 .collect();
             let plan = app.plan.get_or_insert_with(|| Plan::adopt(&berths, now));
-            plan.revise(app.scaler.target(), &mut offers, now);
+            plan.revise(app.scaler.target(), &berths, &mut offers, now);
             for (node, slot) in plan.holders(&berths) {
                 assignments.entry(node).or_default().entry(name.clone()).or_default().insert(slot);
             }

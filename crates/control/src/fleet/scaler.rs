@@ -60,8 +60,7 @@ impl Scaler {
         self.peaks.retain(|&(at, peak)| peak > need && now < at + MEMORY);
         self.peaks.push_back((now, need));
 
-        // Gateways report a few times a second, so a shorter wait could end between two reports.
-        let awake = self.last_call.is_some_and(|call| now < call + scale.idle.max(Duration::from_secs(1)));
+        let awake = self.last_call.is_some_and(|call| now < call + scale.idle);
         let wanted = if awake { self.peaks[0].1 } else { 0 }.max(scale.min).min(scale.max);
         if wanted >= self.target || wanted == 0 {
             self.target = wanted;

@@ -10,7 +10,7 @@ use wire::message::invoke::{Bundle, Roster};
 use wire::{Address, Message, Peer, Settings};
 use world::{Host, World};
 
-use crate::stand_ins::{Gateway, Ledger, Pretend};
+use crate::stand_ins::{Ledger, Listener, Pretend};
 
 pub const CONTROLLER: u16 = 1;
 pub const AGENT: u16 = 2;
@@ -69,7 +69,7 @@ impl Cluster {
         };
         for (node, host) in (8..).zip(gateways) {
             let uplink = Uplink::new(cluster.identity(node), Role::Gateway);
-            cluster.world.start(host, host.address(1), Gateway { uplink, rosters: Vec::new() });
+            cluster.world.start(host, host.address(1), Listener { uplink, rosters: Vec::new() });
         }
         for index in 0..3 {
             cluster.start_controller(index);
@@ -138,7 +138,7 @@ impl Cluster {
         status
     }
 
-    pub fn gateway(&self, index: usize) -> &Gateway {
+    pub fn gateway(&self, index: usize) -> &Listener {
         self.world.inspect(self.gateways[index]).unwrap()
     }
 

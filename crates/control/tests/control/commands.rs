@@ -1,4 +1,5 @@
 use causal::Time;
+use follow::Uplink;
 use hence_control::code_id;
 use wire::map::{AppKey, Function, Manifest, Role};
 use wire::message::admin::{Declined, Edit};
@@ -7,6 +8,7 @@ use wire::message::invoke::{Bundle, Invoke};
 use wire::{Message, Peer};
 
 use crate::cluster::{Cluster, deploy, ms, node};
+use crate::stand_ins::Listener;
 
 fn guarded_on(argument: &str) -> Manifest {
     let function = Function { mutation: true, barrier: false, guard: Some(argument.into()) };
@@ -43,6 +45,9 @@ fn a_guard_cannot_change_and_a_repeated_rollback_goes_back_once() {
 #[test]
 fn a_proposal_takes_effect_once_though_the_first_controller_has_just_frozen() {
     let mut cluster = Cluster::start();
+    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
+    cluster.world.start(host, host.address(1), Listener { uplink, rosters: Vec::new() });
+    cluster.world.run_for(ms(1000));
     cluster.world.pause(cluster.controllers[0]);
     let before = cluster.registry.map();
     let mut epoch = before.ledgers[0].clone();
@@ -52,7 +57,8 @@ fn a_proposal_takes_effect_once_though_the_first_controller_has_just_frozen() {
         cluster.world.send(cluster.client, Peer::At(cluster.controller(index)), proposal);
     }
     cluster.world.run_for(ms(60));
-    assert_eq!(cluster.gateway(0).uplink.map().unwrap().ledgers[0], epoch);
+    let member: &Listener = cluster.world.inspect(host.address(1)).unwrap();
+    assert_eq!(member.uplink.map().unwrap().ledgers[0], epoch);
     cluster.world.resume(cluster.controllers[0]);
     cluster.world.run_for(ms(2000));
     assert_eq!(cluster.registry.map().version, before.version + 1);

@@ -150,6 +150,32 @@ fn a_dead_agents_slots_go_to_the_others_and_come_back_without_a_gap() {
 }
 
 #[test]
+fn busy_machines_take_a_lost_agents_slots_in_a_trickle_and_it_has_the_rest_back_warm() {
+    let mut cluster = Cluster::scaled(300, 300);
+    cluster.launchers.iter().for_each(|launcher| launcher.0.lock().unwrap().machine_busy = 0.9);
+    // The leading controller goes too, so its successor must tell orphans from new slots.
+    cluster.world.isolate(&[cluster.agents[0], cluster.controllers[0]]);
+    cluster.load(0.0, ms(8000));
+    assert!((310..=330).contains(&cluster.started()), "{}", cluster.started());
+    cluster.world.heal();
+    cluster.load(0.0, ms(8000));
+    assert_eq!((cluster.serving(), cluster.running()), (300, 300));
+    assert!(cluster.started() <= 335, "{}", cluster.started());
+}
+
+#[test]
+fn a_dead_agents_hundred_slots_are_filled_in_time_however_busy_the_others_are() {
+    for (machine_busy, limit) in [(0.1, ms(7000)), (1.0, ms(29_000))] {
+        let mut cluster = Cluster::scaled(300, 300);
+        cluster.world.kill(cluster.agents[0]);
+        cluster.launchers[0] = Default::default();
+        cluster.launchers.iter().for_each(|launcher| launcher.0.lock().unwrap().machine_busy = machine_busy);
+        cluster.load(0.0, limit);
+        assert_eq!((cluster.serving(), cluster.running()), (300, 300));
+    }
+}
+
+#[test]
 fn ports_in_use_are_skipped_and_logs_are_read_once() {
     let mut cluster = Cluster::scaled(0, 3);
     cluster.launchers[0].0.lock().unwrap().ports_in_use = (100..105).collect();

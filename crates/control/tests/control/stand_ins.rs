@@ -53,16 +53,23 @@ impl Machine for Ledger {
     }
 }
 
-pub struct Gateway {
+/// Keeps the maps and rosters that its role is sent.
+pub struct Listener {
     pub uplink: Uplink,
     pub rosters: Vec<Arc<Roster>>,
 }
 
-impl Machine for Gateway {
+impl Machine for Listener {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Control(message) => drop(self.uplink.receive(from, message, io)),
             Message::Invoke(Invoke::Roster(roster)) => self.rosters.push(roster),
+            Message::Invoke(Invoke::Revision(revision)) => {
+                match self.rosters.last().and_then(|roster| roster.revised(&revision)) {
+                    Some(roster) => self.rosters.push(roster.into()),
+                    None => io.send(from, Invoke::AskRoster { app: revision.app.clone() }.into()),
+                }
+            }
             _ => {}
         }
     }
@@ -82,6 +89,7 @@ pub struct Pretend(pub Arc<Mutex<Pretended>>);
 pub struct Pretended {
     pub running: BTreeMap<u64, (Launch, Duration)>,
     pub started: usize,
+    pub machine_busy: f32,
     pub ports_in_use: Vec<u16>,
     events: VecDeque<Launched>,
 }
@@ -110,6 +118,10 @@ impl Launcher for Pretend {
 
     fn cpu(&mut self, id: u64) -> Duration {
         self.0.lock().unwrap().running.get(&id).map_or(Duration::ZERO, |(_, cpu)| *cpu)
+    }
+
+    fn machine_busy(&mut self) -> f32 {
+        self.0.lock().unwrap().machine_busy
     }
 
     fn next(&mut self) -> Option<Launched> {

@@ -168,6 +168,11 @@ impl Launcher for Orders {
         Duration::ZERO
     }
 
+    /// One agent in three is always too busy to be given more than it must take.
+    fn machine_busy(&mut self) -> f32 {
+        self.agent.is_multiple_of(3).into()
+    }
+
     fn next(&mut self) -> Option<Launched> {
         let (_, event) = self.exchange.open().events.extract_if(.., |(to, _)| *to == self.agent).next()?;
         Some(event)

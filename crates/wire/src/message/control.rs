@@ -12,7 +12,7 @@ use crate::map::{Epoch, Map, NodeId, Role};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Control {
     /// Answered with a `Pulse`. The controller also sends the map, now and whenever it changes,
-    /// if it has one newer than `map_version`.
+    /// if it has one newer than `map_version` in a way that concerns the role.
     Heartbeat(Heartbeat),
     Pulse(Pulse),
     Map(Arc<Map>),
@@ -41,8 +41,8 @@ pub enum Control {
         cleared: Time,
     },
 
-    /// A gateway's load on an app: sent a few times a second, and at once if the app has no
-    /// executor. Controllers send gateways each app's `Invoke::Roster` when it changes.
+    /// A gateway's load on an app: sent as often as heartbeats, and at once if the app has no
+    /// executor. Controllers send gateways an `Invoke::Revision` when an app's roster changes.
     Demand(Demand),
 }
 

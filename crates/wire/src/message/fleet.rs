@@ -25,6 +25,8 @@ pub enum Fleet {
     Load {
         agent: NodeId,
         busy: Vec<(Text, f32)>,
+        /// The share of its whole machine that was busy meanwhile, whatever with.
+        machine_busy: f32,
     },
 }
 

@@ -40,6 +40,8 @@ pub enum Invoke {
         app: Text,
     },
     Roster(Arc<Roster>),
+    /// From a controller. A gateway that does not hold the roster that it revises asks for the whole.
+    Revision(Arc<Revision>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,7 +197,45 @@ pub struct Roster {
     pub slots: Vec<Option<Address>>,
 }
 
+/// How one roster differs from the one before. A fleet's is too long to send whole to every gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revision {
+    pub app: Text,
+    pub from: u64,
+    pub to: u64,
+    /// How many of the old slots remain.
+    pub kept: u32,
+    pub changed: Vec<(u32, Option<Address>)>,
+    pub added: Vec<Option<Address>>,
+}
+
 impl Roster {
+    pub fn revision_to(&self, next: &Roster) -> Revision {
+        let kept = self.slots.len().min(next.slots.len());
+        let pairs = (0..).zip(self.slots.iter().zip(&next.slots));
+        Revision {
+            app: next.app.clone(),
+            from: self.version,
+            to: next.version,
+            kept: kept as u32,
+            changed: pairs
+                .filter(|(_, (old, new))| old != new)
+                .map(|(slot, (_, new))| (slot, *new))
+                .collect(),
+            added: next.slots[kept..].to_vec(),
+        }
+    }
+
+    /// `None` if the revision is of another roster.
+    pub fn revised(&self, revision: &Revision) -> Option<Roster> {
+        let kept = self.slots.get(..revision.kept as usize).filter(|_| self.version == revision.from)?;
+        let mut slots = [kept, &revision.added].concat();
+        for &(slot, address) in &revision.changed {
+            *slots.get_mut(slot as usize)? = address;
+        }
+        Some(Roster { app: revision.app.clone(), version: revision.to, slots })
+    }
+
     /// The executors to try for an affinity, best first; each appears at least once. Few affinities
     /// move when the roster grows or shrinks, and a dead executor's are spread over all the rest.
     pub fn choices(&self, affinity: &str) -> impl Iterator<Item = Address> {

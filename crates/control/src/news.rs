@@ -1,0 +1,33 @@
+//! Which versions of the map concern gateways, agents and hubs.
+//!
+//! Most versions only move a ledger or a range, and they come in bursts, when something has failed.
+//! That is the worst time to send a fleet's map to hundreds of roles that make no use of either.
+
+use wire::map::Map;
+
+/// The latest versions that may have changed each thing.
+#[derive(Clone, Copy)]
+pub struct News {
+    /// Apps, settings or the council: what a gateway must have before an operator's command is done.
+    pub of_serving: u64,
+    /// Those, or any node.
+    pub of_nodes: u64,
+}
+
+impl News {
+    pub fn of(first: &Map) -> News {
+        News { of_serving: first.version, of_nodes: first.version }
+    }
+
+    pub fn after(self, old: &Map, new: &Map) -> News {
+        // A version that was skipped may have reached some nodes, and been undone since.
+        let skipped = new.version != old.version + 1;
+        if skipped || (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
+            News::of(new)
+        } else if old.nodes != new.nodes {
+            News { of_nodes: new.version, ..self }
+        } else {
+            self
+        }
+    }
+}
