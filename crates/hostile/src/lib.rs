@@ -47,7 +47,7 @@ pub const TARGETS: [Target; 7] = [
     Target {
         name: "registry",
         run: registry,
-        examples: &[br#"{"modules":[{"name":"a","code":"b","mappings":[]}]}"#, b"hence-registry-1 0\n{}"],
+        examples: &[br#"{"modules":[{"name":"a","code":"b","mappings":[]}]}"#, b"hence-registry-2 0\n{}"],
     },
     Target {
         name: "json",

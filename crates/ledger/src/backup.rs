@@ -18,6 +18,14 @@ pub fn heartbeat(cx: &Context) -> Duration {
 /// A connection that breaks is made again. This many losses in a row mean that nobody is there.
 pub const LOSSES: u32 = 3;
 
+pub fn acknowledge(leader: Peer, batch: Batch, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+    let epoch = batch.epoch;
+    replica.extend(batch, cx)?;
+    let (last, reserved) = (replica.log.last, replica.marks().reserved);
+    cx.reply(leader, Step::Synced { epoch, last, reserved, health: replica.health(cx.files) });
+    Ok(())
+}
+
 pub struct Backup {
     /// The connection that batches come on.
     leader: Option<Peer>,
@@ -38,10 +46,7 @@ impl Backup {
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<()> {
-        let epoch = batch.epoch;
-        replica.extend(batch, cx)?;
-        let (last, reserved) = (replica.log.last, replica.marks().reserved);
-        cx.reply(from, Step::Synced { epoch, last, reserved, health: replica.health(cx.files) });
+        acknowledge(from, batch, replica, cx)?;
         *self = Backup { leader: Some(from), ..Backup::new(cx.now()) };
         Ok(())
     }

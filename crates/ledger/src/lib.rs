@@ -14,6 +14,7 @@
 //! log there. Nothing is cut before that, so a recovery that loses has done no harm.
 //!
 //! A sound ledger that only wants other members is not sealed, but handed over: see `leader::plan`.
+//! One that was sealed by mistake, just as the registry stopped, goes on without it: see `reprieve`.
 //!
 //! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
 //! from joining late or from a damaged file, and fills them from whoever has the piece.
@@ -34,6 +35,7 @@ mod placement;
 mod recovery;
 mod refill;
 mod replica;
+mod reprieve;
 mod seat;
 mod tuning;
 

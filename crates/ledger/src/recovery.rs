@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causal::{Time, rules};
-use wire::map::{Epoch, Member, NodeId, Role};
+use wire::map::{End, Epoch, Member, NodeId, Role};
 use wire::message::control::Amendment;
 use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
@@ -22,6 +22,7 @@ use wire::{Moment, Peer};
 use crate::context::Context;
 use crate::placement::{self, Trio};
 use crate::replica::Replica;
+use crate::reprieve::{Pledges, REGISTRY_WAIT};
 
 /// Surveys come quickly at first, when a node may have been only just unready.
 const SURVEYS: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
@@ -35,7 +36,7 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 const ENDS_KEPT: usize = 8;
 
 /// The epoch that follows `epoch`, if that ends at `end`.
-pub fn successor(epoch: &Epoch, end: Time, members: Vec<Member>, start: Time) -> Epoch {
+pub fn successor(epoch: &Epoch, end: End, members: Vec<Member>, start: Time) -> Epoch {
     let ends = [end].into_iter().chain(epoch.ends.iter().copied()).take(ENDS_KEPT).collect();
     Epoch { number: epoch.number + 1, members, start, ends, forced: epoch.forced.clone() }
 }
@@ -108,7 +109,13 @@ impl Recovery {
         self.awaited.retain(|&node| cx.peer(node) != Some(peer));
     }
 
-    pub fn poll(&mut self, mine: Standing, replica: &Replica, cx: &mut Context) -> Moment {
+    pub fn poll(
+        &mut self,
+        mine: Standing,
+        pledges: &mut Pledges,
+        replica: &Replica,
+        cx: &mut Context,
+    ) -> Moment {
         let now = cx.now();
         if now < self.begins {
             return self.begins;
@@ -124,7 +131,7 @@ impl Recovery {
             if self.epoch.number == 0 && !self.is_founder(cx) {
                 return self.next_survey;
             }
-            self.survey(cx);
+            self.survey(pledges, cx);
         }
 
         let grace = self.begins + if self.epoch.number == 0 { FOUNDING_GRACE } else { GRACE };
@@ -139,9 +146,16 @@ impl Recovery {
             && (self.send_tails(trio, lately, replica, cx) || !rules::holds(6))
             && !std::mem::replace(&mut self.proposed, true)
         {
-            self.propose(trio, mine.last, cx);
+            self.propose(trio, mine.last, pledges, cx);
         }
         self.next_survey
+    }
+
+    /// Whether nothing is wrong with the members, and only the registry is being waited for.
+    pub fn is_in_vain(&self, now: Moment) -> bool {
+        let answers =
+            |member: &Member| self.answers.get(&member.node).is_some_and(|it| it.standing.member == *member);
+        now >= self.begins + REGISTRY_WAIT && self.epoch.members.iter().all(answers)
     }
 
     /// The planned leader founds a ledger. Others step in one by one if it does not.
@@ -161,14 +175,16 @@ impl Recovery {
             heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
         // Failing that, the longest of all three is wrong only if all three disks are.
         let longest_of_all = heard().filter(|(_, is)| is.last <= last).count() == self.epoch.members.len()
-            && (self.epoch.is_handed_over() || self.epoch.ends.first().is_some_and(|&end| end <= last))
+            && self.epoch.ends.first().is_some_and(|end| end.last <= last)
             && heard().any(|(was, is)| is.member.disk == was.disk);
         let longest_left = self.forced.is_some_and(|forced| now.since(forced) >= LAST_CALL)
             && self.answers.values().all(|answer| answer.standing.last <= last);
         self.epoch.number == 0 || never_stopped || longest_of_all || longest_left
     }
 
-    fn survey(&mut self, cx: &mut Context) {
+    fn survey(&mut self, pledges: &Pledges, cx: &mut Context) {
+        let above =
+            (self.epoch.members.contains(&cx.me) && self.forced.is_none()).then_some(pledges.terms.above);
         let down = &cx.uplink.pulse().down;
         let unlikely = |node| down.contains(&node) || self.suspects.contains(&node);
         let mut asked: BTreeSet<NodeId> = self.epoch.members.iter().map(|member| member.node).collect();
@@ -179,7 +195,7 @@ impl Recovery {
         }
         for node in asked {
             if node != cx.me.node {
-                cx.send(node, Step::Seal { epoch: self.epoch.clone(), sure: self.sure });
+                cx.send(node, Step::Seal { epoch: self.epoch.clone(), sure: self.sure, above });
                 if !self.answers.contains_key(&node) && !unlikely(node) {
                     self.awaited.insert(node);
                 }
@@ -215,15 +231,18 @@ impl Recovery {
         all_have_it
     }
 
-    fn propose(&self, trio: Trio, last: Time, cx: &mut Context) {
+    fn propose(&self, trio: Trio, last: Time, pledges: &mut Pledges, cx: &mut Context) {
         let mut standings = trio.map(|node| self.answers[&node].standing);
         // Only a whole member can lead at once. This node has just shown that it reaches the others.
         let favourite = self.wish.map_or(cx.me.node, |wish| wish[0]);
         standings.sort_by_key(|it| (it.last < last, !it.health.whole, it.member.node != favourite));
-        let members = standings.iter().map(|standing| standing.member).collect();
+        let members: Vec<_> = standings.iter().map(|standing| standing.member).collect();
         // After an operator's command, the true reservation may have been lost with the disks.
         let guess = self.forced.map_or(Time::ZERO, |_| cx.time() + LAST_CALL);
-        let mut epoch = successor(&self.epoch, last, members, self.reserved.max(guess));
+        let start = self.reserved.max(guess);
+        pledges.proposed(&self.epoch, &members, start);
+        let end = End { last, reserved: if self.forced.is_some() { Time::MAX } else { start } };
+        let mut epoch = successor(&self.epoch, end, members, start);
         epoch.forced.extend(self.forced.map(|_| (self.epoch.number, last)));
         cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
     }

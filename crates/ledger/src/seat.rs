@@ -10,16 +10,17 @@ use causal::{Time, rules};
 use wire::map::{Epoch, NodeId};
 use wire::message::control::{LedgerReport, Report};
 use wire::message::oversee::Description;
-use wire::message::replicate::{Batch, Health, Standing, Step};
+use wire::message::replicate::{Batch, Health, Standing, Step, Terms};
 use wire::{Moment, Peer};
 
-use crate::backup::Backup;
+use crate::backup::{self, Backup};
 use crate::context::Context;
 use crate::knock;
 use crate::leader::{Leader, Turn};
 use crate::recovery::Recovery;
 use crate::refill::Refill;
 use crate::replica::Replica;
+use crate::reprieve::{Plea, Pledges};
 
 /// How long a member that was sealed by another leaves the recovery to it.
 const DEFERENCE: Duration = Duration::from_millis(200);
@@ -35,6 +36,9 @@ pub struct Seat {
     duty: Duty,
     /// The last epoch that this process led. No log of that epoch is longer than its own.
     led: Option<u64>,
+    /// Whose log this process must take over before it leads this epoch.
+    heir_of: Option<NodeId>,
+    pledges: Pledges,
     pub replica: Replica,
     refill: Refill,
 }
@@ -44,11 +48,14 @@ enum Duty {
     Backing(Backup),
     /// It is to lead, once it has the end of the last leader's log.
     Heir {
-        of: NodeId,
         since: Moment,
         next_claim: Moment,
     },
     Sealed(Box<Recovery>),
+    /// It was sealed, and asks the backups to go on with the same epoch.
+    Pleading(Plea),
+    /// Not a member, but it syncs every batch, as it has been proposed for the next epoch.
+    Guest,
     /// Not a member. It may still hold a copy, and will then ask whether that is needed.
     Aside {
         keep_until: Moment,
@@ -63,6 +70,10 @@ enum Duty {
 }
 
 impl Duty {
+    fn heir(cx: &Context) -> Duty {
+        Duty::Heir { since: cx.now(), next_claim: cx.now() }
+    }
+
     fn aside(cx: &Context) -> Duty {
         let keep_until = cx.now() + cx.tuning.linger;
         Duty::Aside { keep_until, next_ask: keep_until }
@@ -72,7 +83,15 @@ impl Duty {
 impl Seat {
     pub fn new(replica: Replica) -> Seat {
         let duty = Duty::Aside { keep_until: Moment::NEVER, next_ask: Moment::NEVER };
-        Seat { epoch: None, duty, led: None, replica, refill: Refill::default() }
+        Seat {
+            epoch: None,
+            duty,
+            led: None,
+            heir_of: None,
+            pledges: Pledges::default(),
+            replica,
+            refill: Refill::default(),
+        }
     }
 
     pub fn leader(&mut self) -> Option<&mut Leader> {
@@ -89,11 +108,11 @@ impl Seat {
     }
 
     fn is_at_work(&self) -> bool {
-        matches!(self.duty, Duty::Leading(_) | Duty::Backing(_) | Duty::Heir { .. })
+        matches!(self.duty, Duty::Leading(_) | Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_))
     }
 
     fn is_refilling(&self) -> bool {
-        self.is_at_work() || matches!(self.duty, Duty::Apprentice { .. })
+        self.is_at_work() || matches!(self.duty, Duty::Apprentice { .. } | Duty::Guest)
     }
 
     fn is_in(&self, number: u64) -> bool {
@@ -102,7 +121,7 @@ impl Seat {
 
     fn take_up(&mut self, duty: Duty, cx: &mut Context) {
         if let Duty::Leading(leader) = std::mem::replace(&mut self.duty, duty) {
-            leader.resign(cx);
+            leader.resign(&mut self.pledges, cx);
         }
     }
 
@@ -112,29 +131,34 @@ impl Seat {
         }
         self.replica.enter(epoch, cx)?;
         let (now, last_leader) = (cx.now(), self.leading_node());
+        self.take_up(Duty::aside(cx), cx);
         (self.epoch, self.refill) = (Some(epoch.clone()), Refill::default());
+        (self.heir_of, self.pledges) = (None, Pledges::default());
 
         let place = epoch.members.iter().position(|member| member.node == cx.me.node);
-        let inherited = epoch.ends.first() == Some(&self.replica.log.last)
-            || (epoch.is_handed_over() && self.led == Some(epoch.number - 1));
-        let duty = match place.map(|place| (place, epoch.members[place] == cx.me)) {
+        let handed_over = epoch.is_handed_over(self.replica.marks().reserved);
+        let inherited = match handed_over {
+            true => self.led == Some(epoch.number - 1),
+            false => epoch.ends.first().is_some_and(|end| end.last == self.replica.log.last),
+        };
+        self.duty = match place.map(|place| (place, epoch.members[place] == cx.me)) {
             Some((0, true)) if inherited => self.lead(epoch, cx),
-            Some((0, true)) if let (true, Some(of)) = (epoch.is_handed_over(), last_leader) => {
-                Duty::Heir { of, since: now, next_claim: now }
+            Some((0, true)) if handed_over && last_leader.is_some() => {
+                self.heir_of = last_leader;
+                Duty::heir(cx)
             }
             Some((1.., true)) => Duty::Backing(Backup::new(now)),
             None if epoch.number > 0 => Duty::aside(cx),
             _ => Duty::Sealed(Box::new(Recovery::new(epoch, now, Vec::new()))),
         };
-        self.take_up(duty, cx);
         Ok(())
     }
 
     fn lead(&mut self, epoch: &Epoch, cx: &mut Context) -> Duty {
         let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
         tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, "leading");
-        self.led = Some(epoch.number);
-        Duty::Leading(Box::new(Leader::new(epoch, &self.replica, cx)))
+        (self.led, self.heir_of) = (Some(epoch.number), None);
+        Duty::Leading(Box::new(Leader::new(epoch, &self.pledges, &self.replica, cx)))
     }
 
     fn inherit(&mut self, tail: Batch, cx: &mut Context) -> io::Result<()> {
@@ -145,14 +169,14 @@ impl Seat {
         Ok(())
     }
 
-    /// Stops acknowledging for good. After `delay`, if there is no next epoch, it will make one.
+    /// Stops acknowledging. After `delay`, if there is no next epoch, it will make one.
     fn seal(&mut self, why: &str, delay: Duration, suspects: Vec<NodeId>, cx: &mut Context) {
         let Some(epoch) = &self.epoch else { return };
         if self.is_at_work() {
             tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?suspects, "sealed: {why}");
             let recovery = Recovery::new(epoch, cx.now() + delay, suspects);
             self.take_up(Duty::Sealed(Box::new(recovery)), cx);
-        } else if !matches!(self.duty, Duty::Sealed(_)) {
+        } else if !matches!(self.duty, Duty::Sealed(_) | Duty::Guest) {
             self.duty = Duty::Courted;
         }
     }
@@ -170,7 +194,7 @@ impl Seat {
         Standing {
             epoch: self.replica.log.epoch,
             member: cx.me,
-            sealed: matches!(self.duty, Duty::Sealed(_) | Duty::Courted),
+            sealed: matches!(self.duty, Duty::Sealed(_) | Duty::Courted | Duty::Guest),
             last: self.replica.log.last,
             reserved: self.replica.marks().reserved,
             health: self.replica.health(cx.files),
@@ -190,6 +214,8 @@ impl Seat {
             | Step::Tail(Batch { epoch, .. })
             | Step::Handover(Batch { epoch, .. })
             | Step::Enlist { epoch, .. }
+            | Step::Resume { epoch, .. }
+            | Step::Terms { epoch, .. }
             | Step::Claim(Epoch { number: epoch, .. })
             | Step::Seal { epoch: Epoch { number: epoch, .. }, .. }
                 if !self.is_in(epoch) =>
@@ -205,8 +231,10 @@ impl Seat {
             Step::Probe => cx.reply(peer, Step::Standing(self.standing(cx))),
             Step::CatchUp(saved) => self.catch_up(peer, saved, cx)?,
             Step::Enlist { member, .. } => {
-                if member == cx.me && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. }) {
-                    self.duty = Duty::Backing(Backup::new(cx.now()));
+                if member == cx.me
+                    && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. } | Duty::Courted)
+                {
+                    self.duty = Duty::Guest;
                 }
             }
             Step::Claim(epoch) if self.led == Some(epoch.number - 1) => {
@@ -214,7 +242,18 @@ impl Seat {
             }
             Step::Claim(_) => {}
             Step::Handover(tail) => self.inherit(tail, cx)?,
-            Step::Seal { sure, .. } => {
+            Step::Resume { epoch, terms } => self.resume(peer, epoch, terms, cx),
+            Step::Terms { terms, .. } => {
+                if let Duty::Pleading(plea) = &mut self.duty {
+                    plea.answered(node, &terms, &mut self.pledges.terms, cx.now());
+                }
+            }
+            // These were sent before a reprieve.
+            Step::Seal { above: Some(above), .. }
+                if self.is_at_work() && above < self.pledges.terms.above => {}
+            Step::Tail(_) if self.is_at_work() => {}
+            Step::Seal { sure, above, .. } => {
+                self.pledges.sealed_for_good |= above.is_none();
                 let delay = if sure { DEFERENCE } else { Duration::ZERO };
                 self.seal("another member asked", delay, Vec::new(), cx);
                 cx.reply(peer, Step::Standing(self.standing(cx)));
@@ -240,11 +279,50 @@ impl Seat {
     fn back(&mut self, leader: Peer, batch: Batch, cx: &mut Context) -> io::Result<()> {
         match &mut self.duty {
             Duty::Backing(backup) => backup.sync(leader, batch, &mut self.replica, cx),
-            Duty::Sealed(_) if !rules::holds(5) => {
-                Backup::new(cx.now()).sync(leader, batch, &mut self.replica, cx)
-            }
+            Duty::Guest => backup::acknowledge(leader, batch, &mut self.replica, cx),
+            Duty::Sealed(_) if !rules::holds(5) => backup::acknowledge(leader, batch, &mut self.replica, cx),
             _ => Ok(()),
         }
+    }
+
+    fn resume(&mut self, leader: Peer, epoch: u64, terms: Terms, cx: &mut Context) {
+        let is_backup =
+            self.epoch.as_ref().is_some_and(|epoch| epoch.members.iter().skip(1).any(|it| *it == cx.me));
+        if !is_backup || self.pledges.sealed_for_good {
+            return;
+        }
+        if terms.cover(&self.pledges.terms) {
+            (self.duty, self.pledges.terms) = (Duty::Backing(Backup::new(cx.now())), terms);
+        }
+        cx.reply(leader, Step::Terms { epoch, terms: self.pledges.terms.clone() });
+    }
+
+    fn recover(&mut self, cx: &mut Context) -> Moment {
+        let mine = self.standing(cx);
+        let (Duty::Sealed(recovery), Some(epoch)) = (&mut self.duty, &self.epoch) else {
+            return Moment::NEVER;
+        };
+        let next = recovery.poll(mine, &mut self.pledges, &self.replica, cx);
+        let may_lead = self.led == Some(epoch.number) || self.heir_of.is_some();
+        if !(may_lead && recovery.is_in_vain(cx.now()) && self.pledges.can_be_kept(epoch)) {
+            return next;
+        }
+        tracing::info!(ledger = cx.ledger, epoch = epoch.number, "pleading, as the registry does not answer");
+        self.duty = Duty::Pleading(Plea::new(&mut self.pledges.terms, mine.reserved, cx.now()));
+        cx.now()
+    }
+
+    fn plead(&mut self, cx: &mut Context) -> Moment {
+        let (Duty::Pleading(plea), Some(epoch)) = (&mut self.duty, self.epoch.clone()) else {
+            return Moment::NEVER;
+        };
+        match plea.poll(&epoch, &self.pledges.terms, cx).filter(|_| self.pledges.can_be_kept(&epoch)) {
+            None => self.seal("the backups will not go on", Duration::ZERO, Vec::new(), cx),
+            Some(next) if !plea.is_granted(&epoch) => return next,
+            Some(_) if self.heir_of.is_some() => self.duty = Duty::heir(cx),
+            Some(_) => self.duty = self.lead(&epoch, cx),
+        }
+        cx.now()
     }
 
     fn catch_up(&mut self, leader: Peer, saved: Batch, cx: &mut Context) -> io::Result<()> {
@@ -293,10 +371,7 @@ impl Seat {
             next = next.min(self.work(cx)?);
         }
         if let Duty::Sealed(_) = self.duty {
-            let mine = self.standing(cx);
-            if let Duty::Sealed(recovery) = &mut self.duty {
-                next = recovery.poll(mine, &self.replica, cx);
-            }
+            next = self.recover(cx);
         } else if let Duty::Aside { next_ask, .. } = &mut self.duty
             && !self.replica.log.is_empty()
             && let Some(leader) = self.epoch.as_ref().and_then(|epoch| epoch.members.first())
@@ -327,13 +402,14 @@ impl Seat {
                 }
                 _ => self.suspect(Vec::from_iter(self.leading_node()), cx),
             },
-            &mut Duty::Heir { of, since, .. } if cx.now() >= since + patience && cx.registry_answers() => {
-                self.suspect(vec![of], cx);
+            Duty::Pleading(_) => return Ok(self.plead(cx)),
+            &mut Duty::Heir { since, .. } if cx.now() >= since + patience && cx.registry_answers() => {
+                self.suspect(Vec::from_iter(self.heir_of), cx);
             }
-            Duty::Heir { of, next_claim, .. } => {
-                if cx.now() >= *next_claim {
+            Duty::Heir { next_claim, .. } => {
+                if let (true, Some(of)) = (cx.now() >= *next_claim, self.heir_of) {
                     *next_claim = cx.now() + CLAIM_AGAIN;
-                    self.epoch.iter().for_each(|epoch| cx.send(*of, Step::Claim(epoch.clone())));
+                    self.epoch.iter().for_each(|epoch| cx.send(of, Step::Claim(epoch.clone())));
                 }
                 return Ok(*next_claim);
             }
@@ -358,7 +434,10 @@ impl Seat {
             self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new())));
         }
         match &mut self.duty {
-            Duty::Sealed(recovery) => recovery.force(cx.now()),
+            Duty::Sealed(recovery) => {
+                self.pledges.sealed_for_good = true;
+                recovery.force(cx.now());
+            }
             Duty::Leading(_) if self.refill.is_stuck(cx) => {
                 Refill::give_up(&mut self.replica, cx);
                 self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
@@ -388,9 +467,9 @@ impl Seat {
                  that was restored from an old copy, start every ledger node and run `hence ledger recover {ledger}`",
                 self.replica.log.epoch
             )),
-            Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted => return None,
+            Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted | Duty::Guest => return None,
             Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
-            Duty::Backing(_) | Duty::Heir { .. } => {}
+            Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_) => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;
                 let mut gauge =

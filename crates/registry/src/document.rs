@@ -6,7 +6,7 @@ use std::io;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT: &str = "hence-registry-1";
+const FORMAT: &str = "hence-registry-2";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let json = serde_json::to_string(value).expect("maps and bundles have only text and numbers as keys");

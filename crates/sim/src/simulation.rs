@@ -70,6 +70,7 @@ impl Simulation {
         if self.plan.trial {
             self.trial(|this| begin_trial(&mut this.random, &mut this.cluster))?;
             self.trial(Self::stop_registry_in_a_move)?;
+            self.trial(Self::stop_registry_in_a_failover)?;
         }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
@@ -138,10 +139,7 @@ impl Simulation {
         let epoch = self.random.pick(&self.cluster.map().ledgers);
         let member = self.cluster.node_with_id(self.random.pick(&epoch.members).node);
         member.and_then(|node| self.cluster.toggle_draining(node));
-        let (proposals, deadline) = (self.proposals, self.now() + TO_PROPOSE);
-        while self.proposals == proposals && self.now() < deadline {
-            self.pass(Duration::from_millis(1));
-        }
+        self.await_proposal();
         let late = self.random.millis(0..6);
         self.pass(late);
         self.cluster.world.note(format_args!("a trial: no registry, in the middle of a move"));
@@ -153,6 +151,35 @@ impl Simulation {
         let hosts: Vec<_> = nodes.into_iter().map(|node| self.cluster.nodes[node].host).collect();
         for (index, &one) in hosts.iter().enumerate() {
             hosts[..index].iter().for_each(|&other| self.cluster.world.break_connections(one, other));
+        }
+    }
+
+    /// Freezes a ledger's member until it is suspected, and just then stops the registry, or makes it
+    /// so slow that the proposal lands after the ledger has gone on. The member then wakes.
+    fn stop_registry_in_a_failover(&mut self) {
+        let epoch = self.random.pick(&self.cluster.map().ledgers);
+        let member = self.cluster.node_with_id(self.random.pick(&epoch.members).node);
+        let host = self.cluster.nodes[member.expect("the cluster is whole")].host;
+        self.cluster.world.pause(host);
+        self.await_proposal();
+        self.cluster.world.note(format_args!("a trial: no registry, in the middle of a failover"));
+        if self.random.one_in(3) {
+            let lag = self.random.millis(300..1500);
+            self.cluster.nodes.iter().for_each(|node| node.registry_lag.set(lag));
+        } else {
+            let late = self.random.millis(0..3);
+            self.pass(late);
+            self.cluster.stop_registry();
+        }
+        let later = self.random.millis(0..300);
+        self.pass(later);
+        self.cluster.world.resume(host);
+    }
+
+    fn await_proposal(&mut self) {
+        let (proposals, deadline) = (self.proposals, self.now() + TO_PROPOSE);
+        while self.proposals == proposals && self.now() < deadline {
+            self.pass(Duration::from_millis(1));
         }
     }
 

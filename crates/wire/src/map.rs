@@ -106,11 +106,11 @@ pub struct Epoch {
     pub number: u64,
     /// The leader comes first.
     pub members: Vec<Member>,
-    /// Earlier epochs stamped and closed nothing above this, and this one stamps only above it.
+    /// This one stamps only above this. Unless the last one's end was overtaken, earlier epochs
+    /// stamped and closed nothing above it.
     pub start: Time,
-    /// The time of the last entry that counts from each of the last few epochs, the newest first.
-    /// It is `Time::MAX` for one whose whole log was handed on.
-    pub ends: Vec<Time>,
+    /// How each of the last few epochs ended, the newest first.
+    pub ends: Vec<End>,
     /// The number and end of every epoch that an operator ended. These are kept for good, as only
     /// they can void what a member that is long away knows to be saved.
     #[serde(default)]
@@ -118,10 +118,33 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// Whether it takes over the last leader's whole log. That leader went on working while this
-    /// was being recorded, so `start` says only how far it had closed when it asked.
-    pub fn is_handed_over(&self) -> bool {
-        self.ends.first() == Some(&Time::MAX)
+    /// Whether a member that has synced this reservation must take it that the last leader went on
+    /// working while this epoch was being recorded. Its whole log is then handed over.
+    pub fn is_handed_over(&self, reserved: Time) -> bool {
+        self.ends.first().is_some_and(|end| reserved > end.reserved)
+    }
+}
+
+/// Where an epoch's log ends, unless its leader has gone on regardless.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct End {
+    /// The time of the last entry that counts.
+    pub last: Time,
+    /// The leader could stamp no higher at the time. A log that goes higher has **overtaken** this
+    /// end, and is kept whole.
+    pub reserved: Time,
+}
+
+impl End {
+    /// One that is overtaken from the first.
+    pub const OPEN: End = End { last: Time::ZERO, reserved: Time::ZERO };
+
+    /// Where to cut a log that ends at `last`, after these ends, the newest first. It is `Time::MAX`
+    /// if the log has overtaken them all.
+    pub fn cut(ends: &[End], last: Time) -> Time {
+        let apply =
+            |cut: Time, end: &End| if cut.min(last) <= end.reserved { cut.min(end.last) } else { cut };
+        ends.iter().rfold(Time::MAX, apply)
     }
 }
 

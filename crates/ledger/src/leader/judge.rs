@@ -11,6 +11,7 @@ use causal::{Stamp, View, rules};
 use lattice::{Op, Origin, Record};
 use wire::Table;
 use wire::message::append::{Attempt, Claim, Verdict};
+use wire::message::invoke::Outcome;
 use wire::message::replicate::{Entry, Receipt};
 
 use crate::context::Context;
@@ -96,6 +97,20 @@ impl Docket {
             }
             _ => Ruling::Accept,
         })
+    }
+
+    /// Adds an entry that is nobody's request, and writes nothing.
+    pub fn add_blank(&mut self, stamp: Stamp, cx: &mut Context) {
+        let key = u128::from(cx.io.random()) << 64 | u128::from(cx.io.random());
+        let attempt = Attempt {
+            claim: Claim { key, fingerprint: 0, issued: None },
+            guard: None,
+            view: View::default(),
+            writes: Vec::new(),
+            outcome: Outcome::Returned("null".into()),
+            barrier: false,
+        };
+        self.accept(attempt, stamp);
     }
 
     pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) {

@@ -24,7 +24,7 @@ use lattice::Write;
 use plan::Plan;
 use publisher::Publisher;
 use round::{REDIAL, Round};
-use wire::map::{Epoch, NodeId};
+use wire::map::{Epoch, Member, NodeId};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Step};
 use wire::{Moment, Peer};
@@ -33,6 +33,7 @@ use crate::backup;
 use crate::clock::{Timings, on_tick};
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::reprieve::Pledges;
 
 /// Beyond this much waiting to be stamped, attempts are turned away.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -53,6 +54,10 @@ pub struct Leader {
     queued_bytes: usize,
     round: Option<Round>,
     plan: Option<Plan>,
+    /// Newcomers that have been or will be proposed. Nothing is saved without them.
+    guests: Vec<Member>,
+    /// After a reprieve: all else waits until an entry above this is saved.
+    to_overtake: Option<Time>,
     last_began: Moment,
     /// How many batches have had just one entry since one had more. Waiting to gather more would
     /// only slow down a lone writer, or the writers of one guard, who must go one at a time.
@@ -97,13 +102,15 @@ pub enum Turn {
 }
 
 impl Leader {
-    pub fn new(epoch: &Epoch, replica: &Replica, cx: &mut Context) -> Leader {
-        cx.hear(epoch.start);
+    pub fn new(epoch: &Epoch, pledges: &Pledges, replica: &Replica, cx: &mut Context) -> Leader {
         // The last leader may have closed all that it reserved, and left a batch in flight.
-        let round = epoch.is_handed_over().then(|| {
-            cx.hear(replica.marks().reserved);
-            Round::new(replica.tail(Time::ZERO), epoch, None)
-        });
+        let above = epoch.start.max(replica.marks().reserved).max(pledges.terms.above);
+        cx.hear(above);
+        let (reprieved, guests) = (pledges.terms.above > Time::ZERO, pledges.terms.guests.clone());
+        let round = (reprieved || epoch.is_handed_over(replica.marks().reserved))
+            .then(|| Round::new(replica.tail(Time::ZERO), epoch, &guests));
+        let unsaved = round.as_ref().and_then(Round::first);
+        let closable = unsaved.map_or(Time::MAX, |first| on_tick(Time(first.0 - 1), cx.map.settings.tick));
         for backup in &epoch.members[1..] {
             cx.send(backup.node, Step::Epoch(epoch.clone()));
         }
@@ -117,14 +124,17 @@ impl Leader {
             queue: VecDeque::new(),
             queued_bytes: 0,
             round,
-            plan: None,
+            // Only a new epoch lets the guests go.
+            plan: reprieved.then(|| Plan::new(epoch.members.clone())),
+            guests,
+            to_overtake: reprieved.then_some(above),
             last_began: cx.now(),
             lone_batches: LONE_BATCHES,
             next_paced: Time::ZERO,
             filled: false,
             rounds: Timings::default(),
             reserved: epoch.start,
-            closed: epoch.start,
+            closed: epoch.start.max(pledges.closed).min(closable),
             health: epoch.members.iter().map(|member| (member.node, Health::default())).collect(),
             publisher: Publisher::starting_at(epoch.start),
             balancer: Balancer::new(cx),
@@ -163,11 +173,15 @@ impl Leader {
             self.round.iter_mut().for_each(|round| round.synced(backup));
         }
         let Some(round) = self.round.take_if(|round| round.is_saved()) else { return Ok(()) };
-        if let Some(plan) = self.plan.as_mut().filter(|plan| round.includes(plan.newcomer)) {
+        if let Some(plan) = self.plan.as_mut().filter(|_| round.includes(&self.guests)) {
             plan.propose(&self.epoch, self.closed, cx);
         }
         self.rounds.add(cx.now().since(self.last_began));
         self.reserved = replica.marks().reserved;
+        self.to_overtake.take_if(|above| replica.log.last > *above);
+        if self.to_overtake.is_some() {
+            return Ok(());
+        }
         round.verdicts.into_iter().for_each(|(asker, verdict)| asker.tell(verdict, cx.io));
         replica.mark_saved(replica.log.last, cx)
     }
@@ -187,7 +201,8 @@ impl Leader {
             && let Some(members) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx)
         {
             tracing::info!(ledger = cx.ledger, epoch = self.epoch.number, "moving");
-            self.plan = Some(Plan::new(&self.epoch, members));
+            self.guests.extend(members.iter().filter(|member| !self.epoch.members.contains(member)));
+            self.plan = Some(Plan::new(members));
         }
 
         self.round.iter_mut().for_each(|round| round.send(&self.epoch, cx));
@@ -212,6 +227,9 @@ impl Leader {
     }
 
     fn close(&mut self, mut time: Time, tick: Duration) {
+        if self.to_overtake.is_some() {
+            return;
+        }
         if rules::holds(1)
             && let Some(first) = self.round.as_ref().and_then(Round::first)
         {
@@ -229,6 +247,7 @@ impl Leader {
 
     fn next_commit(&self, cx: &Context) -> Moment {
         match self.queue.len() {
+            _ if self.to_overtake.is_some() => Moment(0),
             0 => self.next_renewal(cx),
             _ if self.publisher.is_behind() => self.next_renewal(cx),
             1..ENOUGH if self.lone_batches < LONE_BATCHES && self.queued_bytes < cx.tuning.batch_bytes => {
@@ -264,8 +283,7 @@ impl Leader {
         let (after, marks) = (replica.log.last, self.marks(replica, cx));
         let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };
 
-        let mut round =
-            Round::new(batch.clone(), &self.epoch, self.plan.as_ref().and_then(|plan| plan.newcomer));
+        let mut round = Round::new(batch.clone(), &self.epoch, &self.guests);
         (round.bytes, round.verdicts) = (docket.bytes, verdicts);
         self.round.insert(round).send(&self.epoch, cx);
         replica.append(&batch, cx)?;
@@ -282,7 +300,12 @@ impl Leader {
         let (mut docket, mut verdicts) = (Docket::default(), Vec::new());
         // The clock has heard the ceiling of every view in the queue, so these are above them all.
         let mut time = cx.time().max(self.closed).max(replica.log.last);
-        while docket.bytes < cx.tuning.batch_bytes
+        if self.to_overtake.is_some() && time < self.reserved {
+            time.0 += 1;
+            docket.add_blank(Stamp::new(time, cx.ledger), cx);
+        }
+        while self.to_overtake.is_none()
+            && docket.bytes < cx.tuning.batch_bytes
             && (time < self.reserved || !rules::holds(2))
             && let Some(Submission { asker, attempt, bytes }) = self.queue.pop_front()
         {
@@ -316,7 +339,9 @@ impl Leader {
     }
 
     /// Sends away everyone who is waiting. What was in flight may count or not: a retry finds out.
-    pub fn resign(self, cx: &mut Context) {
+    pub fn resign(self, pledges: &mut Pledges, cx: &mut Context) {
+        pledges.proposed(&self.epoch, &self.guests, Time::ZERO);
+        pledges.closed = self.closed;
         let in_flight = self.round.into_iter().flat_map(|round| round.verdicts).map(|(asker, _)| asker);
         let waiting = self.queue.into_iter().map(|submission| submission.asker);
         in_flight.chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));

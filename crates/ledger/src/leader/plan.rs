@@ -5,7 +5,8 @@
 //! over the leader's whole log, however long that is by then. Meanwhile the leader goes on.
 //!
 //! It is safe whenever it lands, because the leader proposes only once every member of the next
-//! epoch has synced a batch, and from then on saves nothing without them all. So each of them holds
+//! epoch has synced a batch, and from then on saves nothing without them all: a newcomer is a
+//! **guest** until then. So each of them holds
 //! all that was saved, and stops the old epoch by entering the new. The new leader begins only with
 //! the old one's last entry, so every log is still a prefix of the leader's, and nothing is cut. If
 //! it never gets that, the new epoch is recovered like any other.
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use causal::Time;
 use wire::Moment;
-use wire::map::{Epoch, Member};
+use wire::map::{End, Epoch, Member};
 use wire::message::control::Amendment;
 
 use crate::context::Context;
@@ -25,22 +26,19 @@ const PROPOSE_AGAIN: Duration = Duration::from_millis(100);
 /// It is never dropped but with the epoch.
 pub struct Plan {
     members: Vec<Member>,
-    /// The one of them that is not a member yet.
-    pub newcomer: Option<Member>,
     next_proposal: Moment,
 }
 
 impl Plan {
-    pub fn new(epoch: &Epoch, members: Vec<Member>) -> Plan {
-        let newcomer = members.iter().copied().find(|member| !epoch.members.contains(member));
-        Plan { members, newcomer, next_proposal: Moment(0) }
+    pub fn new(members: Vec<Member>) -> Plan {
+        Plan { members, next_proposal: Moment(0) }
     }
 
     /// To be called when the old members and the new have all synced a batch.
     pub fn propose(&mut self, epoch: &Epoch, closed: Time, cx: &mut Context) {
         if cx.now() >= self.next_proposal {
             self.next_proposal = cx.now() + PROPOSE_AGAIN;
-            let epoch = recovery::successor(epoch, Time::MAX, self.members.clone(), closed);
+            let epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed);
             cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
         }
     }

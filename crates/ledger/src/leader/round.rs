@@ -20,7 +20,7 @@ pub struct Round {
     batch: Batch,
     pub bytes: usize,
     pub verdicts: Vec<(Asker, Verdict)>,
-    newcomer: Option<Member>,
+    guests: Vec<Member>,
     /// The backups that have not synced it yet.
     awaited: BTreeMap<NodeId, Delivery>,
 }
@@ -32,10 +32,10 @@ struct Delivery {
 }
 
 impl Round {
-    pub fn new(batch: Batch, epoch: &Epoch, newcomer: Option<Member>) -> Round {
-        let backups = epoch.members[1..].iter().chain(&newcomer);
+    pub fn new(batch: Batch, epoch: &Epoch, guests: &[Member]) -> Round {
+        let backups = epoch.members[1..].iter().chain(guests);
         let awaited = backups.map(|backup| (backup.node, Delivery::default())).collect();
-        Round { batch, bytes: 0, verdicts: Vec::new(), newcomer, awaited }
+        Round { batch, bytes: 0, verdicts: Vec::new(), guests: guests.to_vec(), awaited }
     }
 
     pub fn first(&self) -> Option<Time> {
@@ -52,7 +52,7 @@ impl Round {
             if delivery.losses > 0 {
                 cx.send(node, Step::Epoch(epoch.clone()));
             }
-            if let Some(member) = self.newcomer.filter(|member| member.node == node) {
+            if let Some(&member) = self.guests.iter().find(|guest| guest.node == node) {
                 cx.send(node, Step::Enlist { epoch: epoch.number, member });
             }
             cx.send(node, Step::Batch(self.batch.clone()));
@@ -74,9 +74,9 @@ impl Round {
         self.awaited.is_empty()
     }
 
-    /// False of a round that began before `newcomer` was enlisted.
-    pub fn includes(&self, newcomer: Option<Member>) -> bool {
-        self.newcomer == newcomer
+    /// False of a round that began before the last of `guests` was enlisted.
+    pub fn includes(&self, guests: &[Member]) -> bool {
+        self.guests == guests
     }
 
     pub fn awaited(&self) -> Vec<NodeId> {

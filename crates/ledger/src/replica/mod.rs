@@ -23,7 +23,7 @@ use log::Log;
 use receipts::Receipts;
 pub use scrub::Scrub;
 use wire::Moment;
-use wire::map::Epoch;
+use wire::map::{End, Epoch};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
 
 use crate::context::Context;
@@ -92,7 +92,9 @@ impl Replica {
     /// unless the log has only been handed over since.
     pub fn enter(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
         let ends = epoch.ends.get(..(epoch.number - self.log.epoch) as usize);
-        let end = ends.map_or(Some(self.marks().saved), |ends| ends.iter().copied().min());
+        let end = ends.map_or(Some(self.marks().saved), |ends| {
+            (!ends.is_empty()).then(|| End::cut(ends, self.log.last))
+        });
         let Some(end) = end else { return Ok(()) };
         let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.log.epoch);
         let end = forced.fold(end, |end, &(_, forced)| end.min(forced));

@@ -1,4 +1,4 @@
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,8 +9,9 @@ use follow::Identity;
 use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use wire::map::{Epoch, Map, Node, NodeId, Role};
 use wire::message::control::{Amendment, Control, Pulse, Report};
+use wire::message::replicate::{Replicate, Step};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
-use world::{Host, World};
+use world::{Fate, Host, World};
 
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -83,6 +84,7 @@ pub struct Cluster {
     /// By node id.
     pub hosts: Vec<Host>,
     pub disks: Vec<MemoryDisk>,
+    pleas: Rc<Cell<usize>>,
 }
 
 impl Cluster {
@@ -105,8 +107,15 @@ impl Cluster {
             Controller { registry: registry.clone(), listeners: BTreeSet::new(), heard: BTreeMap::new() };
         world.start(controller, controller.address(1), machine);
 
-        let mut cluster =
-            Cluster { world, registry, controller, tuning, hosts: Vec::new(), disks: Vec::new() };
+        let mut cluster = Cluster {
+            world,
+            registry,
+            controller,
+            tuning,
+            hosts: Vec::new(),
+            disks: Vec::new(),
+            pleas: Rc::default(),
+        };
         (0..nodes).for_each(|_| cluster.add_node());
         cluster.world.run_for(millis(100));
         assert!(cluster.map().ledgers.iter().all(|epoch| epoch.number == 1));
@@ -131,6 +140,25 @@ impl Cluster {
         let map = &mut self.registry.borrow_mut().map;
         change(map);
         map.version += 1;
+    }
+
+    /// The registry answers all but proposals, which land in their order when the filter is cleared.
+    pub fn hold_proposals(&mut self) {
+        let pleas = self.pleas.clone();
+        self.world.set_filter(move |envelope| match envelope.message {
+            Message::Control(Control::Propose(_)) => Fate::Hold,
+            Message::Replicate(Replicate { step: Step::Resume { .. }, .. }) => {
+                pleas.set(pleas.get() + 1);
+                Fate::Deliver
+            }
+            _ => Fate::Deliver,
+        });
+    }
+
+    /// While proposals are held, waits a while for some leader to ask for a reprieve.
+    pub fn await_plea(&mut self) {
+        let (pleas, before) = (self.pleas.clone(), self.pleas.get());
+        let _ = self.world.run_until(seconds(2), |_| pleas.get() > before);
     }
 
     pub fn identity(&self, node: NodeId) -> Identity {

@@ -4,6 +4,7 @@ mod client;
 mod cluster;
 mod failures;
 mod moves;
+mod reprieves;
 mod rot;
 mod rules;
 mod script;

@@ -1,11 +1,8 @@
 //! A sound ledger goes on whenever the registry stops, and a move is safe whenever it is recorded.
 
 use hence_ledger::Tuning;
-use wire::Message;
-use wire::map::NodeId;
-use wire::message::control::Control;
+use wire::map::{End, NodeId};
 use wire::message::replicate::Step;
-use world::Fate;
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, stamp_of};
@@ -14,10 +11,7 @@ use crate::script::{Script, stamp_of};
 /// Returns the old members.
 pub fn begin_a_move(script: &mut Script, place: usize) -> [NodeId; 3] {
     let members = script.members();
-    script.world.set_filter(|envelope| match envelope.message {
-        Message::Control(Control::Propose(_)) => Fate::Hold,
-        _ => Fate::Deliver,
-    });
+    script.hold_proposals();
     script.edit(|map| map.nodes.get_mut(&members[place]).expect("it is in the map").draining = true);
     script.wait(seconds(3));
     members
@@ -33,7 +27,7 @@ fn writes_go_on_while_a_move_is_in_doubt_and_outlive_it() {
 
         script.release();
         script.await_next_epoch();
-        assert!(script.epoch().is_handed_over() && !script.members().contains(&old[place]));
+        assert!(script.epoch().ends[0] == End::OPEN && !script.members().contains(&old[place]));
         script.registry.borrow_mut().down = true;
         script.write(20);
         (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));

@@ -179,6 +179,53 @@ fn run_with_moves(seed: u64) {
     run.finish();
 }
 
+/// Members stall and come back while proposals to replace them are on their way. Faults then fall
+/// around the moment when the epoch goes on, and the moment when the first of those proposals lands.
+fn run_with_reprieves(seed: u64) {
+    let mut run = Run::new(seed);
+    for _ in 0..3 {
+        run.wait(seconds(1));
+        run.cluster.hold_proposals();
+        for stall in (0..1 + run.random.below(3)).rev() {
+            let node = run.random.pick(&run.cluster.map().ledgers[0].members).node;
+            let host = run.cluster.host(node);
+            match run.random.one_in(2) {
+                true => run.cluster.world.pause(host),
+                false => run.cluster.world.cut_one_way(&[host], &[run.random.pick(&run.cluster.hosts)]),
+            }
+            let length = run.random.millis(300..1200);
+            run.wait(length);
+            run.cluster.world.heal();
+            run.cluster.world.resume(host);
+            if stall > 0 || run.random.one_in(3) {
+                let pause = run.random.millis(0..1500);
+                run.wait(pause);
+            } else {
+                run.cluster.await_plea();
+            }
+        }
+        let lands_at = run.random.below(6);
+        for step in 0..6 {
+            let pause = run.random.span(&(millis(0)..millis(2)));
+            run.wait(pause);
+            if step == lands_at {
+                run.cluster.world.clear_filter();
+            }
+            if run.random.one_in(2) {
+                run.fault();
+            }
+        }
+        run.wait(seconds(1));
+        run.mend();
+    }
+    run.finish();
+}
+
+#[test]
+fn every_request_is_applied_once_through_faults_in_the_middle_of_reprieves() {
+    for_each_seed(run_with_reprieves);
+}
+
 #[test]
 fn every_request_is_applied_once_through_any_faults() {
     for_each_seed(run);

@@ -42,7 +42,7 @@ pub enum Step {
     /// To a node that the leader means to move to: copy what has been saved, and say how that is
     /// going with a `Standing`. The batch is empty, and follows the last saved entry.
     CatchUp(Batch),
-    /// That node is to be a fourth member for the rest of this epoch, if it is still this process.
+    /// That node is to be a guest for the rest of this epoch, if it is still this process.
     Enlist {
         epoch: u64,
         member: Member,
@@ -51,11 +51,24 @@ pub enum Step {
     Claim(Epoch),
     /// The answer: the end of that leader's log, to which it will add nothing.
     Handover(Batch),
-    /// Acknowledge nothing more in this epoch, and answer with a `Standing`. `sure` says that the
-    /// sender can bring about the next epoch unaided.
+    /// Stop acknowledging, and answer with a `Standing`.
     Seal {
         epoch: Epoch,
+        /// The sender can bring about the next epoch unaided.
         sure: bool,
+        /// How high the sender's `Terms` are. `None` if it is not one of the epoch's processes: the
+        /// seal is then for good.
+        above: Option<Time>,
+    },
+    /// From a sealed leader: acknowledge again, if these terms cover all that you have proposed.
+    Resume {
+        epoch: u64,
+        terms: Terms,
+    },
+    /// The answer: those terms if they do, or else its own.
+    Terms {
+        epoch: u64,
+        terms: Terms,
     },
     /// The end of a sealed epoch's log, for a member of the next. Answered with a `Standing`.
     Tail(Batch),
@@ -65,6 +78,30 @@ pub enum Step {
     Ask(Part, Stretch),
     /// `None` if this node lacks it too.
     Copy(Option<Piece>, Horizon),
+}
+
+/// What it takes for an epoch to go on while proposals to end it may yet land.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// Their newcomers, who must sync every batch.
+    pub guests: Vec<Member>,
+    /// None of them starts above this.
+    pub above: Time,
+}
+
+impl Terms {
+    pub fn cover(&self, other: &Terms) -> bool {
+        self.above >= other.above && other.guests.iter().all(|guest| self.guests.contains(guest))
+    }
+
+    pub fn join(&mut self, other: &Terms) {
+        self.above = self.above.max(other.above);
+        for guest in &other.guests {
+            if !self.guests.contains(guest) {
+                self.guests.push(*guest);
+            }
+        }
+    }
 }
 
 /// An attempt that a leader has stamped.
@@ -171,7 +208,7 @@ pub struct Health {
 pub struct Standing {
     pub epoch: u64,
     pub member: Member,
-    /// It will acknowledge nothing more in this epoch.
+    /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
     /// Its log's last entry.
     pub last: Time,

@@ -1,0 +1,143 @@
+//! A ledger that is sealed by mistake goes on without the registry, and the proposals that were made
+//! meanwhile are safe whenever they land.
+
+use causal::Stamp;
+use hence_ledger::Tuning;
+use wire::Message;
+use wire::map::{End, NodeId};
+use wire::message::append::Verdict;
+use wire::message::control::Control;
+use wire::message::replicate::{Replicate, Step};
+use world::Fate;
+
+use crate::cluster::{millis, seconds};
+use crate::script::Script;
+
+/// Freezes the member at `place`, with request 0 in flight, until its replacement has been proposed.
+/// Proposals wait for `release`.
+fn suspect_wrongly(script: &mut Script, place: usize) -> [NodeId; 3] {
+    let members = script.members();
+    script.hold_proposals();
+    let (leader, short) = (script.host(members[0]), script.host(members[1]));
+    script.world.cut_one_way(&[leader], &[short]);
+    let attempt = script.attempt(0);
+    script.submit(members[0], attempt);
+    script.wait(millis(5));
+    let frozen = script.host(members[place]);
+    script.world.pause(frozen);
+    script.world.break_connections(leader, short);
+    script.world.heal();
+    script.wait(seconds(1));
+    script.world.resume(frozen);
+    members
+}
+
+/// Lets the first proposal land. It says that the log ends before `stamp`.
+fn land(script: &mut Script, stamp: Stamp) {
+    script.release();
+    script.await_next_epoch();
+    let end = script.epoch().ends[0];
+    assert!(end != End::OPEN && end.last < stamp.time());
+}
+
+#[test]
+fn writes_go_on_if_the_registry_stops_just_after_a_false_suspicion() {
+    for place in 0..3 {
+        let mut script = Script::new(6, Tuning::default());
+        suspect_wrongly(&mut script, place);
+        script.registry.borrow_mut().down = true;
+        let stamps: Vec<_> = (0..20).map(|key| script.write(key)).collect();
+        assert_eq!((script.epoch().number, script.replay().keys), (1, Vec::from_iter(0..20)));
+
+        script.registry.borrow_mut().down = false;
+        land(&mut script, stamps[19]);
+        script.registry.borrow_mut().down = true;
+        script.write(20);
+        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        assert_eq!(script.replay().keys, Vec::from_iter(0..=20));
+        assert_eq!((script.epoch().number, script.audit()), (2, Vec::new()));
+    }
+}
+
+#[test]
+fn any_one_member_of_an_overtaken_proposal_holds_what_was_saved() {
+    for (place, survivor) in (0..3).flat_map(|place| (0..3).map(move |it| (place, it))) {
+        let mut script = Script::new(9, Tuning::default());
+        let old = suspect_wrongly(&mut script, place);
+        let stamps = [0, 1].map(|key| script.write(key));
+        land(&mut script, stamps[1]);
+        let new = script.members();
+        old.into_iter()
+            .chain(new)
+            .filter(|&node| node != new[survivor])
+            .for_each(|node| script.destroy(node));
+        script.await_next_epoch();
+        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        assert_eq!(script.replay().keys, [0, 1]);
+    }
+}
+
+#[test]
+fn disks_alone_show_that_a_proposal_was_overtaken() {
+    for place in 0..3 {
+        let mut script = Script::new(6, Tuning::default());
+        suspect_wrongly(&mut script, place);
+        // No request follows the one that was in flight, so only the blank entry can show it.
+        let stamp = script.write(0);
+        script.wait(millis(1));
+        let hosts = script.hosts.clone();
+        hosts.iter().for_each(|&host| script.world.pause(host));
+        script.release();
+        script.await_next_epoch();
+        (0..6).for_each(|node| script.kill(node));
+        (0..6).for_each(|node| script.start(node));
+        script.expect_receipt(0, stamp);
+        assert_eq!((script.replay().keys, script.audit()), (vec![0], Vec::new()));
+    }
+}
+
+#[test]
+fn a_seal_that_a_restarted_member_relies_on_is_not_taken_back() {
+    let mut script = Script::new(3, Tuning::default());
+    let [leader, second, third] = suspect_wrongly(&mut script, 0);
+    script.world.set_filter(|envelope| match envelope.message {
+        Message::Control(Control::Propose(_)) => Fate::Hold,
+        Message::Replicate(Replicate { step: Step::Terms { .. }, .. }) => {
+            panic!("a backup has answered a plea")
+        }
+        _ => Fate::Deliver,
+    });
+    let frozen = script.host(leader);
+    script.world.pause(frozen);
+    script.kill(third);
+    script.start(third);
+    script.wait(millis(200));
+    let terms = wire::message::replicate::Terms { guests: Vec::new(), above: script.wall() + seconds(60) };
+    script.tell(second, Replicate { ledger: 0, from: leader, step: Step::Resume { epoch: 1, terms } });
+    script.world.resume(frozen);
+    assert!(matches!(script.request(1), Verdict::NotNow));
+    script.release();
+    script.write(1);
+}
+
+#[test]
+fn an_heir_that_gave_up_on_the_last_leader_too_soon_goes_on() {
+    let mut script = Script::new(6, Tuning::default());
+    let [leader, ..] = script.members();
+    let stamp = script.write(0);
+    script.hold(|_, step| matches!(step, Step::Handover(_)));
+    script.edit(|map| map.nodes.get_mut(&leader).expect("it is in the map").draining = true);
+    script.await_next_epoch();
+    script.world.set_filter(|envelope| match envelope.message {
+        Message::Control(Control::Propose(_)) => Fate::Hold,
+        Message::Replicate(Replicate { step: Step::Handover(_), .. }) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    script.wait(millis(450));
+    assert!(script.members()[0] != leader);
+    script.registry.borrow_mut().down = true;
+    script.release();
+    script.write(1);
+    script.expect_receipt(0, stamp);
+    assert_eq!(script.epoch().number, 2);
+}
