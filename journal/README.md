@@ -14,6 +14,7 @@ Begin with the first two.
 |---|---|
 | [ledger-recovery](ledger-recovery.md) | How a ledger changes its members |
 | [moves-without-a-seal](moves-without-a-seal.md) | Moving a ledger while the registry is down |
+| [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [three-of-three](three-of-three.md) | Why not three of four |

@@ -85,4 +85,4 @@ skipping bad frames at load, since one may have been a cut. The time this adds t
 and a damaged segment is rewritten in one turn. The first version left out the disk's label, and seed 1042 found that:
 the survivor came back as another disk, and the ledger waited for an operator. The label is now mended too.
 
-**Not done.** Nothing scrubs a disk in the background: damage is found when a file is read, at a restart, or by `hence verify`.
+Scrubbing in the background came later: see [rot](rot.md).

@@ -2,7 +2,10 @@
 //!
 //! Members cut their files in different places, so files cannot be compared. Instead each one reads
 //! back a stretch that all have saved, and adds up the hashes of what it finds there. Some of that
-//! comes from memory, so each first checks its files, and gives no sum if they needed mending.
+//! comes from memory, so each then scrubs its files, and gives no sum if they needed mending.
+//!
+//! Records are trimmed and receipts forgotten all the while, oldest first. So the sum is made in that
+//! order, and before the scrub: it then has only to outrun them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,11 +21,12 @@ use wire::{Io, Machine, Message, Moment, Peer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
-use crate::replica::{Replica, Scrub};
+use crate::replica::{Progress, Replica, Scrub};
 
 const RETRY: Duration = Duration::from_millis(250);
 /// A ledger that is changing epoch, or trims what is being read, gets this many tries.
 const TRIES: u32 = 12;
+const DISK_PAUSE: Duration = Duration::from_millis(1);
 const DIGEST_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A member's side: a sum that is worked out a piece at a time.
@@ -46,22 +50,25 @@ impl Digest {
         }
     }
 
+    /// How long it can do nothing more.
+    pub fn pause(&self) -> Duration {
+        if self.scrub.is_some() { DISK_PAUSE } else { Duration::ZERO }
+    }
+
     /// Returns the answer once there is one.
     pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<Option<Oversee>> {
         let (ledger, horizon, through) = (cx.ledger, self.horizon, self.through);
         let answer = |digest| Ok(Some(Oversee::Digested { ledger, horizon, through, digest }));
-        let scrub = self.scrub.get_or_insert_with(|| Scrub::new(replica));
-        if scrub.advance(replica, cx)? {
-            return Ok(None);
-        } else if scrub.found_damage {
-            return answer(None);
-        }
         let Some((part, left)) = self.left.iter_mut().find(|(_, left)| !left.is_empty()) else {
-            return answer(Some(self.sum));
+            let scrub = self.scrub.get_or_insert_with(|| Scrub::new(replica));
+            return match scrub.advance(replica, cx)? {
+                Progress::Finished => answer((!scrub.found_damage).then_some(self.sum)),
+                Progress::Began(_) | Progress::Reading => Ok(None),
+            };
         };
-        (left.through, self.sum) = match replica.piece(*part, *left, cx)? {
-            Some(Piece::Records(read, entries)) => (read.after, add_hashes(self.sum, &entries)),
-            Some(Piece::Receipts(read, receipts)) => (read.after, add_hashes(self.sum, &receipts)),
+        (left.after, self.sum) = match replica.oldest_piece(*part, *left, cx)? {
+            Some(Piece::Records(read, entries)) => (read.through, add_hashes(self.sum, &entries)),
+            Some(Piece::Receipts(read, receipts)) => (read.through, add_hashes(self.sum, &receipts)),
             None => return answer(None),
         };
         Ok(None)
@@ -157,6 +164,8 @@ impl Machine for Auditor {
             Oversee::Described { description, .. } if description.epoch.number > audit.epoch.number => {
                 *audit = Audit { epoch: description.epoch, tries: audit.tries, ..Audit::default() };
             }
+            // A former member's late answer must not stand in for its successor's.
+            _ if audit.members().all(|member| member != node) => {}
             Oversee::Described { description, .. }
                 if description.whole && description.epoch == audit.epoch =>
             {

@@ -31,6 +31,7 @@ mod knock;
 mod leader;
 mod node;
 mod patience;
+mod patrol;
 mod placement;
 mod recovery;
 mod refill;
@@ -40,7 +41,7 @@ mod seat;
 mod tuning;
 
 pub use audit::Auditor;
-pub use disk::{Chore, Disk, FolderDisk, Image, MemoryDisk};
+pub use disk::{Chore, Disk, FolderDisk, Image, Inspection, MemoryDisk};
 pub use node::LedgerNode;
 #[doc(hidden)]
 pub use replica::fuzz;

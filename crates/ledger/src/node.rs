@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::knock::Knock;
 use crate::leader::Asker;
 use crate::patience::Patience;
+use crate::patrol::Patrol;
 use crate::replica::{Files, Replica};
 use crate::seat::Seat;
 use crate::{Disk, Tuning};
@@ -34,6 +35,7 @@ pub struct LedgerNode {
     patience: Patience,
     knock: Knock,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
+    patrol: Patrol,
     state: State,
 }
 
@@ -57,6 +59,7 @@ impl LedgerNode {
             patience: Patience::default(),
             knock: Knock::default(),
             digests: VecDeque::new(),
+            patrol: Patrol::first_due(Moment::NEVER),
             state: State::AwaitingMap(Box::new(disk)),
         }
     }
@@ -127,6 +130,7 @@ impl LedgerNode {
                 Context { ledger, me, io, files: &mut files, clock, patience, knock, uplink, map, tuning };
             seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
         }
+        self.patrol = Patrol::first_due(io.now() + map.settings.scrub_rest);
         self.state = State::Running { me, files: Box::new(files), seats };
         Ok(())
     }
@@ -202,12 +206,26 @@ impl LedgerNode {
         }
     }
 
+    fn advance_patrol(&mut self, io: &mut dyn Io) -> Moment {
+        if io.now() >= self.patrol.due {
+            let mut patrol = std::mem::replace(&mut self.patrol, Patrol::first_due(Moment::NEVER));
+            if self.with_seat(patrol.ledger, io, |seat, cx| patrol.advance(&mut seat.replica, cx)).is_some() {
+                self.patrol = patrol;
+            }
+        }
+        self.patrol.due
+    }
+
     fn report(&mut self, io: &mut dyn Io) -> Report {
         let (mut report, mut ledgers) = (Report::default(), Vec::new());
         self.each_seat(io, |seat, cx| {
             ledgers.extend(seat.report(&mut report, cx));
             Ok(())
         });
+        if let State::Running { files, .. } = &self.state {
+            report.gauges.push(("scrubs".into(), self.patrol.passes as f64));
+            report.gauges.push(("damaged_files".into(), files.damaged as f64));
+        }
         Report { detail: Detail::Ledger(ledgers), ..report }
     }
 }
@@ -248,12 +266,13 @@ impl Machine for LedgerNode {
         if let State::Running { files, .. } = &mut self.state {
             files.poll().unwrap_or_else(|error| self.halt(error, io));
         }
-        let mut next = Moment::NEVER;
+        // These come first, so that seats see at once any gap that they leave.
+        self.advance_digest(io);
+        let mut next = self.advance_patrol(io);
         self.each_seat(io, |seat, cx| seat.poll(cx).map(|due| next = next.min(due)));
         self.knock.answered = false;
-        self.advance_digest(io);
-        if !self.digests.is_empty() {
-            next = io.now();
+        if let Some((.., digest)) = self.digests.front() {
+            next = next.min(io.now() + digest.pause());
         }
         if io.now() >= self.uplink.next_heartbeat() {
             let report = self.report(io);

@@ -78,7 +78,7 @@ impl Plan {
             mix: Mix::draw(random),
         };
         let rounds = if random.one_in(25) { 4 } else { 1 };
-        Plan {
+        let mut plan = Plan {
             storage_nodes: random.pick(&[5, 6, 6, 7]),
             controllers: random.pick(&[3, 3, 5]),
             shared_computers: random.one_in(2),
@@ -94,6 +94,11 @@ impl Plan {
             trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
             hubs: random.one_in(2),
+        };
+        // In the other runs rot lingers, until a read, a restart or `verify` comes upon it.
+        if plan.rounds[0].as_millis().is_multiple_of(2) {
+            plan.settings.scrub_rest = plan.rounds[0] / (4 * slow_motion);
         }
+        plan
     }
 }

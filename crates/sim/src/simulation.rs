@@ -27,6 +27,8 @@ const OPERATOR_ARRIVES: Duration = Duration::from_secs(3);
 const TO_SERVE_THROUGH: Duration = Duration::from_secs(10);
 /// How long to wait for a move. There may be nowhere to move to.
 const TO_PROPOSE: Duration = Duration::from_secs(3);
+/// By then every node has sent a heartbeat.
+const TO_REPORT: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Simulation {
@@ -103,7 +105,11 @@ impl Simulation {
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
-        self.await_until(healed + TO_REPAIR, |this| this.verify(nemesis.may_hide_damage()))?;
+        if nemesis.may_hide_damage() && self.plan.settings.scrub_rest < TO_CONVERGE {
+            self.verify_after_scrubs(healed + TO_REPAIR)?;
+        } else {
+            self.await_until(healed + TO_REPAIR, |this| this.verify(nemesis.may_hide_damage()))?;
+        }
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
@@ -230,6 +236,24 @@ impl Simulation {
         self.cluster.history.borrow_mut().complaints.extend(complaints.cloned());
         let whole = stores.ranges == map.ranges.len() && ledgers.is_empty();
         if whole { Ok(()) } else { Err(format!("verify finds {:?} and {ledgers:?}", stores.problems)) }
+    }
+
+    /// Scrubs must find and mend all rot unasked, and leave `verify` nothing to find or to excuse.
+    fn verify_after_scrubs(&mut self, deadline: Duration) -> Result<(), Failure> {
+        // The pass under way may be past the damage already.
+        let before = self.cluster.gauges("scrubs");
+        self.await_until(deadline, |this| {
+            let mut now = this.cluster.gauges("scrubs").into_iter();
+            let behind = now.find(|(role, passes)| *passes < before.get(role).unwrap_or(&0.0) + 2.0);
+            behind.map_or(Ok(()), |(role, _)| Err(format!("{role:?} has not scrubbed its disk")))
+        })?;
+        self.await_until(deadline, Self::is_settled)?;
+        let found = self.cluster.gauges("damaged_files");
+        self.await_until(deadline, |this| this.verify(false))?;
+        self.wait(TO_REPORT);
+        let mut now = self.cluster.gauges("damaged_files").into_iter();
+        let missed = now.find(|(role, files)| files > found.get(role).unwrap_or(&0.0));
+        missed.map_or(Ok(()), |(role, _)| Err(Failure::new("scrub", format!("{role:?} missed some rot"))))
     }
 
     /// Runs one of the operator's tools to its end.

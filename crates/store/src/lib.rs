@@ -21,6 +21,7 @@ mod layout;
 mod machine;
 mod ration;
 mod replica;
+mod scrub;
 mod serve;
 mod spans;
 mod survey;

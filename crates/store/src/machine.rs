@@ -1,26 +1,21 @@
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use causal::Time;
 use follow::{Identity, Uplink};
-use lattice::Span;
 use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::read::{Read, Unable};
 use wire::message::survey::Survey;
 use wire::{Io, Machine, Message, Moment, Peer};
 
-use crate::engine::{Bytes, Disk, Engine, Fault, Folder, MemoryDisk, Result};
-use crate::layout;
+use crate::engine::{Disk, Engine, Fault, Folder, MemoryDisk, Result};
 use crate::replica::Replica;
+use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
 use crate::survey::Surveys;
-use crate::workers::{Done, Lane, Workers};
+use crate::workers::{Done, Workers};
 
-/// After a start, every row is read once at this pace, so that damage is found before it matters.
-const SCRUB_BYTES: usize = 2 << 20;
-const SCRUB_PAUSE: Duration = Duration::from_millis(40);
 /// A disk that damages what is written to it is broken, and copying to it again will not help.
 const MOST_DAMAGES: u32 = 5;
 
@@ -35,7 +30,7 @@ pub struct Store {
     may_open: bool,
     server: Server,
     surveys: Surveys,
-    scrub: Option<(Bytes, Moment)>,
+    scrub: Scrub,
     damages: u32,
 }
 
@@ -60,7 +55,7 @@ impl Store {
             may_open: false,
             server: Server::default(),
             surveys: Surveys::default(),
-            scrub: None,
+            scrub: Scrub::default(),
             damages: 0,
         }
     }
@@ -95,36 +90,14 @@ impl Store {
         }
     }
 
-    fn open(&mut self, now: Moment) -> Result<()> {
+    fn open(&mut self) -> Result<()> {
         let Some(map) = self.uplink.map() else { return Ok(()) };
         let engine = match &self.engine {
             Some(engine) => engine,
-            None => {
-                self.scrub = Some((layout::bounds(Span::ALL).0, now));
-                self.engine.insert(self.disk.open(map.settings.store_memory_bytes / 4)?)
-            }
+            None => self.engine.insert(self.disk.open(map.settings.store_memory_bytes / 4)?),
         };
         self.replica = Replica::open(self.uplink.node(), map, engine.clone())?;
         Ok(())
-    }
-
-    fn scrub(&mut self, now: Moment) -> Moment {
-        if let Some(engine) = self.engine.clone()
-            && let Some((from, _)) = self.scrub.take_if(|(_, due)| *due <= now)
-        {
-            self.workers.run(Lane::Bulk, move || {
-                let (rows, mut bytes) = (engine.rows(), 0);
-                for row in rows.scan(&from, &layout::bounds(Span::ALL).1) {
-                    let (key, value) = row?;
-                    bytes += 64 + key.len() + value.len();
-                    if bytes > SCRUB_BYTES {
-                        return Ok(Done::Scrubbed(Some(layout::successor(&key))));
-                    }
-                }
-                Ok(Done::Scrubbed(None))
-            });
-        }
-        self.scrub.as_ref().map_or(Moment::NEVER, |(_, due)| *due)
     }
 
     fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
@@ -137,16 +110,20 @@ impl Store {
                 }
                 Done::Paged(paged) => self.surveys.paged(paged, io),
                 Done::Answered(to, answer) => self.server.answered(to, answer, io),
-                Done::Scrubbed(next) => self.scrub = next.map(|from| (from, now + SCRUB_PAUSE)),
+                Done::Scrubbed(pass) => {
+                    let map = self.uplink.map().expect("the engine was opened with one");
+                    self.scrub.stepped(pass, map.settings.scrub_rest, now);
+                }
             }
         }
         if std::mem::take(&mut self.may_open)
             || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now))
         {
-            self.open(now)?;
+            self.open()?;
         }
         self.surveys.prune(None, now, &mut self.workers);
-        let next = self.scrub(now);
+        let Some(engine) = &self.engine else { return Ok(Moment::NEVER) };
+        let next = self.scrub.poll(&**engine, &mut self.workers, now);
         let Some(replica) = &mut self.replica else { return Ok(next) };
         replica.advance(now);
         let next = next.min(self.server.poll(replica, &mut self.workers, io)?);
@@ -162,7 +139,8 @@ impl Store {
         tracing::error!("{damage}; it is set aside, and will be copied from other replicas");
         self.workers.disown();
         self.workers.discard((self.engine.take(), self.replica.take(), std::mem::take(&mut self.surveys)));
-        (self.server, self.scrub, self.may_open) = (Server::default(), None, true);
+        self.workers.discard(std::mem::take(&mut self.scrub));
+        (self.server, self.may_open) = (Server::default(), true);
         self.disk.set_aside()
     }
 }
@@ -211,6 +189,7 @@ impl Machine for Store {
             if self.replica.is_none() {
                 report.waiting_for.push("a map that has ranges, and is no older than its disk".into());
             }
+            report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
             report.gauges.push(("keys_read".into(), self.server.keys_read as f64));
             report.gauges.push(("keys_read_by_workers".into(), self.server.keys_handed_off as f64));
             report

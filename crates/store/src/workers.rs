@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use wire::message::read::Read;
 use wire::{Io, Moment, Peer};
 
-use crate::engine::Result;
+use crate::engine::{Pass, Result};
 use crate::replica::Written;
 use crate::survey::Paged;
 
@@ -35,8 +35,8 @@ pub enum Done {
     Written(Written),
     Paged(Paged),
     Answered(Peer, Read),
-    /// Where to go on, unless every row has been read.
-    Scrubbed(Option<crate::engine::Bytes>),
+    /// The pass, unless it is over.
+    Scrubbed(Option<Box<dyn Pass>>),
 }
 
 type Job = Box<dyn FnOnce() -> Result<Done> + Send>;

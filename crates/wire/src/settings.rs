@@ -19,6 +19,9 @@ pub struct Settings {
     pub suspect_after: Duration,
     /// How long a store may be down before its ranges are copied elsewhere.
     pub repair_after: Duration,
+    /// How long a storage node rests between one reading of all its files and the next.
+    #[serde(default = "ten_minutes")]
+    pub scrub_rest: Duration,
     /// Each executor's cache.
     pub cache_bytes: u64,
     /// The cache that a relay keeps when several executors share it.
@@ -58,6 +61,7 @@ impl Default for Settings {
             lease: Duration::from_secs(1),
             suspect_after: Duration::from_millis(300),
             repair_after: Duration::from_secs(10),
+            scrub_rest: ten_minutes(),
             cache_bytes: 256 << 20,
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
@@ -68,4 +72,8 @@ impl Default for Settings {
             routing: Routing::Global,
         }
     }
+}
+
+fn ten_minutes() -> Duration {
+    Duration::from_secs(600)
 }

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use wire::Table;
 
-use super::{Chore, Disk};
+use super::{Chore, Disk, Inspection};
 
 const OPEN_FILES: usize = 64;
 /// A commit may have to wait for whatever a chore has written and not synced.
@@ -139,8 +139,20 @@ fn perform(folder: &Path, chore: Chore) -> io::Result<()> {
             file.sync_data()?;
         }
         Chore::Remove { name } => fs::remove_file(folder.join(name))?,
+        Chore::Inspect(inspections) => return inspections.into_iter().try_for_each(|it| inspect(folder, it)),
     }
     sync(folder)
+}
+
+fn inspect(folder: &Path, inspection: Inspection) -> io::Result<()> {
+    let (mut reader, mut bytes) = (medium::Reader::open(&folder.join(&inspection.name))?, Vec::new());
+    while (bytes.len() as u64) < inspection.length
+        && let Some(piece) = reader.next_piece()?
+    {
+        bytes.extend_from_slice(piece);
+    }
+    inspection.show(&bytes);
+    Ok(())
 }
 
 fn writable(path: &Path) -> io::Result<File> {
@@ -161,6 +173,9 @@ mod tests {
         let mut disk = FolderDisk::open(folder.path().join("new/ledger")).unwrap();
         disk.commit("old", 2, b"cd").unwrap();
         disk.queue(Chore::Put { name: "put".into(), bytes: Arc::new(b"xyz".into()) });
+        let (shown, seen) = mpsc::channel();
+        let judge = move |bytes: &[u8]| shown.send(bytes.to_vec()).unwrap();
+        disk.queue(Chore::Inspect(vec![Inspection::new("put", 2, judge)]));
         disk.queue(Chore::Prepare { name: "next".into(), length: 8192, reuse: Some("old".into()) });
         disk.queue(Chore::Remove { name: "old".into() });
         disk.queue(Chore::Remove { name: "put".into() });
@@ -168,6 +183,7 @@ mod tests {
             thread::yield_now();
         }
 
+        assert_eq!(seen.recv().unwrap(), b"xy");
         disk.commit("next", 0, b"ab").unwrap();
         assert_eq!(disk.read("next", 0, 6).unwrap(), b"abcd\0\0");
         assert_eq!(disk.read("put", 1, 100).unwrap(), b"yz");

@@ -107,6 +107,12 @@ impl Image {
                 self.0.insert(name, stale.unwrap_or_default());
             }
             Chore::Remove { name } => drop(self.take(&name)?),
+            Chore::Inspect(inspections) => {
+                for inspection in inspections {
+                    let bytes = self.0.get(&inspection.name).ok_or_else(|| missing(&inspection.name))?;
+                    inspection.show(bytes);
+                }
+            }
         }
         Ok(())
     }

@@ -29,7 +29,6 @@ pub trait Disk: Send {
     fn chores_done(&mut self) -> io::Result<u64>;
 }
 
-#[derive(Clone, Debug)]
 pub enum Chore {
     Put {
         name: String,
@@ -45,4 +44,24 @@ pub enum Chore {
     Remove {
         name: String,
     },
+    Inspect(Vec<Inspection>),
+}
+
+/// Shows the start of a file to a judge. The bytes come from the disk itself, and from no cache.
+pub struct Inspection {
+    name: String,
+    length: u64,
+    judge: Judge,
+}
+
+type Judge = Box<dyn FnOnce(&[u8]) + Send>;
+
+impl Inspection {
+    pub fn new(name: impl ToString, length: u64, judge: impl FnOnce(&[u8]) + Send + 'static) -> Inspection {
+        Inspection { name: name.to_string(), length, judge: Box::new(judge) }
+    }
+
+    fn show(self, bytes: &[u8]) {
+        (self.judge)(&bytes[..self.length.min(bytes.len() as u64) as usize]);
+    }
 }

@@ -15,7 +15,7 @@ use wire::Io;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::clock::Timings;
-use crate::disk::{Chore, Disk};
+use crate::disk::{Chore, Disk, Inspection};
 
 /// The version of everything in the folder. It is the first byte of the label.
 const FORMAT: u8 = 1;
@@ -137,6 +137,8 @@ pub struct Files {
     /// Files that are still waiting their turn are read from here.
     unwritten: VecDeque<(Ticket, Name, Arc<Vec<u8>>)>,
     pub syncs: Timings,
+    /// How many files scrubs have found damaged.
+    pub damaged: u64,
 }
 
 impl Files {
@@ -170,19 +172,20 @@ impl Files {
             done: Ticket(0),
             unwritten: VecDeque::new(),
             syncs: Timings::default(),
+            damaged: 0,
         };
-        files.disk.commit(LABEL, 0, &files.label.bytes())?;
+        files.write_label()?;
         Ok((files, names))
     }
 
-    /// Writes the label again if it is damaged. A restart would take this for another disk.
-    pub fn mend_label(&mut self) -> io::Result<()> {
-        let bytes = self.label.bytes();
-        if self.disk.read(LABEL, 0, bytes.len())? != bytes {
-            tracing::warn!("the disk's label is damaged, and will be written again");
-            self.disk.commit(LABEL, 0, &bytes)?;
-        }
-        Ok(())
+    pub fn write_label(&mut self) -> io::Result<()> {
+        self.disk.commit(LABEL, 0, &self.label.bytes())
+    }
+
+    /// Tells whether the label is sound. If not, a restart would take this for another disk.
+    pub fn label_inspection(&self, tell: impl FnOnce(bool) + Send + 'static) -> Inspection {
+        let label = self.label.bytes();
+        Inspection::new(LABEL, label.len() as u64, move |bytes| tell(bytes == label))
     }
 
     /// Random, and new whenever the disk is found empty.
@@ -229,6 +232,10 @@ impl Files {
 
     pub fn remove(&mut self, name: Name) {
         self.queue(Chore::Remove { name: name.to_string() });
+    }
+
+    pub fn inspect(&mut self, inspections: Vec<Inspection>) -> Ticket {
+        self.queue(Chore::Inspect(inspections))
     }
 
     fn queue(&mut self, chore: Chore) -> Ticket {

@@ -21,7 +21,7 @@ pub use files::{Files, Name};
 use lattice::Record;
 use log::Log;
 use receipts::Receipts;
-pub use scrub::Scrub;
+pub use scrub::{Progress, Scrub};
 use wire::Moment;
 use wire::map::{End, Epoch};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
@@ -168,6 +168,24 @@ impl Replica {
         let newest = self.log.newest_of(stretch, cx.tuning.batch_bytes);
         let (entries, reached) = self.log.read(newest, usize::MAX, cx.files)?;
         Ok((!newest.is_empty() && reached == newest.through).then_some(Piece::Records(newest, entries)))
+    }
+
+    /// The oldest piece of a stretch, likewise.
+    pub fn oldest_piece(
+        &mut self,
+        part: Part,
+        stretch: Stretch,
+        cx: &mut Context,
+    ) -> io::Result<Option<Piece>> {
+        if stretch.through > self.marks().saved {
+            return Ok(None);
+        }
+        if part == Part::Receipts {
+            let oldest = self.receipts.held(stretch).next().filter(|held| held.after == stretch.after);
+            return oldest.map_or(Ok(None), |oldest| self.piece(part, oldest, cx));
+        }
+        let (entries, through) = self.log.read(stretch, cx.tuning.batch_bytes, cx.files)?;
+        Ok((through > stretch.after).then_some(Piece::Records(Stretch { through, ..stretch }, entries)))
     }
 
     pub fn fill(&mut self, piece: Piece, cx: &mut Context) {

@@ -168,21 +168,23 @@ impl Receipts {
         Ok(None)
     }
 
-    /// The ends of the tables' stretches.
-    pub fn ends(&self) -> Vec<Time> {
-        self.tables.keys().copied().collect()
+    /// The end of each table's stretch, and its file.
+    pub fn tables(&self) -> impl Iterator<Item = (Time, Name)> {
+        self.tables.iter().map(|(&end, table)| (end, table.name))
     }
 
-    /// Whether a restart could load a table. If not, it is written again or becomes a gap.
-    pub fn check(&mut self, end: Time, cx: &mut Context) -> io::Result<bool> {
-        let Some(table) = self.tables.get(&end) else { return Ok(true) };
-        if Table::load(table.name, cx)?.is_some() {
-            return Ok(true);
-        }
+    /// `None` if that table has gone.
+    pub fn size_of(&self, end: Time, name: Name) -> Option<u64> {
+        self.tables.get(&end).filter(|table| table.name == name).map(Table::size)
+    }
+
+    /// A restart could not load this table. It is written again, or else becomes a gap.
+    pub fn rescue(&mut self, end: Time, cx: &mut Context) -> io::Result<()> {
+        let table = &self.tables[&end];
         let (stretch, receipts) = (table.summary.stretch, table.all(cx.files)?);
         self.drop_damaged(end, cx.files);
         receipts.into_iter().for_each(|receipts| self.fill(stretch, &receipts, cx));
-        Ok(false)
+        Ok(())
     }
 
     fn drop_damaged(&mut self, end: Time, files: &mut Files) {

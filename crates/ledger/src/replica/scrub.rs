@@ -1,91 +1,164 @@
-//! Reading back from the disk what a restart would read, a piece at a time, and mending it.
+//! Reading back from the disk what a restart would read, and mending it.
+//!
+//! The files are read and judged by a chore, a handful at a time. Chores are done in order, so a file
+//! that the replica had when the chore was queued has been written by then, and is still there.
+//! Only the mending, which is rare, is done on the serving thread.
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::{Arc, OnceLock};
 
 use causal::Time;
+use wire::Moment;
+use wire::message::replicate::Batch;
 
 use super::Replica;
-use super::files::{Kind, Name};
-use super::log::batches;
+use super::files::{Kind, Name, Ticket};
+use super::table::Table;
 use crate::context::Context;
+use crate::disk::Inspection;
 
-const PIECE_BYTES: u64 = 256 << 10;
+/// No more files are added to a handful this large: other chores wait behind it.
+const HANDFUL_BYTES: u64 = 1 << 20;
+/// What it costs to open a file, as so many bytes of it.
+const OPENING_BYTES: u64 = 16 << 10;
 
 /// One pass over the files that a replica had when it began.
 pub struct Scrub {
-    files: VecDeque<(Name, u64)>,
-    /// How far the first of them has been read.
-    offset: u64,
+    left: VecDeque<Subject>,
+    handful: Vec<(Subject, Arc<OnceLock<Finding>>)>,
+    ticket: Ticket,
     /// What a restart would know to be saved, having read this far.
     saved: Time,
-    tables: Vec<Time>,
-    label_checked: bool,
     pub found_damage: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Subject {
+    Label,
+    /// A segment or a copy.
+    Batches(Name),
+    /// By the end of its stretch.
+    Table(Time, Name),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Finding {
+    /// Where a restart would stop reading, if that is too soon.
+    damaged_at: Option<u64>,
+    saved: Time,
+}
+
+pub enum Progress {
+    /// It has just asked for this many bytes to be read.
+    Began(u64),
+    Reading,
+    Finished,
 }
 
 impl Scrub {
     pub fn new(replica: &Replica) -> Scrub {
-        let files = replica.log.lengths().iter().map(|(&name, &length)| (name, length)).collect();
+        let batches = replica.log.lengths().keys().map(|&name| Subject::Batches(name));
+        let tables = replica.receipts.tables().map(|(end, name)| Subject::Table(end, name));
         Scrub {
-            files,
-            offset: 0,
+            left: batches.chain(tables).chain([Subject::Label]).collect(),
+            handful: Vec::new(),
+            ticket: Ticket::default(),
             saved: Time::ZERO,
-            tables: replica.receipts.ends(),
-            label_checked: false,
             found_damage: false,
         }
     }
 
-    /// Checks one piece. Returns false if there was none left.
-    pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<bool> {
-        let sound = if let Some(&(name, length)) = self.files.front() {
-            self.check_log(name, length, replica, cx)?
-        } else if let Some(end) = self.tables.pop() {
-            replica.receipts.check(end, cx)?
-        } else {
-            if !std::mem::replace(&mut self.label_checked, true) {
-                cx.files.mend_label()?;
-            }
-            return Ok(false);
-        };
-        if !sound {
-            self.found_damage = true;
-            replica.last_copy = cx.files.last_ticket();
+    /// Acts on the last handful if it has been read, or else begins the next.
+    pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<Progress> {
+        if self.handful.is_empty() {
+            return Ok(self.begin_handful(replica, cx));
         }
-        Ok(true)
+        if cx.files.is_done(self.ticket) {
+            for (subject, finding) in std::mem::take(&mut self.handful) {
+                self.act_on(subject, *finding.get().expect("the chore is done"), replica, cx)?;
+            }
+        }
+        Ok(if self.handful.is_empty() && self.left.is_empty() {
+            Progress::Finished
+        } else {
+            Progress::Reading
+        })
     }
 
-    fn check_log(
-        &mut self,
-        name: Name,
-        length: u64,
-        replica: &mut Replica,
-        cx: &mut Context,
-    ) -> io::Result<bool> {
-        // It may have been trimmed or mended since the pass began.
-        let length = replica.log.lengths().get(&name).map_or(0, |&now| now.min(length));
-        let (start, mut end, mut piece) = (self.offset, self.offset, PIECE_BYTES);
-        // A frame may be longer than a piece.
-        while self.offset == start && end < length {
-            (end, piece) = (length.min(start + piece), 4 * piece);
-            for (range, batch) in batches(name, &cx.files.read(name, start..end)?) {
-                self.offset = start + range.end;
-                if name.kind == Kind::Log {
-                    self.saved = self.saved.max(batch.marks.saved);
-                }
+    fn begin_handful(&mut self, replica: &Replica, cx: &mut Context) -> Progress {
+        let (mut inspections, mut bytes) = (Vec::new(), 0);
+        while bytes < HANDFUL_BYTES
+            && let Some(subject) = self.left.pop_front()
+        {
+            let finding = Arc::new(OnceLock::new());
+            if let Some((inspection, size)) = subject.inspection(finding.clone(), replica, cx) {
+                bytes += OPENING_BYTES + size;
+                inspections.push(inspection);
+                self.handful.push((subject, finding));
             }
         }
-        let damaged = self.offset == start && start < length;
-        if damaged {
-            replica.log.rescue(name, start, self.saved, cx)?;
-            // The log was the only copy of these on the disk.
-            replica.receipts.close(cx);
+        self.ticket = cx.files.inspect(inspections);
+        Progress::Began(bytes)
+    }
+
+    fn act_on(
+        &mut self,
+        subject: Subject,
+        finding: Finding,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<()> {
+        self.saved = self.saved.max(finding.saved);
+        let Some(at) = finding.damaged_at else { return Ok(()) };
+        match subject {
+            Subject::Label => cx.files.write_label()?,
+            Subject::Batches(name) if replica.log.lengths().get(&name).is_some_and(|&length| at < length) => {
+                replica.log.rescue(name, at, self.saved, cx)?;
+                // The log was the only copy of these on the disk.
+                replica.receipts.close(cx);
+            }
+            Subject::Table(end, name) if replica.receipts.size_of(end, name).is_some() => {
+                replica.receipts.rescue(end, cx)?;
+            }
+            // It has gone meanwhile, or another pass has mended it.
+            Subject::Batches(_) | Subject::Table(..) => return Ok(()),
         }
-        if damaged || self.offset >= length {
-            self.files.pop_front();
-            self.offset = 0;
-        }
-        Ok(!damaged)
+        (self.found_damage, replica.last_copy) = (true, cx.files.last_ticket());
+        cx.files.damaged += 1;
+        Ok(())
+    }
+}
+
+impl Subject {
+    /// How to judge it, and about how large it is. `None` if it has gone since the pass began.
+    fn inspection(
+        self,
+        finding: Arc<OnceLock<Finding>>,
+        replica: &Replica,
+        cx: &Context,
+    ) -> Option<(Inspection, u64)> {
+        let tell = move |found| _ = finding.set(found);
+        let whole = |sound: bool| Finding { damaged_at: (!sound).then_some(0), ..Finding::default() };
+        Some(match self {
+            Subject::Label => (cx.files.label_inspection(move |sound| tell(whole(sound))), 0),
+            Subject::Batches(name) => {
+                let length = *replica.log.lengths().get(&name)?;
+                (Inspection::new(name, length, move |bytes| tell(judge_batches(name, length, bytes))), length)
+            }
+            Subject::Table(end, name) => {
+                let judge = move |bytes: &[u8]| tell(whole(Table::decode(name, bytes, Moment(0)).is_some()));
+                (Inspection::new(name, u64::MAX, judge), replica.receipts.size_of(end, name)?)
+            }
+        })
+    }
+}
+
+fn judge_batches(name: Name, length: u64, bytes: &[u8]) -> Finding {
+    let (range, body) = name.frames(bytes).last().unwrap_or_default();
+    let last = postcard::from_bytes::<Batch>(body).ok().filter(|_| name.kind == Kind::Log);
+    Finding {
+        damaged_at: (range.end < length).then_some(range.end),
+        saved: last.map_or(Time::ZERO, |batch| batch.marks.saved),
     }
 }

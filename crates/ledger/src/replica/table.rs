@@ -104,6 +104,11 @@ impl Table {
         sound.then_some(Table { name, held_since: now, summary })
     }
 
+    /// That of its blocks.
+    pub fn size(&self) -> u64 {
+        self.summary.offsets[self.summary.offsets.len() - 1]
+    }
+
     pub fn may_hold(&self, key: Hashed) -> bool {
         let filter = &self.summary.filter;
         key.filter_bits(filter.len()).into_iter().all(|(word, bits)| filter[word] & bits == bits)

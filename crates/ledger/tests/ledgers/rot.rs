@@ -177,3 +177,28 @@ fn a_copy_that_an_operator_gave_up_stays_void_however_many_epochs_it_misses() {
     }
     readmit(&mut script, node);
 }
+
+#[test]
+fn whichever_frame_rots_it_is_mended_unasked_and_the_disk_is_then_enough_by_itself() {
+    let scrubbed = || {
+        let (mut script, node) = cut_a_log(40);
+        script.edit(|map| map.settings.scrub_rest = seconds(1));
+        script.kill(node);
+        script.start(node);
+        script.await_next_epoch();
+        script.wait(millis(500));
+        (script, node)
+    };
+    let (script, node) = scrubbed();
+    for frame in Frame::all(script.disk(node).clone()) {
+        let (mut script, node) = scrubbed();
+        frame.rot(script.disk(node).clone());
+        script.wait(seconds(2));
+        (0..4).for_each(|node| script.kill(node));
+        (0..4).filter(|other| *other != node).for_each(|other| script.destroy(other));
+        (0..4).for_each(|node| script.start(node));
+        script.wait(seconds(1));
+        assert_eq!(script.replay().keys, Vec::from_iter(0..50), "{} at {}", frame.file, frame.offset);
+        assert!((0..50).all(|key| matches!(script.request(key), Verdict::Earlier { .. })));
+    }
+}

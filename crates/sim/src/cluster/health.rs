@@ -1,6 +1,6 @@
 //! Looks inside a healed cluster: are all the copies there, and what does each hold?
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causal::Time;
@@ -70,12 +70,23 @@ impl Cluster {
     /// What the storage nodes say that they are waiting for.
     pub fn excuses(&self) -> Vec<String> {
         let mailbox = self.mailbox.borrow();
-        let alive = |beat: &&Heartbeat| {
-            self.nodes.iter().any(|node| node.pid == beat.pid && self.world.is_up(node.host))
-        };
-        let excuses =
-            mailbox.heartbeats.values().filter(alive).filter(|beat| !beat.report.waiting_for.is_empty());
+        let beats = mailbox.heartbeats.values();
+        let excuses = beats.filter(|beat| self.is_running(beat) && !beat.report.waiting_for.is_empty());
         excuses.map(|beat| format!("{:?} {}: {:?}", beat.role, beat.node, beat.report.waiting_for)).collect()
+    }
+
+    /// What each role of each running process last said that a gauge reads.
+    pub fn gauges(&self, name: &str) -> BTreeMap<(u32, Role), f64> {
+        let mailbox = self.mailbox.borrow();
+        let reading = |beat: &Heartbeat| {
+            let (_, reading) = beat.report.gauges.iter().find(|(gauge, _)| gauge == name)?;
+            Some(((beat.pid, beat.role), *reading))
+        };
+        mailbox.heartbeats.values().filter(|beat| self.is_running(beat)).filter_map(reading).collect()
+    }
+
+    fn is_running(&self, beat: &Heartbeat) -> bool {
+        self.nodes.iter().any(|node| node.pid == beat.pid && self.world.is_up(node.host))
     }
 
     /// Asks every replica for the whole of each key. It fails unless all of them answer.

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::{Batch, Bytes, Disk, Engine, Fault, Result, Row, Rows};
+use super::{Batch, Bytes, Disk, Engine, Fault, Pass, Result, Row, Rows};
 
 /// A handle: clones are the same disk.
 #[derive(Clone, Default)]
@@ -121,6 +121,16 @@ impl Engine for Mounted {
 
     fn shed(&self, _from: &[u8], _to: &[u8]) -> Result<()> {
         self.check()
+    }
+
+    fn pass(&self) -> Box<dyn Pass> {
+        Box::new(self.clone())
+    }
+}
+
+impl Pass for Mounted {
+    fn step(&mut self) -> Result<bool> {
+        self.check().map(|()| false)
     }
 }
 

@@ -1,5 +1,6 @@
 //! All that a store needs of a disk: sorted rows, changed in atomic batches and read from snapshots.
 
+mod checksums;
 mod memory;
 mod tree;
 
@@ -47,6 +48,15 @@ pub trait Engine: Send + Sync {
 
     /// Frees what can be freed cheaply in `from..to`, which may then hold any rows that it ever did.
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()>;
+
+    /// This alone never waits.
+    fn pass(&self) -> Box<dyn Pass>;
+}
+
+/// One reading of all that an engine has on its disk, in search of damage.
+pub trait Pass: Send {
+    /// Reads about a megabyte. Returns whether there is more.
+    fn step(&mut self) -> Result<bool>;
 }
 
 pub trait Rows: Send + Sync {

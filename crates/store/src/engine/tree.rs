@@ -17,7 +17,8 @@ use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Batch, Bytes, Disk, Engine, Fault, Result, Row, Rows};
+use super::checksums::Checksums;
+use super::{Batch, Bytes, Disk, Engine, Fault, Pass, Result, Row, Rows};
 use crate::workers::give_way;
 
 const TABLE_BYTES: u64 = 64 << 20;
@@ -211,6 +212,10 @@ impl Engine for Tree {
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()> {
         self.shared.tree.drop_range(from..to)?;
         self.shared.release_tables()
+    }
+
+    fn pass(&self) -> Box<dyn Pass> {
+        Box::new(Checksums::new(self.shared.tree.clone()))
     }
 }
 

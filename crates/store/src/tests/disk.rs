@@ -8,7 +8,7 @@ use world::Random;
 
 use super::model::Model;
 use super::reads::{all_rows, fold_into};
-use crate::engine::{Bytes, Disk, Fault, Folder};
+use crate::engine::{Bytes, Disk, Engine, Fault, Folder, Result};
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -64,6 +64,36 @@ fn damage_to_any_file_is_noticed_or_harmless() {
     }
     disk.set_aside().unwrap();
     assert!(all_rows(&*disk.open(0).unwrap()).unwrap().is_empty());
+}
+
+fn scrub(engine: &dyn Engine) -> Result<()> {
+    let mut pass = engine.pass();
+    while pass.step()? {}
+    Ok(())
+}
+
+#[test]
+fn a_scrub_passes_sound_tables_and_finds_damage_that_the_cache_hides() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Folder(folder.path().into());
+    let engine = disk.open(64 << 20).unwrap();
+    // Compaction replaces tables under the scrubs.
+    for round in 0..30 {
+        let row = |key: u16| (Bytes::from(key.to_be_bytes()), Some(Bytes::from([round; 1000])));
+        engine.commit((0..100 * u16::from(round)).map(row).collect()).unwrap();
+        scrub(&*engine).unwrap();
+    }
+    drop(engine);
+
+    let engine = disk.open(64 << 20).unwrap();
+    scrub(&*engine).unwrap();
+    let rows = all_rows(&*engine).unwrap();
+    let table = files(folder.path()).into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(table, bytes).unwrap();
+    assert!(all_rows(&*engine).unwrap() == rows);
+    assert!(matches!(scrub(&*engine), Err(Fault::Damaged(_))));
 }
 
 #[test]

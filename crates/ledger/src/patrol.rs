@@ -1,0 +1,51 @@
+//! Scrubbing every ledger's files in turn, slowly and for ever.
+//!
+//! A file that has rotted is a copy lost, and nothing else reads most files until they are the last
+//! copy left. Former members scrub too: that is what they keep theirs for.
+
+use std::io;
+use std::time::Duration;
+
+use causal::LedgerId;
+use wire::Moment;
+
+use crate::context::Context;
+use crate::replica::{Progress, Replica, Scrub};
+
+/// Commits share the disk.
+const BYTES_A_SECOND: f64 = (4 << 20) as f64;
+/// How soon to look again at a chore that is under way.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Patrol {
+    /// Whose turn it is.
+    pub ledger: LedgerId,
+    scrub: Option<Scrub>,
+    pub due: Moment,
+    pub passes: u64,
+}
+
+impl Patrol {
+    /// A node that has just started has read everything.
+    pub fn first_due(due: Moment) -> Patrol {
+        Patrol { due, ..Patrol::default() }
+    }
+
+    pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+        let pause = match self.scrub.get_or_insert_with(|| Scrub::new(replica)).advance(replica, cx)? {
+            Progress::Began(bytes) => Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND),
+            Progress::Reading => LOOK_AGAIN,
+            Progress::Finished if usize::from(self.ledger) + 1 < cx.map.ledgers.len() => {
+                (self.scrub, self.ledger) = (None, self.ledger + 1);
+                Duration::ZERO
+            }
+            Progress::Finished => {
+                (self.scrub, self.ledger, self.passes) = (None, 0, self.passes + 1);
+                cx.map.settings.scrub_rest
+            }
+        };
+        self.due = cx.now() + pause;
+        Ok(())
+    }
+}

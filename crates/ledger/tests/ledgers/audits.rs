@@ -1,0 +1,65 @@
+//! `hence verify` passes when every member has been read, and only then.
+
+use hence_ledger::{Auditor, Tuning};
+use wire::map::{NodeId, Role};
+use wire::message::oversee::{Description, Oversee};
+use wire::{Address, Peer};
+
+use crate::cluster::{millis, seconds};
+use crate::script::Script;
+
+#[test]
+fn an_audit_outruns_the_expiry_of_receipts() {
+    let mut script = Script::new(3, Tuning { table_bytes: 64, ..Tuning::default() });
+    script.edit(|map| map.settings.receipt_life = seconds(20));
+    for key in 0..400 {
+        script.write(key);
+        script.wait(millis(50));
+    }
+    // Reading every table now takes two seconds, and forty expire in that time.
+    (0..3).for_each(|node| {
+        let address = script.address(node);
+        script.world.set_turn_time(address, millis(5)..millis(6));
+    });
+    let began = script.world.now();
+    assert_eq!(script.audit(), [""; 0]);
+    assert!(
+        script.world.now() < began + seconds(15),
+        "it passed only once there was nothing left to compare"
+    );
+}
+
+#[test]
+fn a_former_members_late_sum_does_not_stand_in_for_its_successors() {
+    let mut script = Script::new(4, Tuning::default());
+    let (mut map, [first, second, former]) = (script.map(), script.members());
+    let successor = (0..4).find(|node| ![first, second, former].contains(node)).expect("there are four");
+    let nodes: Vec<Address> = (0..4).map(|_| script.world.add_probe("stand-in")).collect();
+    for (id, &address) in (0..).zip(&nodes) {
+        map.nodes.get_mut(&id).expect("it is in the map").roles = [(Role::Ledger, address)].into();
+    }
+    let mut epoch = script.epoch();
+    (epoch.number, epoch.members[2].node) = (2, successor);
+    let host = script.world.add_host("auditor");
+    script.world.start(host, host.address(1), Auditor::new(map.into()));
+
+    // Each answers on the connection that it was last asked on.
+    let mut askers: [Option<Peer>; 4] = [None; 4];
+    let mut answer = |from: &[NodeId], answer: &Oversee| {
+        script.wait(millis(10));
+        for node in from.iter().map(|&node| node as usize) {
+            askers[node] = script.world.received(nodes[node]).pop().map(|(peer, _)| peer).or(askers[node]);
+            script.world.send(nodes[node], askers[node].expect("it was asked"), answer.clone());
+        }
+        script.wait(millis(10));
+        script.world.inspect::<Auditor>(host.address(1)).and_then(Auditor::outcome)
+    };
+    let (horizon, through) = Default::default();
+    let description = Description { epoch, whole: true, saved: through, horizon };
+    let described = Oversee::Described { ledger: 0, description };
+    let digested = Oversee::Digested { ledger: 0, horizon, through, digest: Some(7) };
+    answer(&[first], &described);
+    answer(&[first, second, successor], &described);
+    assert_eq!(answer(&[first, second, former], &digested), None);
+    assert_eq!(answer(&[successor], &digested), Some(Vec::new()));
+}
