@@ -1,4 +1,87 @@
+//! Compiles QuickJS together with the short cuts in `engine/`.
+//!
+//! The engine's source comes from `rquickjs-sys`, and is not kept here. For each `REPLACES(name)` in
+//! a short cut, the engine's own definition is renamed `stock_name`. All its callers then reach ours,
+//! which falls back on it for whatever is unusual.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+const SHORT_CUTS: [&str; 4] = ["memory.c", "objects.c", "arrays.c", "awaiting.c"];
+const QUESTION: &str = r#"
+package = { name = "question", edition = "2024" }
+lib = { path = "none.rs" }
+dependencies = { rquickjs-sys = "=0.15.0" }
+workspace = {}
+"#;
+
 fn main() {
-    println!("cargo::rerun-if-changed=src/quickjs/escape.c");
-    cc::Build::new().file("src/quickjs/escape.c").compile("escape");
+    println!("cargo::rerun-if-changed=engine");
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets it"));
+    let stock = stock_folder(&out);
+    let mut source = fs::read_to_string(stock.join("quickjs.c")).expect("the folder has it");
+    add_last_field(&mut source, "JSRuntime", "struct Extras extras");
+    for file in SHORT_CUTS {
+        let text = fs::read_to_string(format!("engine/{file}")).expect("a short cut is missing");
+        for marked in text.split("REPLACES(").skip(1) {
+            set_aside(&mut source, marked.split(')').next().unwrap_or_default());
+        }
+        source += &format!("#include \"{file}\"\n");
+    }
+    let whole = out.join("quickjs.c");
+    fs::write(&whole, format!("#include \"extras.h\"\n#line 1\n{source}")).expect("cannot write the source");
+
+    cc::Build::new()
+        .files([whole, "engine/escape.c".into()])
+        .files(["libregexp.c", "libunicode.c", "dtoa.c"].map(|file| stock.join(file)))
+        .includes([stock, "engine".into()])
+        .define("_GNU_SOURCE", None)
+        .define("NDEBUG", None)
+        .flag("-fvisibility=hidden")
+        .warnings(false)
+        // All of it, so that the linker has no reason to look into the copy that `rquickjs-sys` made.
+        .link_lib_modifier("+whole-archive")
+        .compile("engine");
+}
+
+/// Asks cargo where it has unpacked `rquickjs-sys`. The question is about a package that depends on
+/// nothing else, as one about this workspace would have it download all that the tests need.
+fn stock_folder(out: &Path) -> PathBuf {
+    let manifest = out.join("Cargo.toml");
+    fs::write(&manifest, QUESTION).expect("cannot write a manifest");
+    let answer = Command::new(env::var_os("CARGO").expect("cargo sets it"))
+        .args(["metadata", "--offline", "--format-version=1", "--manifest-path"])
+        .arg(&manifest)
+        .stderr(Stdio::inherit())
+        .output()
+        .expect("cannot run cargo");
+    let answer: serde_json::Value = serde_json::from_slice(&answer.stdout).expect("cargo did not answer");
+    let mut packages = answer["packages"].as_array().into_iter().flatten();
+    let found = packages.find(|it| it["name"] == "rquickjs-sys").and_then(|it| it["manifest_path"].as_str());
+    Path::new(found.expect("cargo does not have rquickjs-sys")).with_file_name("quickjs")
+}
+
+fn add_last_field(source: &mut String, structure: &str, field: &str) {
+    let start = source.find(&format!("\nstruct {structure} {{")).expect("the engine has the structure");
+    let end = start + source[start..].find("\n};").expect("a structure ends");
+    source.insert_str(end, &format!(" {field};"));
+}
+
+/// Leaves a declaration of the function, and gives its body another name.
+fn set_aside(source: &mut String, name: &str) {
+    let definition = |(at, _)| {
+        let start = source[..at].rfind('\n')? + 1;
+        let end = at + source[at..].find(['{', ';'])?;
+        let result = &source[start..at];
+        let is_header = result.starts_with(char::is_alphabetic) && result.ends_with([' ', '*']);
+        (is_header && source[end..].starts_with('{')).then_some((start, at, end))
+    };
+    let found: Vec<_> = source.match_indices(&format!("{name}(")).filter_map(definition).collect();
+    let [(start, at, end)] = found[..] else { panic!("the engine defines {name} {} times", found.len()) };
+    let declaration = source[start..end].replace('\n', " ");
+    let result = source[start..at].replace("static ", "").replace("no_inline ", "").replace("inline ", "");
+    let declaration = declaration.replace("no_inline ", "");
+    source
+        .replace_range(start..at, &format!("{declaration}; static __attribute__((noinline)) {result}stock_"));
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use causal::{Time, rules};
-use lattice::{Change, Family, Key, Kind, Tag, Value};
+use lattice::{Change, Family, Key, Tag, Value};
 use smallvec::SmallVec;
 use wire::Table;
 use wire::message::read::Fill;
@@ -79,12 +79,8 @@ impl<M: Memo> Cache<M> {
 
     /// Says that these keys are about to be read. Their trips to main memory then overlap.
     #[inline]
-    pub fn prefetch(&self, family: Family, ids: &[&str]) {
-        let tags: SmallVec<[Tag; 32]> = ids.iter().map(|id| Tag::of(family, id)).collect();
-        self.entries.prefetch(&tags);
-        if family.kind() == Kind::Register {
-            self.prefetch_values(&tags);
-        }
+    pub fn prefetch(&self, tags: &[Tag]) {
+        self.entries.prefetch(tags);
     }
 
     fn prefetch_values(&self, tags: &[Tag]) {

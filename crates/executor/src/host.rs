@@ -1,8 +1,8 @@
 //! What a function's `ctx` does.
 
-use lattice::{Family, Json, Key, Selector, Tag, Value, Write};
-use runtime::{Host, Memo};
-use smallvec::smallvec;
+use lattice::{Json, Key, Tag, Value, Write};
+use runtime::{BATCH, Found, Host, Memo, Question};
+use smallvec::{SmallVec, smallvec};
 use wire::message::read::Want;
 
 use crate::claim;
@@ -23,14 +23,8 @@ impl cache::Memo for Decoded {
 }
 
 impl Host for Work {
-    fn read(
-        &mut self,
-        call_id: CallId,
-        mark: u32,
-        family: Family,
-        id: &str,
-        selector: &Selector,
-    ) -> Option<(&Value, Option<&Memo>)> {
+    fn read(&mut self, question: &Question, id: &str) -> Option<(&Value, Option<&Memo>)> {
+        let Question { call: call_id, mark, family, ref selector } = *question;
         let call = self.calls.get_mut(&call_id)?;
         let job = self.jobs.get_mut(&call.job)?;
         let (run, view) = (&mut job.run, &job.scope.view);
@@ -67,8 +61,29 @@ impl Host for Work {
         None
     }
 
-    fn read_ahead(&self, family: Family, ids: &[&str]) {
-        self.cache.prefetch(family, ids);
+    fn read_batch(&mut self, question: &Question, ids: &[&str], found: &mut Found) {
+        let Question { call, mark, family, ref selector } = *question;
+        let Some(call) = self.calls.get_mut(&call) else { return };
+        let Some(job) = self.jobs.get_mut(&call.job) else { return };
+        let (run, snapshot) = (&mut job.run, job.scope.view.snapshot());
+        let may_be_overlaid = mark > 0 || !run.referenced.is_empty();
+
+        let tags: SmallVec<[Tag; BATCH]> = ids.iter().map(|id| Tag::of(family, id)).collect();
+        self.cache.prefetch(&tags);
+        // All are found before any is used, so that their values come from memory together.
+        let mut hits = SmallVec::<[_; BATCH]>::new();
+        for (at, (&tag, id)) in tags.iter().zip(ids).enumerate() {
+            if let Some((value, memo)) = self.cache.get(tag, family, id, snapshot)
+                && !(may_be_overlaid && call.writes.touches((tag, family, id), mark, &run.referenced))
+            {
+                value.prefetch();
+                hits.push((at, value, memo));
+            }
+        }
+        for &(at, value, memo) in hits.iter().filter(|(_, value, _)| value.answers(selector)) {
+            run.found += 1;
+            found(at, value, memo.map(|memo| &memo.0));
+        }
     }
 
     fn mark(&self, call: CallId) -> u32 {

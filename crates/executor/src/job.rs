@@ -192,6 +192,15 @@ impl Work {
         self.last_id
     }
 
+    /// They go before calls that have not begun. Otherwise a request would wait through the whole queue
+    /// again for each of its trips, and just when the queue is longest: while the cache is cold.
+    pub fn resume(&mut self, calls: Vec<CallId>) {
+        let begun = self.ready.iter().take_while(|wake| !matches!(wake, Wake::Place(_))).count();
+        self.ready.rotate_left(begun);
+        self.ready.extend(calls.iter().copied().map(Wake::Resume));
+        self.ready.rotate_right(begun + calls.len());
+    }
+
     pub fn add_call(&mut self, call: Call) -> CallId {
         let id = self.new_id();
         if let Some(caller) = call.caller.and_then(|caller| self.calls.get_mut(&caller)) {

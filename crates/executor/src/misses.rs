@@ -11,7 +11,7 @@ use wire::message::span::Activity;
 use wire::{Io, Moment, Peer};
 
 use crate::Executor;
-use crate::job::{JobId, Wake};
+use crate::job::JobId;
 
 const MAX_RESTARTS: u8 = 2;
 /// Dropped keys are reported along with the next read, or after this long.
@@ -96,7 +96,8 @@ impl Executor {
         }
         run.read = None;
         run.wants.clear();
-        self.work.ready.extend(run.missing.drain(..).map(Wake::Resume));
+        let calls = std::mem::take(&mut run.missing);
+        self.work.resume(calls);
     }
 
     /// The job's snapshot is older than the stores' history. A request can take a new one.

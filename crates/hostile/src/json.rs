@@ -4,8 +4,8 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use lattice::{Family, Json, Op, Selector, Value, Write};
-use runtime::{CallId, Host, Limits, Memo, Runtime, Step};
+use lattice::{Json, Op, Value, Write};
+use runtime::{CallId, Host, Limits, Memo, Question, Runtime, Step};
 use wire::message::invoke::{Bundle, Outcome};
 
 const APP: &str = "
@@ -69,14 +69,7 @@ fn call(function: &str, arguments: &str) -> Option<Json> {
 struct OneRegister(Value, Memo);
 
 impl Host for OneRegister {
-    fn read(
-        &mut self,
-        _: CallId,
-        _: u32,
-        _: Family,
-        _: &str,
-        _: &Selector,
-    ) -> Option<(&Value, Option<&Memo>)> {
+    fn read(&mut self, _: &Question, _: &str) -> Option<(&Value, Option<&Memo>)> {
         Some((&self.0, Some(&self.1)))
     }
 

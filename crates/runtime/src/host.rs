@@ -10,23 +10,29 @@ use crate::Memo;
 /// One run of one function. The host picks these, and uses none for two calls at once.
 pub type CallId = u64;
 
+pub const BATCH: usize = 32;
+
+/// What is asked of each of a read's ids.
+pub struct Question {
+    pub call: CallId,
+    /// What [`Host::mark`] said when the function asked, so that a read which has to wait does not see the
+    /// writes made after it.
+    pub mark: u32,
+    pub family: Family,
+    pub selector: Selector,
+}
+
+pub type Found<'a> = dyn FnMut(usize, &Value, Option<&Memo>) + 'a;
+
 /// A function's whole world. None of these methods may enter the runtime again.
 pub trait Host {
-    /// The value must answer `selector`. `mark` is what [`Host::mark`] said when the function asked,
-    /// so that a read which has to wait does not see the writes made after it.
-    ///
-    /// `None` is a miss: the host fetches the key and calls [`crate::Runtime::resume`].
-    fn read(
-        &mut self,
-        call: CallId,
-        mark: u32,
-        family: Family,
-        id: &str,
-        selector: &Selector,
-    ) -> Option<(&Value, Option<&Memo>)>;
+    /// The value must answer the question's selector. `None` is a miss: the host fetches the key and
+    /// calls [`crate::Runtime::resume`].
+    fn read(&mut self, question: &Question, id: &str) -> Option<(&Value, Option<&Memo>)>;
 
-    /// A hint that these keys will be read next.
-    fn read_ahead(&self, _family: Family, _ids: &[&str]) {}
+    /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each
+    /// with its place among `ids`. The others are then asked for one at a time.
+    fn read_batch(&mut self, _question: &Question, _ids: &[&str], _found: &mut Found) {}
 
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;

@@ -22,7 +22,7 @@ use wire::map::Manifest;
 use wire::message::invoke::{Bundle, Outcome};
 
 use engine::{App, Call, Engine};
-pub use host::{CallId, Host, Limits, Step};
+pub use host::{BATCH, CallId, Found, Host, Limits, Question, Step};
 pub use memo::Memo;
 use quickjs::{Attempt, Js};
 

@@ -19,7 +19,7 @@ const SMALLEST_KEPT: usize = 1024;
 /// A slot for the JavaScript form of one [`Value`]. Its owner replaces it with an empty one whenever
 /// that value changes. It may outlive the runtime that filled it, or be shown to another.
 #[derive(Default)]
-pub struct Memo(Cell<Option<Kept>>);
+pub struct Memo(Cell<Option<Box<Kept>>>);
 
 struct Kept {
     engine: Weak<Engine>,
@@ -59,7 +59,7 @@ impl Memo {
 
     fn fill(&self, engine: &Engine, make: impl FnOnce() -> Attempt<Js>) -> Attempt<Js> {
         let root = engine.vm.make_frozen(make)?;
-        self.0.set(Some(Kept { engine: engine.this.clone(), root }));
+        self.0.set(Some(Box::new(Kept { engine: engine.this.clone(), root })));
         Ok(engine.vm.frozen_root(root))
     }
 }

@@ -11,6 +11,7 @@ use net::{Driver, Listener, Waker};
 use wire::message::invoke::Invoke;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
+use super::huge_pages;
 use crate::cluster::Cluster;
 use crate::local::{Presence, Slot};
 
@@ -40,7 +41,7 @@ pub struct Executor {
 
 impl Executor {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        super::allow_huge_pages(false);
+        huge_pages::allow(false);
         super::prepare_process(1024);
         // If the machine runs out of memory, this is the process that it can best do without.
         let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
@@ -130,7 +131,8 @@ impl Machine for UntilDismissed {
         if let Message::Invoke(Invoke::Request(_) | Invoke::Call(_)) = message {
             self.calls += 1;
             if self.calls == CALLS_BEFORE_HUGE_PAGES {
-                super::allow_huge_pages(true);
+                huge_pages::allow(true);
+                huge_pages::use_for_code();
             }
         }
         self.executor.receive(from, message, io);

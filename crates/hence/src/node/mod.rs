@@ -5,6 +5,7 @@
 
 mod enrol;
 mod executor;
+mod huge_pages;
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -66,8 +67,9 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
     if config.node.roles.contains_key(&Role::Agent) && !config.node.roles.contains_key(&Role::Store) {
         // For its executors, whose allocator takes a huge page before they can say no.
-        allow_huge_pages(false);
+        huge_pages::allow(false);
     }
+    huge_pages::use_for_code();
     let _folder = lock_folder(Path::new(&config.node.dir))?;
     let locally = |address: Address| {
         let everywhere = if address.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
@@ -118,7 +120,10 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         };
         let (name, ended) = (role_name(role), ended.clone());
         let thread = std::thread::Builder::new().name(name.into());
-        thread.spawn(move || ended.send(run().with_context(|| format!("the {name} stopped"))))?;
+        thread.spawn(move || {
+            ask_for_short_slices();
+            ended.send(run().with_context(|| format!("the {name} stopped")))
+        })?;
     }
     first_to_end.recv()?
 }
@@ -199,10 +204,21 @@ fn lock_folder(dir: &Path) -> Result<File> {
     Ok(folder)
 }
 
-/// Children inherit the choice.
-fn allow_huge_pages(allowed: bool) {
-    // SAFETY: this `prctl` takes no pointers.
-    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(!allowed), 0, 0, 0) };
+/// These roles do little in a turn, and many requests wait for each. With a short slice the thread gets a
+/// core as soon as it wakes, though no greater share. Kernels before 6.12 ignore this.
+fn ask_for_short_slices() {
+    const SLICE: Duration = Duration::from_micros(300);
+    // SAFETY: the structure is plain data, and outlives both calls.
+    unsafe {
+        let (mut wishes, size) = (std::mem::zeroed::<libc::sched_attr>(), size_of::<libc::sched_attr>());
+        let known = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut wishes, size, 0) == 0;
+        if known && wishes.sched_policy == libc::SCHED_OTHER as u32 && wishes.sched_nice >= 0 {
+            // Its workers and its executors are not to inherit this.
+            wishes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
+            wishes.sched_runtime = SLICE.as_nanos() as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const wishes, 0);
+        }
+    }
 }
 
 /// To be called before there is a second thread.

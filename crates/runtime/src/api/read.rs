@@ -6,12 +6,10 @@ use smallvec::SmallVec;
 
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref};
-use crate::{CallId, Host, Memo};
+use crate::{BATCH, CallId, Memo, Question};
 
 /// Roughly what the host spends on a key that it is fetching.
 const BYTES_A_MISS: usize = 128;
-/// Of one read's ids.
-const READ_AHEAD: usize = 64;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -24,20 +22,14 @@ pub enum Method {
     Newest,
 }
 
-/// What is asked of each of a read's ids.
-struct Question {
-    call: CallId,
-    mark: u32,
-    family: Family,
-    selector: Selector,
-}
+/// Ids, each with its place among the answers.
+type Missing = Vec<(u32, Text)>;
 
 pub struct Waiting {
     question: Question,
     /// An array of the answers so far, if many ids were asked for.
     answers: Option<Js>,
-    /// Each with its place among the answers.
-    missing: Vec<(u32, Text)>,
+    missing: Missing,
     resolve: Js,
 }
 
@@ -54,24 +46,10 @@ impl Engine {
         let selector = self.selector(family, method, part)?;
         let question = Question { call, mark: self.with_host(|host| Ok(host.mark(call)))?, family, selector };
         let mut missing = Vec::new();
-        let mut index = 0;
-        let mut ask = |id: &str| {
-            let answer = self.with_host(|host| self.ask(host, &question, id))?;
-            if answer.is_none() {
-                missing.push((index, Text::from(id)));
-                self.vm.charge(miss_weight(id, &question.selector))?;
-            }
-            index += 1;
-            Ok(answer.unwrap_or(Js::UNDEFINED))
-        };
         let many = matches!(method, Method::GetMany | Method::ElementOfMany);
-        let answer = if many {
-            self.read_ahead(family, ids)?;
-            let mut answers = self.vm.array();
-            self.for_each_id(ids, |id| ask(id).map(|answer| answers.push(answer)))?;
-            answers.finish()?
-        } else {
-            ask(&self.name("an id", ids)?)?
+        let answer = match many {
+            true => self.ask_many(&question, ids, &mut missing)?,
+            false => self.ask_or_note(&question, (0, &self.name("an id", ids)?), &mut missing)?,
         };
         if missing.is_empty() {
             return self.vm.fulfilled(answer);
@@ -83,13 +61,51 @@ impl Engine {
         Ok(promise)
     }
 
-    fn read_ahead(&self, family: Family, ids: Ref) -> Attempt<()> {
-        let ids = ids.elements().unwrap_or_default().iter().take(READ_AHEAD);
-        let ids: SmallVec<[_; READ_AHEAD]> = ids.filter_map(|id| id.as_ascii()).collect();
-        self.with_host(|host| {
-            host.read_ahead(family, &ids);
-            Ok(())
-        })
+    fn ask_many(&self, question: &Question, ids: Ref, missing: &mut Missing) -> Attempt<Js> {
+        let mut answers = self.vm.array();
+        let plain = ids.elements().and_then(|ids| {
+            let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= super::LONGEST_NAME));
+            plain.collect::<Option<SmallVec<[&str; BATCH]>>>()
+        });
+        let Some(plain) = plain else {
+            self.for_each_id(ids, |id| {
+                let answer = self.ask_or_note(question, (answers.len(), id), missing);
+                answer.map(|answer| answers.push(answer))
+            })?;
+            return answers.finish();
+        };
+        for batch in plain.chunks(BATCH) {
+            let mut found = [const { None }; BATCH];
+            self.with_host(|host| {
+                let mut failure = Ok(());
+                host.read_batch(question, batch, &mut |at, value, memo| {
+                    if failure.is_ok() {
+                        failure = self.answer(value, memo, &question.selector).map(|it| found[at] = Some(it));
+                    }
+                });
+                failure
+            })?;
+            for (id, found) in batch.iter().zip(&mut found) {
+                let place = answers.len();
+                answers
+                    .push(found.take().map_or_else(|| self.ask_or_note(question, (place, id), missing), Ok)?);
+            }
+        }
+        answers.finish()
+    }
+
+    #[inline]
+    fn ask_or_note(
+        &self,
+        question: &Question,
+        (place, id): (usize, &str),
+        missing: &mut Missing,
+    ) -> Attempt<Js> {
+        if let Some(answer) = self.ask(question, id)? {
+            return Ok(answer);
+        }
+        missing.push((place as u32, Text::from(id)));
+        self.vm.charge(miss_weight(id, &question.selector)).map(|()| Js::UNDEFINED)
     }
 
     pub fn retry_reads(&self) -> Attempt<()> {
@@ -105,7 +121,7 @@ impl Engine {
 
     fn retry(&self, read: &mut Waiting) -> Attempt<Option<Js>> {
         for (index, id) in std::mem::take(&mut read.missing) {
-            let Some(answer) = self.with_host(|host| self.ask(host, &read.question, &id))? else {
+            let Some(answer) = self.ask(&read.question, &id)? else {
                 read.missing.push((index, id));
                 continue;
             };
@@ -142,10 +158,11 @@ impl Engine {
     }
 
     #[inline]
-    fn ask(&self, host: &mut dyn Host, question: &Question, id: &str) -> Attempt<Option<Js>> {
-        let Question { call, mark, family, ref selector } = *question;
-        let found = host.read(call, mark, family, id, selector);
-        found.map(|(value, memo)| self.answer(value, memo, selector)).transpose()
+    fn ask(&self, question: &Question, id: &str) -> Attempt<Option<Js>> {
+        self.with_host(|host| {
+            let found = host.read(question, id);
+            found.map(|(value, memo)| self.answer(value, memo, &question.selector)).transpose()
+        })
     }
 
     #[inline]

@@ -16,8 +16,36 @@ impl Codec {
 
     /// `text` must not repeat a key in one object. No encoder does.
     pub fn decode_frozen(&self, vm: &Vm, text: &str) -> Attempt<Js> {
-        Parser { vm, shapes: &mut self.shapes.borrow_mut(), rest: text, frozen: true }.document()
+        match ascii_string(text) {
+            Some(string) if string.len() + 2 == text.len() => vm.ascii(string),
+            _ => Parser { vm, shapes: &mut self.shapes.borrow_mut(), rest: text, frozen: true }.document(),
+        }
     }
+}
+
+/// What is between the quotes, if `json` begins with a string that is ASCII and has no escapes.
+#[inline]
+fn ascii_string(json: &str) -> Option<&str> {
+    let rest = json.strip_prefix('"')?;
+    let length = plain_prefix::<true>(rest.as_bytes());
+    (rest.as_bytes().get(length) == Some(&b'"')).then(|| &rest[..length])
+}
+
+/// `None` if it has a rare escape, which is left to the engine: a `\u` may be half a character.
+fn unescape(quoted: &str) -> Option<String> {
+    let (mut text, mut rest) = (String::with_capacity(quoted.len()), &quoted[1..quoted.len() - 1]);
+    while let Some((plain, escape)) = rest.split_once('\\') {
+        text.push_str(plain);
+        text.push(match *escape.as_bytes().first()? {
+            byte @ (b'"' | b'\\' | b'/') => byte.into(),
+            b'n' => '\n',
+            b'r' => '\r',
+            b't' => '\t',
+            _ => return None,
+        });
+        rest = &escape[1..];
+    }
+    Some(text + rest)
 }
 
 struct Parser<'a> {
@@ -31,7 +59,7 @@ type Members = SmallVec<[Js; 6]>;
 
 enum Quoted<'a> {
     Plain(&'a str),
-    /// With its quotes, for the engine to decode: an escape may be a lone surrogate.
+    /// With its quotes.
     Escaped(&'a str),
 }
 
@@ -74,10 +102,7 @@ impl<'a> Parser<'a> {
 
     fn value(&mut self, depth: usize) -> Attempt<Js> {
         match self.peek() {
-            Some(b'"') => match self.quoted()? {
-                Quoted::Plain(text) => self.vm.string(text),
-                Quoted::Escaped(json) => self.vm.parse(json),
-            },
+            Some(b'"') => self.string(),
             Some(b'{' | b'[') if depth == DEEPEST => {
                 Err(self.vm.throw_new(ErrorKind::Range, format!("JSON is nested more than {DEEPEST} deep")))
             }
@@ -88,6 +113,19 @@ impl<'a> Parser<'a> {
     }
 
     #[inline]
+    fn string(&mut self) -> Attempt<Js> {
+        if let Some(text) = ascii_string(self.rest) {
+            self.take(text.len() + 2);
+            return self.vm.ascii(text);
+        }
+        match self.quoted()? {
+            Quoted::Plain(text) => self.vm.string(text),
+            Quoted::Escaped(json) => {
+                unescape(json).map_or_else(|| self.vm.parse(json), |text| self.vm.string(&text))
+            }
+        }
+    }
+
     fn quoted(&mut self) -> Attempt<Quoted<'a>> {
         let (bytes, mut at, mut escaped) = (self.rest.as_bytes(), 1, false);
         loop {

@@ -102,6 +102,7 @@ impl Walk<'_> {
     fn value(&mut self, value: Ref, depth: usize) -> Result<(), Stop> {
         match value.type_of() {
             Type::String => return self.string(value),
+            Type::Integer(digit @ 0..=9) => self.out.push(b'0' + digit as u8),
             Type::Integer(number) => {
                 self.out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes())
             }
@@ -127,7 +128,7 @@ impl Walk<'_> {
                 let value = fields.value(index).ok_or(Stop::NotPlain)?;
                 if value.type_of() != Type::Undefined {
                     self.reserve(label.len())?;
-                    self.out.extend_from_slice(label);
+                    label.write(&mut self.out);
                     self.value(value, depth)?;
                 } else {
                     self.skipped += label.len();
@@ -171,12 +172,7 @@ impl Walk<'_> {
             Some(Characters::Utf16(units)) => {
                 self.reserve(units.len())?;
                 self.out.push(b'"');
-                for decoded in char::decode_utf16(units.iter().copied()) {
-                    match decoded {
-                        Ok(decoded) => character(&mut self.out, decoded),
-                        Err(lone) => escape(&mut self.out, lone.unpaired_surrogate()),
-                    }
-                }
+                wide_characters(&mut self.out, units);
                 self.out.push(b'"');
             }
             None => {
@@ -201,7 +197,31 @@ pub fn quote(out: &mut Vec<u8>, mut rest: &[u8]) {
     }
 }
 
-#[inline]
+/// One emoji makes a whole string wide, so most of such a string is usually ASCII.
+fn wide_characters(out: &mut Vec<u8>, units: &[u16]) {
+    let is_plain = |unit: &u16| (*unit < 0x80) & !is_escaped(*unit as u8);
+    let mut rest = units;
+    while !rest.is_empty() {
+        if let Some((chunk, after)) = rest.split_first_chunk::<8>()
+            && chunk.iter().fold(true, |all, unit| all & is_plain(unit))
+        {
+            out.extend_from_slice(&chunk.map(|unit| unit as u8));
+            rest = after;
+            continue;
+        }
+        let mut taken = 0;
+        for decoded in char::decode_utf16(rest.iter().copied()).take(8) {
+            taken += decoded.as_ref().map_or(1, |decoded| decoded.len_utf16());
+            match decoded {
+                Ok(decoded) => character(out, decoded),
+                Err(lone) => escape(out, lone.unpaired_surrogate()),
+            }
+        }
+        rest = &rest[taken..];
+    }
+}
+
+#[inline(always)]
 fn character(out: &mut Vec<u8>, character: char) {
     match u8::try_from(character) {
         Ok(byte) if is_escaped(byte) => escape(out, byte.into()),

@@ -16,8 +16,37 @@ const MOST_KEYS: usize = 32;
 const MOST_BRANCHES: usize = 32;
 const LONGEST_KEY: usize = 64;
 
-/// For each property, what precedes its value: `,"name":`.
-pub type Labels = Rc<[Box<[u8]>]>;
+pub type Labels = Rc<[Label]>;
+
+/// What precedes a property's value: `,"name":`.
+pub struct Label {
+    text: Box<[u8]>,
+    /// Its first bytes, padded. Copying a fixed number takes no call.
+    head: [u8; 16],
+}
+
+impl Label {
+    fn new(name: &str) -> Label {
+        let mut text = vec![b','];
+        super::encode::quote(&mut text, name.as_bytes());
+        text.push(b':');
+        Label { head: std::array::from_fn(|at| text.get(at).copied().unwrap_or(0)), text: text.into() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.text.len()
+    }
+
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let end = out.len() + self.len();
+        match self.len() <= self.head.len() {
+            true => out.extend_from_slice(&self.head),
+            false => out.extend_from_slice(&self.text),
+        }
+        out.truncate(end);
+    }
+}
 
 /// A place in the tree: the keys read so far.
 #[derive(Clone, Copy)]
@@ -93,10 +122,7 @@ impl Shapes {
             let Some(name) = vm.text(name.get())?.filter(|name| name != "toJSON" && !is_index(name)) else {
                 return Ok(None);
             };
-            let mut label = vec![b','];
-            super::encode::quote(&mut label, name.as_bytes());
-            label.push(b':');
-            labels.push(label.into_boxed_slice());
+            labels.push(Label::new(&name));
         }
         let labels = Labels::from(labels);
         let small = labels.len() <= MOST_KEYS && labels.iter().all(|label| label.len() <= LONGEST_KEY);

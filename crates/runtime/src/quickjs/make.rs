@@ -14,6 +14,10 @@ use super::{Attempt, Js, Mould, Ref, Thrown, Vm, layout};
 /// Each length has a mould of its own, as large as the array.
 const LONGEST_MOULDED_ARRAY: usize = 128;
 
+unsafe extern "C" {
+    fn hence_new_ascii(context: *mut sys::JSContext, text: *const u8, length: usize) -> sys::JSValue;
+}
+
 /// Parts of the engine that are needed all the time. They are never given back.
 pub(super) struct Known {
     pub object_prototype: Ref<'static>,
@@ -77,6 +81,10 @@ impl Drop for Atom<'_> {
 pub struct ArrayBuilder<'a>(SmallVec<[sys::JSValue; 32]>, &'a Vm);
 
 impl ArrayBuilder<'_> {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     #[inline]
     pub fn push(&mut self, element: Js) {
         self.0.push(element.into_raw());
@@ -125,6 +133,13 @@ impl Vm {
     #[inline]
     pub fn string(&self, text: &str) -> Attempt<Js> {
         self.own(unsafe { sys::JS_NewStringLen(self.context, text.as_ptr().cast(), text.len() as _) })
+    }
+
+    /// As `string`, for text that is all ASCII. Any other would come out garbled.
+    #[inline]
+    pub fn ascii(&self, text: &str) -> Attempt<Js> {
+        debug_assert!(text.is_ascii());
+        self.own(unsafe { hence_new_ascii(self.context, text.as_ptr(), text.len()) })
     }
 
     pub fn atom(&self, name: &str) -> Attempt<Atom<'_>> {

@@ -2,8 +2,8 @@
 #![allow(dead_code, reason = "each test uses a part of this")]
 
 use causal::{Stamp, View};
-use lattice::{Family, Json, Origin, Selector, Text, Value, Write};
-use runtime::{CallId, Host, Limits, Memo, Runtime, Step};
+use lattice::{Family, Json, Origin, Text, Value, Write};
+use runtime::{CallId, Host, Limits, Memo, Question, Runtime, Step};
 use wire::message::invoke::{Bundle, Outcome};
 use wire::{Table, TableSet};
 
@@ -24,14 +24,7 @@ pub struct Memory {
 }
 
 impl Host for Memory {
-    fn read(
-        &mut self,
-        _: CallId,
-        _: u32,
-        family: Family,
-        id: &str,
-        _: &Selector,
-    ) -> Option<(&Value, Option<&Memo>)> {
+    fn read(&mut self, &Question { family, .. }: &Question, id: &str) -> Option<(&Value, Option<&Memo>)> {
         let key = (family, Text::from(id));
         if self.cached.as_ref().is_some_and(|cached| !cached.contains(&key)) {
             self.missed.push(key);

@@ -13,6 +13,8 @@ use crate::spans::Spans;
 
 /// A set's size is brought up to date after this many changes, so that no read has many to count.
 const COUNT_EVERY: usize = 256;
+/// How many of a write's keys are fetched from memory together.
+const AHEAD: usize = 32;
 
 /// Roughly what a record takes in a generation's memory.
 pub fn weigh(record: &Record) -> usize {
@@ -95,14 +97,25 @@ impl Generation {
             self.records.push(record.clone());
             for (position, write) in (0..).zip(&record.writes) {
                 self.changes.push(Change { time, record: index, write: position });
-                layout::changed_ids(write).for_each(|id| self.log_last_change(write.family, id));
+                let mut ids = layout::changed_ids(write).map(|id| (Place::of(id), id)).peekable();
+                while ids.peek().is_some() {
+                    let batch: SmallVec<[_; AHEAD]> = ids.by_ref().take(AHEAD).collect();
+                    self.prefetch(write.family, &batch);
+                    batch.iter().for_each(|&(place, id)| self.log_last_change(place, write.family, id));
+                }
             }
         }
         self.end = end;
     }
 
-    fn log_last_change(&mut self, family: Family, id: &str) {
-        let place = Place::of(id);
+    /// A fan-out's logs are all over memory, and each is two trips away.
+    fn prefetch(&self, family: Family, batch: &[(Place, &str)]) {
+        let logs = || batch.iter().filter_map(|(place, _)| self.logs.iter_hash(hash(*place, family)).next());
+        logs().for_each(lattice::prefetch);
+        logs().filter_map(|log| log.changes.last()).for_each(lattice::prefetch);
+    }
+
+    fn log_last_change(&mut self, place: Place, family: Family, id: &str) {
         let entry = self.logs.entry(
             hash(place, family),
             |log| log.is(place, family, id),
@@ -175,7 +188,7 @@ impl Generation {
                 for change in log.changes.iter().map(|&change| self.changes[change as usize]) {
                     excerpt.changes.push(Change { record: excerpt.records.len() as u32, ..change });
                     excerpt.records.push(self.records[change.record as usize].clone());
-                    excerpt.log_last_change(log.key.family, &log.key.id);
+                    excerpt.log_last_change(log.place, log.key.family, &log.key.id);
                 }
             }
         }

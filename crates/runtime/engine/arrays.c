@@ -1,0 +1,76 @@
+/* Arrays that are stored as such, and have no holes. */
+
+JSValue REPLACES(JS_NewArrayFrom)(JSContext *ctx, int count, const JSValue *elements) {
+    if (count <= 0)
+        return JS_NewArray(ctx);
+    JSValue made = JS_NewArray(ctx);
+    JSValue *room = JS_IsException(made) ? NULL : js_malloc(ctx, count * sizeof(JSValue));
+    if (unlikely(!room)) {
+        while (count > 0)
+            JS_FreeValue(ctx, elements[--count]);
+        JS_FreeValue(ctx, made);
+        return JS_EXCEPTION;
+    }
+    JSObject *array = JS_VALUE_GET_OBJ(made);
+    array->u.array.u.values = memcpy(room, elements, count * sizeof(JSValue));
+    array->u.array.count = array->u.array.u1.size = count;
+    array->prop[0].u.value = js_int32(count);
+    return made;
+}
+
+/* Growing by half from nothing would move an array nine times on its way to twenty elements. The last
+   size here is the largest that is still a small block. */
+static int REPLACES(expand_fast_array)(JSContext *ctx, JSObject *array, uint32_t length) {
+    uint32_t room = length <= 4 ? 4 : length <= 12 ? 12 : length <= 31 ? 31 : length;
+    return stock_expand_fast_array(ctx, array, room);
+}
+
+/* Destructuring and `for ... of`. */
+static JSValue REPLACES(js_array_iterator_next)(JSContext *ctx, JSValueConst iterator, int count,
+                                                JSValueConst *arguments, int *done, int magic) {
+    JSArrayIteratorData *walk = JS_GetOpaque(iterator, JS_CLASS_ARRAY_ITERATOR);
+    if (walk && walk->kind == JS_ITERATOR_KIND_VALUE && JS_IsObject(walk->obj)) {
+        JSObject *array = JS_VALUE_GET_OBJ(walk->obj);
+        if (array->class_id == JS_CLASS_ARRAY && array->fast_array && walk->idx < array->u.array.count) {
+            *done = false;
+            return js_dup(array->u.array.u.values[walk->idx++]);
+        }
+    }
+    return stock_js_array_iterator_next(ctx, iterator, count, arguments, done, magic);
+}
+
+/* Whether the arrays that its methods make are ordinary ones, with no code run to say so. */
+static bool has_plain_species(JSContext *ctx, JSObject *array) {
+    JSObject *constructor = JS_VALUE_GET_OBJ(ctx->array_ctor);
+    if (!is_object(peek(array, JS_ATOM_constructor), constructor))
+        return false;
+    JSProperty *slot;
+    JSShapeProperty *key = find_own_property(&slot, constructor, JS_ATOM_Symbol_species);
+    JSObject *getter = key && (key->flags & JS_PROP_TMASK) == JS_PROP_GETSET ? slot->u.getset.getter : NULL;
+    return getter && getter->class_id == JS_CLASS_C_FUNCTION && getter->u.cfunc.c_function.getter == js_get_this;
+}
+
+/* A position given to `slice`, or -1 if converting it takes more than a look. */
+static int position(JSValueConst given, int length, int otherwise) {
+    if (JS_VALUE_GET_TAG(given) != JS_TAG_INT)
+        return JS_IsUndefined(given) ? otherwise : -1;
+    int at = JS_VALUE_GET_INT(given);
+    return at < 0 ? max_int(at + length, 0) : min_int(at, length);
+}
+
+static JSValue REPLACES(js_array_slice)(JSContext *ctx, JSValueConst source, int count, JSValueConst *arguments,
+                                        int splicing) {
+    JSObject *array = JS_IsObject(source) ? JS_VALUE_GET_OBJ(source) : NULL;
+    if (!splicing && array && array->class_id == JS_CLASS_ARRAY && array->fast_array) {
+        JSValue stated = array->prop[0].u.value;
+        int length = array->u.array.count;
+        int start = position(arguments[0], length, 0), end = position(arguments[1], length, length);
+        bool is_whole = JS_VALUE_GET_TAG(stated) == JS_TAG_INT && JS_VALUE_GET_INT(stated) == length;
+        if (is_whole && start >= 0 && end > start && has_plain_species(ctx, array)) {
+            for (int index = start; index < end; index++)
+                js_dup(array->u.array.u.values[index]);
+            return JS_NewArrayFrom(ctx, end - start, array->u.array.u.values + start);
+        }
+    }
+    return stock_js_array_slice(ctx, source, count, arguments, splicing);
+}

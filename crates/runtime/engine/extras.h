@@ -1,0 +1,20 @@
+/* What the short cuts add to an engine. This comes before QuickJS's source, and they come after it.
+
+   A short cut may not be told from the long way by any program, except by the time and memory that it
+   takes. They assume what `Vm` sets up: one context, no promise hooks, no limit on memory but the
+   allocator's, and an engine that is freed whole. */
+
+/* Names a function of the engine that is defined here instead. See build.rs. */
+#define REPLACES(name) name
+#define INLINE inline __attribute__((always_inline))
+
+struct Extras {
+    /* Freed blocks, by size class. Each holds the address of the next. */
+    void *spares[32];
+    unsigned short spare_counts[32];
+    /* How many objects are being freed, each from within the last. */
+    int freeing;
+    /* By class: the shape of a new object, and that of a new closure. Kept for good. */
+    struct JSShape *empty_shapes[96];
+    struct JSShape *closure_shapes[96];
+};

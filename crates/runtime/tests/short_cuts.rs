@@ -1,0 +1,71 @@
+//! The short cuts in `engine/` must not be seen. Each answer here is the one that V8 gives.
+
+mod support;
+
+use support::evaluate;
+
+#[test]
+fn jobs_run_in_the_order_of_the_book() {
+    let answer = evaluate(
+        "const log = [];
+         const note = async (name, awaited) => { try { await awaited } catch { name += '!' } log.push(name) };
+         const ticks = (async () => { for (let tick = 0; tick < 6; tick++) { log.push(tick); await null } })();
+         note('returned promise', (async () => Promise.resolve())());
+         note('returned thenable', (async () => ({ then(done) { done() } }))());
+         note('pending', (async () => { await 0 })());
+         note('thenable', { then(done) { done() } });
+         note('subclass', (class extends Promise {}).resolve());
+         note('threw', (async () => { throw 1 })());
+         note('fulfilled', Promise.resolve());
+         note('object', {});
+         note('getter', { get then() { throw 1 } });
+         await ticks;
+         return log.join();",
+    );
+    assert_eq!(
+        answer,
+        r#""0,1,threw!,fulfilled,object,getter!,2,returned thenable,pending,thenable,3,returned promise,subclass,4,5""#
+    );
+}
+
+#[test]
+fn an_async_function_cannot_return_its_own_promise() {
+    let body =
+        "const own = (async () => { await 0; return own })(); return own.catch((error) => error.name);";
+    assert_eq!(evaluate(body), r#""TypeError""#);
+}
+
+#[test]
+fn changes_to_arrays_and_their_prototype_are_heeded() {
+    let answer = evaluate(
+        "const [list, seen, holes] = [[1, 2, 3, 4], [], [1, 2]];
+         for (const element of list) { seen.push(element); list.pop() }
+         holes.length = 3;
+         const slices = [[1, 2, 3].slice(-2), [1, 2, 3].slice(1, -1), [1, 2].slice('1'), holes.slice(1)];
+         Object.defineProperty(Array, Symbol.species, { get: () => function () { this.odd = true } });
+         Object.defineProperty(Array.prototype, 'last', { get() { return this[this.length - 1] } });
+         return [seen, slices, [1, 2].slice(1).odd, [5, 6].last];",
+    );
+    assert_eq!(answer, "[[1,2],[[2,3],[2],[2],[2,null]],true,6]");
+}
+
+#[test]
+fn closures_have_their_own_names() {
+    let answer = evaluate(
+        "const make = () => { const named = (a, b) => {}; return [named, async function later(a) {}] };
+         const [first, second] = [make(), make()];
+         delete first[0].name;
+         first[1].extra = 1;
+         return [...first, ...second].map((it) => [it.name, it.length, Reflect.ownKeys(it).length].join());",
+    );
+    assert_eq!(answer, r#"[",2,1","later,1,3","named,2,2","later,1,2"]"#);
+}
+
+#[test]
+fn a_long_chain_is_freed_without_using_up_the_stack() {
+    let body = "let chain = null;
+                for (let link = 0; link < 200000; link++) chain = { next: [chain] };
+                chain = null;
+                return 'freed';";
+    assert_eq!(evaluate(body), r#""freed""#);
+}
