@@ -1,9 +1,9 @@
-//! One app's requests that no executor has room for, and when to refuse more.
+//! One function's calls that there is no room for, and when to refuse more.
 //!
 //! A refusal costs a client far more than a short wait, so a burst or a hiccup is only queued. A
 //! long queue that has stood for a second and is not shrinking means too much load. The queue is
 //! then kept short by refusing arrivals, which keeps executors busy with requests that are still
-//! wanted. Each app has its own, so none can crowd out another.
+//! wanted.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,26 +15,28 @@ use crate::Ticket;
 /// A queue that clients with a fixed number of connections may keep up for as long as they like.
 const TOLERATED: usize = 512;
 const TOLERATED_WAIT: Duration = Duration::from_millis(1500);
+/// Such a queue does not grow. One that does is too much already at this wait.
+const GROWN_WAIT: Duration = Duration::from_millis(150);
 const STANDING: Duration = Duration::from_secs(1);
 /// Under overload, arrivals are refused while the head has waited this long.
 const OVERLOADED_WAIT: Duration = Duration::from_millis(50);
-const STALE: Duration = Duration::from_millis(500);
+const STALE: Duration = Duration::from_millis(250);
 const TREND: Duration = Duration::from_millis(200);
 
-/// Both for all of an app's requests at one gateway, whether queued or running.
+/// Whether queued or running.
 const MAX_REQUESTS: usize = 10_000;
-const MAX_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub struct Backlog {
     /// With when each arrived.
     queue: VecDeque<(Ticket, Moment)>,
     requests: usize,
-    bytes: usize,
-    /// Since when the queue has been longer than is tolerated.
-    long_since: Option<Moment>,
-    /// Its length a moment ago, and when that was.
+    /// Since when calls have had to wait, and how many there were then.
+    standing: Option<(Moment, usize)>,
+    /// How many there were a moment ago, and when that was.
     sample: (usize, Moment),
+    /// Since that moment. If not, this is an outage, which may soon be over.
+    has_answered: bool,
     /// Until then it counts as long, however short, since clients are giving up in it.
     impatient_until: Moment,
     overloaded_until: Moment,
@@ -42,26 +44,29 @@ pub struct Backlog {
 
 impl Backlog {
     /// Counts a request in, unless it is to be refused.
-    pub fn admit(&mut self, bytes: usize, now: Moment) -> bool {
+    pub fn admit(&mut self, now: Moment) -> bool {
         let (length, wait) =
             (self.queue.len(), self.queue.front().map_or(Duration::ZERO, |&(_, arrived)| now.since(arrived)));
         let is_long =
             length >= TOLERATED || wait >= TOLERATED_WAIT || (length > 0 && now < self.impatient_until);
-        if !is_long {
-            self.long_since = None;
+        if !is_long && wait < OVERLOADED_WAIT {
+            self.standing = None;
         } else if now.since(self.sample.1) >= TREND {
-            if now.since(*self.long_since.get_or_insert(now)) >= STANDING && length >= self.sample.0 {
+            let (since, at_first) = *self.standing.get_or_insert((now, self.requests));
+            let is_moving = std::mem::take(&mut self.has_answered);
+            let has_grown = is_moving && wait >= GROWN_WAIT && self.requests > at_first + at_first / 2;
+            if now.since(since) >= STANDING && (is_long || has_grown) && self.requests >= self.sample.0 {
                 self.overloaded_until = now + STANDING;
             }
-            self.sample = (length, now);
+            self.sample = (self.requests, now);
         }
         let excess = now < self.overloaded_until && (length >= TOLERATED || wait >= OVERLOADED_WAIT);
         if excess {
             self.overloaded_until = now + STANDING;
         }
-        let refused = excess || self.requests >= MAX_REQUESTS || self.bytes + bytes > MAX_BYTES;
+        let refused = excess || self.requests >= MAX_REQUESTS;
         if !refused {
-            (self.requests, self.bytes) = (self.requests + 1, self.bytes + bytes);
+            self.requests += 1;
         }
         !refused
     }
@@ -76,9 +81,13 @@ impl Backlog {
         self.impatient_until = now + STANDING / 2;
     }
 
+    pub fn answered(&mut self) {
+        self.has_answered = true;
+    }
+
     /// Counts a request out.
-    pub fn release(&mut self, bytes: usize) {
-        (self.requests, self.bytes) = (self.requests - 1, self.bytes - bytes);
+    pub fn release(&mut self) {
+        self.requests -= 1;
     }
 
     pub fn requests(&self) -> usize {
@@ -95,8 +104,8 @@ impl Backlog {
         self.queue.insert(place, (ticket, arrived));
     }
 
-    pub fn front(&self) -> Option<Ticket> {
-        self.queue.front().map(|&(ticket, _)| ticket)
+    pub fn front(&self) -> Option<(Ticket, Moment)> {
+        self.queue.front().copied()
     }
 
     pub fn pop(&mut self) {

@@ -16,7 +16,8 @@ use crate::call::Directory;
 use crate::code::Code;
 use crate::leases::Leases;
 use crate::meter::Meter;
-use crate::routing::{Job, Router};
+use crate::pending::Job;
+use crate::routing::Router;
 use crate::trace::Parent;
 use crate::{Call, Problem, Response, Served, Ticket, Trace};
 

@@ -5,6 +5,7 @@
 //! if that one dies or freezes. [`Server`] puts HTTP in front of it on the same thread, so a request
 //! costs two reads, two writes and no hand-off.
 
+mod app;
 mod backlog;
 mod call;
 mod code;
@@ -15,9 +16,11 @@ mod gateway;
 mod http;
 mod leases;
 mod meter;
+mod pending;
 mod problem;
 mod reach;
 mod routing;
+mod throttle;
 mod trace;
 
 pub use call::{Call, Response, Served, Ticket};

@@ -11,69 +11,26 @@ use std::time::Duration;
 
 use lattice::Text;
 use wire::message::control::Demand;
-use wire::message::invoke::{Answer, Invoke, Refusal, Request, Roster};
+use wire::message::invoke::{Answer, Invoke, Refusal, Roster};
 use wire::message::span::Span;
 use wire::{Address, Io, Moment, Peer, Table};
 
-use crate::backlog::Backlog;
-use crate::executors::{Executors, FROZEN_AFTER, Word};
-use crate::reach::Reach;
-use crate::trace::Parent;
+use crate::app::{App, Lane};
+use crate::executors::{Executors, Word};
+use crate::pending::{ATTEMPT_BITS, Job, Pending};
 use crate::{Problem, Ticket};
 
-/// An attempt's id is its ticket, then this many bits of its number.
-const ATTEMPT_BITS: u32 = 8;
 /// A request may be what kills its executors, and must not go through the whole fleet.
 const MAX_LOSSES: u32 = 12;
-/// After this many failures a request gives up its affinity and its machine, and goes round the roster.
-const FAILURES_NEARBY: u32 = 4;
 const CROWDED_ATTEMPTS: u32 = 3;
 /// A request that is still being turned away at this age may do better at another gateway.
 const PERSIST_FOR: Duration = Duration::from_secs(5);
 const GIVE_UP_IN_QUEUE: Duration = Duration::from_secs(15);
-/// A client that has hung up may still be listening, so only a long wait is cut short.
-const ABANDONED_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 const WATCH_EVERY: Duration = Duration::from_millis(10);
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 const TRY_QUEUE_EVERY: Duration = Duration::from_millis(2);
-const DEMAND_WHILE_NONE: Duration = Duration::from_millis(50);
-
-/// A request that has started, which is to say that its token has been raised under a lease.
-pub struct Job {
-    pub request: Request,
-    pub affinity: Option<Text>,
-    pub parent: Option<Parent>,
-    pub arrived: Moment,
-    pub deadline: Moment,
-}
-
-struct Pending {
-    job: Job,
-    /// The executor that it counts on, or `None` while it is in a queue or pausing.
-    on: Option<Address>,
-    sent: Moment,
-    failed_on: Option<Address>,
-    attempts: u32,
-    losses: u32,
-    /// Attempts that were lost, frozen or could not be served. Being busy is no failure.
-    failures: u32,
-    /// How long its executor may ignore a ping. It doubles with each move, in case the executors are
-    /// only starved of CPU, and running everything twice is what keeps them so.
-    patience: Duration,
-    pause: Duration,
-    abandoned: bool,
-}
-
-#[derive(Default)]
-struct App {
-    reach: Reach,
-    backlog: Backlog,
-    /// Calls since the last report of demand, and when that was.
-    calls: u32,
-    reported: Option<Moment>,
-}
 
 #[derive(Default)]
 pub struct Router {
@@ -87,49 +44,6 @@ pub struct Router {
     next_expiry: Moment,
     pub finished: Vec<(Ticket, Job, Result<Answer, Problem>)>,
     pub resent: u64,
-}
-
-impl Pending {
-    fn id(&self, ticket: Ticket) -> u64 {
-        ticket << ATTEMPT_BITS | u64::from(self.attempts % (1 << ATTEMPT_BITS))
-    }
-
-    fn choose(
-        &self,
-        reach: &Reach,
-        executors: &mut Executors,
-        now: Moment,
-        io: &mut dyn Io,
-    ) -> Option<Address> {
-        let affinity = self.job.affinity.as_deref();
-        if self.failures >= FAILURES_NEARBY {
-            let slot = (self.job.arrived.0 as u32).wrapping_add(self.failures);
-            executors.choose_from(&reach.all, slot, self.failed_on, now, io)
-        } else if reach.has_home() {
-            executors.choose_nearby(reach, affinity, self.failed_on, now, io)
-        } else {
-            executors.choose(&reach.all, affinity, self.failed_on, now, io)
-        }
-    }
-
-    fn send(
-        &mut self,
-        ticket: Ticket,
-        to: Address,
-        reach: &Reach,
-        executors: &mut Executors,
-        now: Moment,
-        io: &mut dyn Io,
-    ) {
-        if let Some(before) = self.on.replace(to) {
-            executors.release(before);
-        }
-        (self.attempts, self.sent) = (self.attempts + 1, now);
-        let (id, time_left) = (self.id(ticket), self.job.deadline.since(now));
-        executors.sent(to, id, now);
-        let request = Request { id, roster: reach.all.version, time_left, ..self.job.request.clone() };
-        io.send(Peer::At(to), Invoke::Request(request).into());
-    }
 }
 
 impl Router {
@@ -155,38 +69,25 @@ impl Router {
 
     /// How many requests are running or waiting, and how many of those are queued.
     pub fn counts(&self) -> (usize, usize) {
-        (self.pending.len(), self.apps.values().map(|app| app.backlog.queued()).sum())
+        (self.pending.len(), self.apps.values().map(App::queued).sum())
     }
 
     pub fn start(&mut self, ticket: Ticket, job: Job, now: Moment, io: &mut dyn Io) {
         let app = self.apps.entry(job.request.app.clone()).or_default();
-        app.calls = app.calls.saturating_add(1);
-        if !app.backlog.admit(job.request.arguments.len(), now) {
-            let any = !app.reach.is_empty();
-            return self.finished.push((
-                ticket,
-                job,
-                Err(if any { Problem::Overloaded } else { Problem::NoExecutor }),
-            ));
-        }
-        let mut pending = Pending {
-            job,
-            on: None,
-            sent: now,
-            failed_on: None,
-            attempts: 0,
-            losses: 0,
-            failures: 0,
-            patience: FROZEN_AFTER,
-            pause: Duration::ZERO,
-            abandoned: false,
+        let Some(lane) = app.admit(&job.request, now) else {
+            let problem = if app.reach.is_empty() { Problem::NoExecutor } else { Problem::Overloaded };
+            return self.finished.push((ticket, job, Err(problem)));
         };
-        if app.backlog.queued() == 0
+        let mut pending = Pending::new(job, lane);
+        // Room on an executor is first for those who have been waiting for it.
+        if app.next_lane(now).is_none()
+            && app.lanes[lane].throttle.has_room(now)
             && let Some(executor) = pending.choose(&app.reach, &mut self.executors, now, io)
         {
             pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
+            app.lanes[lane].throttle.sent();
         } else {
-            app.backlog.push(ticket, pending.job.arrived);
+            app.lanes[lane].backlog.push(ticket, pending.job.arrived);
         }
         self.pending.insert(ticket, pending);
     }
@@ -213,6 +114,9 @@ impl Router {
         let is_latest = pending.on == Some(from) && pending.id(ticket) == id;
         let result = match reply {
             Ok(mut answer) => {
+                let lane = lane_of(&mut self.apps, pending);
+                lane.throttle.answered(now.since(pending.sent), now);
+                lane.backlog.answered();
                 let arrived = pending.job.arrived;
                 Span::align(&mut answer.spans, pending.sent.since(arrived), now.since(arrived));
                 Ok(answer)
@@ -271,18 +175,20 @@ impl Router {
         let pending = self.pending.get_mut(&ticket).expect("only a pending request is tried again");
         pending.failed_on = pending.on.take();
         self.executors.release(pending.failed_on.expect("it had been sent"));
+        lane_of(&mut self.apps, pending).throttle.release();
         self.pausing.insert((at, ticket));
         self.resent += 1;
     }
 
     /// Its ticket may be left in a queue, which skips it.
     fn finish(&mut self, ticket: Ticket, result: Result<Answer, Problem>) {
-        let Pending { job, on, .. } = self.pending.remove(&ticket).expect("a request finishes once");
+        let Pending { job, on, lane, .. } = self.pending.remove(&ticket).expect("a request finishes once");
+        let app = self.apps.get_mut(&job.request.app).expect("apps are not forgotten");
         if let Some(executor) = on {
             self.executors.release(executor);
+            app.lanes[lane].throttle.release();
         }
-        let app = self.apps.get_mut(&job.request.app).expect("apps are not forgotten");
-        app.backlog.release(job.request.arguments.len());
+        app.release(&job.request, lane);
         self.finished.push((ticket, job, result));
     }
 
@@ -301,42 +207,82 @@ impl Router {
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRE_EVERY;
             self.expire(now);
+            self.cancel_unwanted(now, io);
         }
         for (_, ticket) in self.pausing.extract_if(..=(now, Ticket::MAX), |_| true) {
-            if let Some(Pending { job, .. }) = self.pending.get(&ticket) {
-                self.apps.entry(job.request.app.clone()).or_default().backlog.push(ticket, job.arrived);
+            if let Some(pending) = self.pending.get(&ticket) {
+                lane_of(&mut self.apps, pending).backlog.push(ticket, pending.job.arrived);
             }
         }
+        self.shed(now);
+        self.send_queued(now, io);
         let mut next = if self.pending.is_empty() { Moment::NEVER } else { self.next_watch };
-        let mut shed = Vec::new();
         for (name, app) in &mut self.apps {
-            while let Some(ticket) = app.backlog.front() {
-                match self.pending.get_mut(&ticket) {
-                    None => {}
-                    Some(pending) if pending.abandoned && now.since(pending.job.arrived) > ABANDONED_WAIT => {
-                        app.backlog.outwaited(now);
-                        shed.push(ticket);
-                    }
-                    Some(pending) => {
-                        let Some(executor) = pending.choose(&app.reach, &mut self.executors, now, io) else {
-                            next = next.min(now + TRY_QUEUE_EVERY);
-                            break;
-                        };
-                        if app.backlog.is_stale(pending.job.arrived, now) {
-                            shed.push(ticket);
-                        } else {
-                            pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
-                        }
-                    }
-                }
-                app.backlog.pop();
+            if app.next_lane(now).is_some() {
+                next = next.min(now + TRY_QUEUE_EVERY);
             }
             if let Some(demand) = app.demand(name, report_every, now) {
                 report(demand, io);
             }
         }
-        shed.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
         self.pausing.first().map_or(next, |&(at, _)| next.min(at))
+    }
+
+    /// Refuses those at the heads of the queues that are no longer worth running.
+    fn shed(&mut self, now: Moment) {
+        let mut shed = Vec::new();
+        for Lane { backlog, .. } in self.apps.values_mut().flat_map(|app| &mut app.lanes) {
+            while let Some((ticket, arrived)) = backlog.front() {
+                match self.pending.get(&ticket) {
+                    None => {}
+                    Some(pending) if pending.is_unwanted(now) => {
+                        backlog.outwaited(now);
+                        shed.push(ticket);
+                    }
+                    Some(_) if backlog.is_stale(arrived, now) => shed.push(ticket),
+                    Some(_) => break,
+                }
+                backlog.pop();
+            }
+        }
+        shed.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
+    }
+
+    fn send_queued(&mut self, now: Moment, io: &mut dyn Io) {
+        let mut unwanted = Vec::new();
+        for app in self.apps.values_mut() {
+            while let Some(lane) = app.next_lane(now) {
+                let Lane { backlog, throttle, .. } = &mut app.lanes[lane];
+                let (ticket, _) = backlog.front().expect("the lane was chosen for its head");
+                match self.pending.get_mut(&ticket) {
+                    None => {}
+                    Some(pending) if pending.is_unwanted(now) => unwanted.push(ticket),
+                    Some(pending) => {
+                        let Some(to) = pending.choose(&app.reach, &mut self.executors, now, io) else {
+                            break;
+                        };
+                        pending.send(ticket, to, &app.reach, &mut self.executors, now, io);
+                        throttle.sent();
+                    }
+                }
+                backlog.pop();
+            }
+        }
+        unwanted.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
+    }
+
+    /// Stops queries whose clients have gone, if others are waiting. A mutation is left to finish, as
+    /// its client will be back for the outcome.
+    fn cancel_unwanted(&mut self, now: Moment, io: &mut dyn Io) {
+        for ticket in self.tickets(|pending| pending.is_unwanted(now) && pending.job.request.key.is_none()) {
+            let pending = &self.pending[&ticket];
+            let backlog = &mut lane_of(&mut self.apps, pending).backlog;
+            if let Some(executor) = pending.on.filter(|_| backlog.queued() > 0) {
+                backlog.outwaited(now);
+                io.send(Peer::At(executor), Invoke::Cancel(pending.id(ticket)).into());
+                self.finish(ticket, Err(Problem::Overloaded));
+            }
+        }
     }
 
     fn leave_the_frozen(&mut self, now: Moment, io: &mut dyn Io) {
@@ -372,15 +318,6 @@ impl Router {
     }
 }
 
-impl App {
-    fn demand(&mut self, name: &Text, every: Duration, now: Moment) -> Option<Demand> {
-        let held = self.backlog.queued();
-        let has_none = held > 0 && self.reach.is_empty();
-        let period = if has_none { DEMAND_WHILE_NONE } else { every };
-        let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period);
-        (is_due && (self.calls > 0 || self.backlog.requests() > 0)).then(|| {
-            self.reported = Some(now);
-            Demand { app: name.clone(), requests: std::mem::take(&mut self.calls), held: held as u32 }
-        })
-    }
+fn lane_of<'a>(apps: &'a mut BTreeMap<Text, App>, pending: &Pending) -> &'a mut Lane {
+    &mut apps.get_mut(&pending.job.request.app).expect("apps are not forgotten").lanes[pending.lane]
 }

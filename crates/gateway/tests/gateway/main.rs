@@ -6,3 +6,4 @@ mod local;
 mod rig;
 mod routing;
 mod stand_ins;
+mod throttle;

@@ -9,6 +9,8 @@ use wire::message::invoke::{Answer, Bundle, Invoke, Outcome, Refusal, Request, R
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 pub const BARRIER: Time = Time(1000);
+/// A request with these arguments is never answered.
+pub const STUCK: &str = "\"stuck\"";
 
 /// Two apps, `app` and `other`, whose keys are their names.
 pub fn map(controllers: &[Address]) -> Map {
@@ -99,9 +101,10 @@ impl Machine for Controller {
     }
 }
 
-/// Runs requests one after another, each taking `cost`.
+/// Runs requests one after another, each taking `cost`, and answers `delay` later.
 pub struct Executor {
     pub cost: Duration,
+    pub delay: Duration,
     pub room: usize,
     pub refusal: Option<Refusal>,
     pub seen: Vec<Request>,
@@ -110,7 +113,14 @@ pub struct Executor {
 
 impl Default for Executor {
     fn default() -> Executor {
-        Executor { cost: Duration::ZERO, room: 128, refusal: None, seen: Vec::new(), queue: VecDeque::new() }
+        Executor {
+            cost: Duration::ZERO,
+            delay: Duration::ZERO,
+            room: 128,
+            refusal: None,
+            seen: Vec::new(),
+            queue: VecDeque::new(),
+        }
     }
 }
 
@@ -125,8 +135,9 @@ impl Machine for Executor {
                     return io.send(from, Invoke::Reply { id: request.id, reply: Err(refusal) }.into());
                 }
                 self.seen.push(request.clone());
-                if request.function != "stall" {
-                    let start = self.queue.back().map_or(io.now(), |&(done, ..)| done);
+                if request.function != "stall" && &*request.arguments != STUCK {
+                    let soonest = io.now() + self.delay;
+                    let start = self.queue.back().map_or(soonest, |&(done, ..)| done.max(soonest));
                     self.queue.push_back((start + self.cost, from, request));
                 }
             }
