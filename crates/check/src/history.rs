@@ -12,6 +12,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
+use crate::errand::Errand;
 use crate::faults::catalogue::HEALED;
 use crate::plan::Plan;
 
@@ -27,9 +28,13 @@ pub enum Event {
     Began {
         unix_s: f64,
     },
+    /// How long the cluster is set to remember a key.
+    ReceiptLife(Micros),
     Operation(Operation),
     Attempt(Attempt),
+    Errand(Errand),
     Fault(Fault),
+    Drought(Drought),
     Verification(Verification),
     Comparison(Comparison),
     /// A process ended without being killed, or an operator's command failed.
@@ -85,7 +90,7 @@ pub struct Attempt {
 impl Attempt {
     /// Whether it tells what became of the request.
     pub fn is_final(&self) -> bool {
-        matches!(self.status, Some(200 | 409 | 422))
+        matches!(self.status, Some(200 | 409 | 410 | 422))
     }
 }
 
@@ -96,10 +101,33 @@ pub struct Fault {
     pub detail: String,
     pub began: Micros,
     pub healed: Micros,
-    /// Whether reads and writes are promised to go on while it lasts.
-    pub service_goes_on: bool,
+    pub service: Service,
+    pub bound: Option<Bound>,
     /// How soon after the healing the replicas must agree.
     pub whole_within: Micros,
+}
+
+/// What is promised to go on while a fault lasts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    Nothing,
+    Reads,
+    All,
+}
+
+/// The sorts of fault for which a limit on time is promised.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bound {
+    ExecutorKilled,
+    ExecutorFrozen,
+    MemberFailed,
+}
+
+/// A time in which there were not three disks in two zones that could sync.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Drought {
+    pub from: Micros,
+    pub until: Micros,
 }
 
 /// One run of `hence verify` by a recorder that does not know when the faults were.
@@ -124,10 +152,13 @@ pub struct Verification {
 #[derive(Default)]
 pub struct History {
     pub unix_s: f64,
+    pub receipt_life: Micros,
     pub operations: Vec<Operation>,
     /// In the order in which they ended.
     pub attempts: Vec<Attempt>,
+    pub errands: Vec<Errand>,
     pub faults: Vec<Fault>,
+    pub droughts: Vec<Drought>,
     pub verifications: Vec<Verification>,
     pub comparisons: Vec<Comparison>,
     pub mishaps: Vec<String>,
@@ -142,6 +173,9 @@ impl History {
                 Event::Began { unix_s } => history.unix_s = unix_s,
                 Event::Operation(operation) => history.operations.push(operation),
                 Event::Attempt(attempt) => history.attempts.push(attempt),
+                Event::ReceiptLife(life) => history.receipt_life = life,
+                Event::Errand(errand) => history.errands.push(errand),
+                Event::Drought(drought) => history.droughts.push(drought),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Verification(verification) => history.verifications.push(verification),
                 Event::Comparison(comparison) => history.comparisons.push(comparison),
@@ -159,16 +193,16 @@ impl History {
             let mut time = || Some(((words.next()?.parse::<f64>().ok()? - self.unix_s) * 1e6) as Micros);
             let (began, healed) =
                 time().zip(time()).with_context(|| format!("not BEGAN HEALED NAME: {line}"))?;
-            let (mut name, mut service_goes_on, mut whole_within) = (Vec::new(), true, HEALED);
+            let (mut name, mut service, mut whole_within) = (Vec::new(), Service::All, HEALED);
             for word in words {
                 match word.strip_prefix("within=") {
                     Some(seconds) => whole_within = seconds.parse::<Micros>()? * SECOND,
-                    None if word == "stops" => service_goes_on = false,
+                    None if word == "stops" => service = Service::Nothing,
                     None => name.push(word),
                 }
             }
             let (name, detail) = (name.join(" "), String::new());
-            self.faults.push(Fault { name, detail, began, healed, service_goes_on, whole_within });
+            self.faults.push(Fault { name, detail, began, healed, service, bound: None, whole_within });
         }
         self.faults.sort_by_key(|fault| fault.began);
         Ok(())

@@ -16,7 +16,7 @@ pub const ELEMENTS: u8 = 6;
 pub const SHORT_KEEP: usize = 8;
 /// Every third write leaves the crowd again, this many of its writer's writes later.
 pub const STAY: u32 = 40;
-/// In the message of a 422 that the plan asked for.
+/// In the message of a 422 that the plan asked for. The numbers of the clocks that it saw follow, in brackets.
 pub const REFUSAL: &str = "refused on purpose";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -185,6 +185,8 @@ pub struct Answer<'a> {
 #[derive(Deserialize)]
 pub struct Seen<'a> {
     pub clocks: [Option<Mark>; WRITERS],
+    /// Of the code that ran.
+    pub edition: u64,
     /// From `ctx.now()` and `ctx.uuid()`.
     pub now: u64,
     pub id: &'a str,

@@ -15,7 +15,7 @@ use anyhow::Result;
 use crate::faults::catalogue::{HEALED, REFILLED};
 use crate::faults::{self, output_of};
 use crate::history::{Comparison, Event, Recording};
-use crate::record::{Clients, Load};
+use crate::record::{Clients, Load, OtherKeys};
 
 /// More runs at once than this would be a load of their own.
 const MOST_COMPARISONS: usize = 4;
@@ -44,12 +44,19 @@ pub struct Record {
     #[command(flatten)]
     load: Load,
     #[command(flatten)]
+    keys: OtherKeys,
+    #[command(flatten)]
     target: bench::Target,
 }
 
 pub fn record(options: Record) -> Result<()> {
     let recording = Arc::new(Recording::create(&options.out)?);
-    let clients = Clients::start(options.target.clone(), options.load.clone(), recording.clone())?;
+    let clients = Clients::start(
+        options.target.clone(),
+        options.keys.clone(),
+        options.load.clone(),
+        recording.clone(),
+    )?;
     let is_over = || {
         recording.since(0).as_secs() >= options.seconds
             || options.until_file.as_ref().is_some_and(|file| file.exists())

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use crate::faults::catalogue::{HEALED, KINDS, Kind};
-use crate::faults::{Cluster, Nemesis, Network};
+use crate::faults::{Cluster, Layout, Nemesis, Network};
 use crate::history::{History, Recording};
 use crate::judge::judge;
 use crate::record::{Clients, Load};
@@ -33,6 +33,8 @@ pub struct Run {
     /// Keep the history, logs and disks even if the check passes
     #[arg(long)]
     keep: bool,
+    #[command(flatten)]
+    layout: Layout,
     #[command(flatten)]
     load: Load,
     /// Settings for `hence init`, such as: -- --ledgers 2 --cache-mb 1
@@ -58,13 +60,16 @@ fn record_under_faults(options: &Run, folder: &Path) -> Result<()> {
     let beside = std::env::current_exe()?.with_file_name("hence");
     let program = options.hence.as_ref().unwrap_or(&beside).canonicalize();
     let program = program.context("there is no `hence` to check: build it, or pass --hence")?;
-    let cluster = Cluster::start(program, folder.to_owned(), &options.settings)?;
+    let mut settings = options.settings.clone();
+    settings.push(format!("--receipt-life-s={}", options.load.receipt_life_s));
+    let cluster = Cluster::start(program, folder.to_owned(), options.layout, &settings)?;
+    let (target, keys) = (cluster.target()?, cluster.other_keys()?);
 
     let mut rng = Rng::with_seed(options.load.seed);
     let faults = choose_faults(options, cluster.network.can_partition(), &mut rng);
     ensure!(!faults.is_empty(), "no fault has such a name; see `hence-check list`");
     let recording = Arc::new(Recording::create(&folder.join(HISTORY))?);
-    let clients = Clients::start(cluster.target()?, options.load.clone(), recording.clone())?;
+    let clients = Clients::start(target, keys, options.load.clone(), recording.clone())?;
     let mut nemesis = Nemesis::new(cluster, &clients, &recording, rng);
     sleep(Duration::from_secs(3));
     for fault in faults {
@@ -90,6 +95,7 @@ fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'sta
     let is_wanted = |kind: &&Kind| {
         (kind.in_short_form || !options.short)
             && (can_partition || !kind.needs_namespaces)
+            && (options.layout.hubs || !kind.needs_hubs)
             && (options.only.is_empty() || options.only.iter().any(|part| kind.name.contains(part)))
     };
     let round = |_| {

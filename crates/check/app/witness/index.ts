@@ -6,6 +6,8 @@
 
 import { counter, feed, map, max, mutation, query, register, set, versions } from "hence";
 
+export * from "./errands";
+
 /** Writer, the number of the write, and a random draw that differs between attempts. */
 type Mark = [number, number, number];
 type Look = { ask: string; [detail: string]: any };
@@ -27,8 +29,10 @@ type Plan = {
     callsBarrier: boolean;
   };
 };
-type View = { clocks: (Mark | null)[]; now: number; id: string; values: unknown[] };
+type View = { clocks: (Mark | null)[]; edition: number; now: number; id: string; values: unknown[] };
 
+/** Each deploy changes this. */
+const EDITION = 0;
 const WRITERS = [0, 1, 2, 3, 4, 5];
 /** The draw of values that nobody should ever see. */
 const DECOY = -1;
@@ -127,7 +131,7 @@ export const look = query(async (ctx, args: { plan: Plan; hop: number }): Promis
     Promise.all(share(plan, hop, plan.looks).map((one) => answer(ctx, plan.room, one))),
     onward(ctx, look, args),
   ]);
-  const view = { clocks: marks.map((mark) => mark ?? null), now: ctx.now(), id: ctx.uuid(), values };
+  const view = { clocks: marks.map((mark) => mark ?? null), edition: EDITION, now: ctx.now(), id: ctx.uuid(), values };
   return [view, ...(later as View[][]).flat()];
 });
 
@@ -171,7 +175,10 @@ async function carryOut(ctx: any, plan: Plan) {
   if (callsBarrier) await ctx.call(fence, {}, { affinity: `${draw}` });
 
   const after = blind ? [] : await ctx.call(look, { plan, hop: 0 });
-  if (Math.random() < refuseChance) throw new Error(`refused on purpose, having drawn ${draw}`);
+  if (Math.random() < refuseChance) {
+    const seen = JSON.stringify(WRITERS.map((writer) => before[0]?.clocks[writer]?.[1] ?? 0));
+    throw new Error(`refused on purpose, having drawn ${draw} and seen ${seen}`);
+  }
   return { draw, before, after };
 }
 
@@ -179,3 +186,4 @@ export const read = query(async (ctx, plan: Plan) => ({ before: await ctx.call(l
 export const write = mutation(carryOut);
 export const barrier = mutation({ barrier: true }, carryOut);
 export const guarded = mutation({ guard: "guard" }, carryOut);
+export const alsoGuarded = mutation({ guard: "guard" }, carryOut);

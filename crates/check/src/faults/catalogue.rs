@@ -3,10 +3,12 @@
 use anyhow::Result;
 use rustix::process::Signal;
 
-use super::cluster::Role::*;
+use super::aimed::*;
+use super::cluster::{MACHINES, Role::*};
 use super::harms::*;
+use super::machines::*;
 use super::{Nemesis, disks};
-use crate::history::{Micros, SECOND};
+use crate::history::{Bound, Micros, SECOND, Service};
 
 /// The promised limits for replicas to agree, and for wiped nodes to be whole.
 pub const HEALED: Micros = 10 * SECOND;
@@ -15,9 +17,11 @@ pub const REFILLED: Micros = 30 * SECOND;
 pub struct Kind {
     pub name: &'static str,
     pub inflict: fn(&mut Nemesis) -> Result<()>,
-    pub service_goes_on: bool,
+    pub service: Service,
+    pub bound: Option<Bound>,
     pub whole_within: Micros,
     pub needs_namespaces: bool,
+    pub needs_hubs: bool,
     pub in_short_form: bool,
 }
 
@@ -25,16 +29,26 @@ const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> K
     Kind {
         name,
         inflict,
-        service_goes_on: true,
+        service: Service::All,
+        bound: None,
         whole_within: HEALED,
         needs_namespaces: false,
+        needs_hubs: false,
         in_short_form: false,
     }
 }
 
 impl Kind {
     const fn may_stop_service(self) -> Kind {
-        Kind { service_goes_on: false, ..self }
+        Kind { service: Service::Nothing, ..self }
+    }
+
+    const fn may_stop_writes(self) -> Kind {
+        Kind { service: Service::Reads, ..self }
+    }
+
+    const fn timed_as(self, bound: Bound) -> Kind {
+        Kind { bound: Some(bound), ..self }
     }
 
     const fn loses_disks(self) -> Kind {
@@ -45,30 +59,37 @@ impl Kind {
         Kind { needs_namespaces: true, ..self }
     }
 
+    const fn needs_hubs(self) -> Kind {
+        Kind { needs_hubs: true, ..self }
+    }
+
     const fn short(self) -> Kind {
         Kind { in_short_form: true, ..self }
     }
 }
 
 pub const KINDS: &[Kind] = &[
-    fault("kill executors", kill_executors).short(),
-    fault("freeze executors", freeze_executors),
+    fault("kill executors", kill_executors).timed_as(Bound::ExecutorKilled).short(),
+    fault("freeze executors", freeze_executors).timed_as(Bound::ExecutorFrozen),
     fault("kill a storage node", |nemesis| kill(nemesis, 1, Storage)),
     fault("kill two storage nodes", |nemesis| kill(nemesis, 2, Storage)),
     fault("freeze a storage node", |nemesis| freeze(nemesis, 1, Storage)),
     fault("freeze two storage nodes", |nemesis| freeze(nemesis, 2, Storage)).short(),
-    fault("stutter two storage nodes", stutter),
+    fault("stutter two storage nodes", |nemesis| stutter(nemesis, Storage)),
     fault("restart storage nodes in turn", restart_in_turn),
     fault("kill a gateway", |nemesis| kill(nemesis, 1, Gateway)),
     fault("freeze a gateway", |nemesis| freeze(nemesis, 1, Gateway)),
     fault("kill an executors' machine", |nemesis| kill(nemesis, 1, Executor)),
+    fault("kill two hubs", |nemesis| kill(nemesis, 2, Hub)).needs_hubs(),
+    fault("freeze two hubs", |nemesis| freeze(nemesis, 2, Hub)).needs_hubs(),
+    fault("stutter two hubs", |nemesis| stutter(nemesis, Hub)).needs_hubs(),
     fault("kill two controllers", |nemesis| kill(nemesis, 2, Controller)),
     fault("freeze two controllers", |nemesis| freeze(nemesis, 2, Controller)),
     fault("kill all controllers", |nemesis| kill(nemesis, 5, Controller)).may_stop_service(),
     fault("kill all of etcd", |nemesis| kill(nemesis, 5, Etcd)),
     fault("freeze all of etcd", |nemesis| freeze(nemesis, 5, Etcd)),
     fault("freeze etcd as a node returns", freeze_etcd_during_repair),
-    fault("kill storage while etcd is down", kill_storage_without_etcd).may_stop_service(),
+    fault("kill storage while etcd is down", kill_storage_without_etcd).may_stop_writes(),
     fault("kill a zone", |nemesis| signal_zone(nemesis, Signal::KILL)).short(),
     fault("freeze a zone", |nemesis| signal_zone(nemesis, Signal::STOP)),
     fault("kill everything", kill_everything).may_stop_service().short(),
@@ -103,6 +124,42 @@ pub const KINDS: &[Kind] = &[
     }),
     fault("cut off a zone for long", |nemesis| for_long(nemesis, cut_off_zone)).needs_namespaces(),
     fault("kill storage without etcd for long", |nemesis| for_long(nemesis, kill_storage_without_etcd))
-        .may_stop_service(),
+        .may_stop_writes(),
     fault("mayhem", mayhem).needs_namespaces().may_stop_service(),
+    fault("deploy and roll back", deploy_and_roll_back),
+    fault("restart gateways without etcd", restart_gateways_without_etcd),
+    fault("lose a zone for good", lose_zone).loses_disks(),
+    fault("kill a ledger's leader", |nemesis| on_leader(nemesis, kill_node)).timed_as(Bound::MemberFailed),
+    fault("kill a ledger's backup", |nemesis| on_backup(nemesis, kill_node)).timed_as(Bound::MemberFailed),
+    fault("freeze a ledger's leader", |nemesis| on_leader(nemesis, freeze_node))
+        .timed_as(Bound::MemberFailed),
+    fault("freeze a ledger's backup", |nemesis| on_backup(nemesis, freeze_node))
+        .timed_as(Bound::MemberFailed),
+    fault("slow a ledger's leader's disk", |nemesis| on_leader(nemesis, slow_disk))
+        .timed_as(Bound::MemberFailed),
+    fault("hang a ledger's backup's disk", |nemesis| on_backup(nemesis, hang_disk))
+        .timed_as(Bound::MemberFailed),
+    fault("fail a disk", fail_disk),
+    fault("hang all disks but two", hang_all_disks_but_two).may_stop_service().short(),
+    fault("hang all disks but a zone's", |nemesis| move_storage(nemesis, hang_all_disks_but_a_zones))
+        .may_stop_service()
+        .loses_disks(),
+    fault("lose power in a zone", lose_power_in_zone),
+    fault("lose power everywhere", |nemesis| lose_power(nemesis, &Vec::from_iter(0..MACHINES)))
+        .may_stop_service()
+        .short(),
+    fault("jump wall clocks", jump_clocks),
+    fault("strand a leader", strand_leader).needs_namespaces().may_stop_service(),
+    fault("strand an idle leader", strand_idle_leader).needs_namespaces(),
+    fault("wake a deposed leader", wake_deposed_leader).needs_namespaces().may_stop_writes(),
+    fault("replace every member at once", replace_every_member).may_stop_service(),
+    fault("wipe members behind a newcomer", wipe_members_behind_newcomer)
+        .needs_namespaces()
+        .may_stop_service()
+        .loses_disks(),
+    fault("strand gateways under barriers", |nemesis| strand_gateway(nemesis, |_| Ok(()))).needs_namespaces(),
+    fault("strand gateways, reset controllers", |nemesis| strand_gateway(nemesis, restart_controllers))
+        .needs_namespaces()
+        .may_stop_service(),
+    fault("outlast requests' time limit", outlast_requests).may_stop_service(),
 ];

@@ -9,18 +9,20 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bench::Target;
 use rustix::process::{Pid, Signal, kill_process_group};
-use serde_json::Value;
 
+use super::hardware::{self, Hardware};
 use super::network::Network;
 use super::process::{output_of, spawn};
+use crate::record::{NEIGHBOUR, OtherKeys};
 
 pub const MACHINES: usize = 12;
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 pub const APP: &str = "witness";
 const SOURCE: &str = include_str!("../../app/witness/index.ts");
+const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
 const PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,7 @@ pub enum Role {
     Gateway,
     /// The agent that starts a machine's executors.
     Executor,
+    Hub,
 }
 
 impl Role {
@@ -43,10 +46,27 @@ impl Role {
     }
 }
 
+#[derive(clap::Args, Clone, Copy)]
+pub struct Layout {
+    /// Run all the roles of a gateway's machine as one node
+    #[arg(long)]
+    pub colocated: bool,
+    /// Give the executors' machines a hub each
+    #[arg(long)]
+    pub hubs: bool,
+    /// How many executors the app has, on three machines
+    #[arg(long, default_value_t = 6)]
+    pub executors: usize,
+}
+
 pub struct Node {
     pub name: String,
     pub role: Role,
+    /// Further roles of the same process.
+    also: Vec<Role>,
     pub machine: usize,
+    pub hardware: Hardware,
+    log: PathBuf,
     pub folder: PathBuf,
     /// Whether it belongs to the cluster now, dead or alive.
     pub member: bool,
@@ -58,6 +78,26 @@ pub struct Node {
 impl Node {
     pub fn zone(&self) -> usize {
         self.machine % ZONES.len()
+    }
+
+    pub fn runs(&self, role: Role) -> bool {
+        self.role == role || self.also.contains(&role)
+    }
+
+    pub fn pid(&self) -> Option<Pid> {
+        self.process.as_ref().map(Pid::from_child)
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
+    }
+
+    /// A node that stops by itself must give the reason as the last line of its log.
+    pub fn require_last_words(&self, reason: &str) -> Result<()> {
+        let log = fs::read_to_string(&self.log)?;
+        let last = log.lines().last().unwrap_or_default();
+        ensure!(last.contains(reason), "{} stopped with `{last}`, which does not say `{reason}`", self.name);
+        Ok(())
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -75,7 +115,7 @@ impl Node {
 
     /// Whether it has ended without being killed, since this was last asked.
     pub fn crashed(&mut self) -> bool {
-        self.process.take_if(|process| matches!(process.try_wait(), Ok(Some(_)))).is_some() && !self.may_stop
+        !self.is_running() && self.process.take().is_some() && !std::mem::take(&mut self.may_stop)
     }
 }
 
@@ -88,24 +128,31 @@ impl Drop for Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub network: Network,
+    pub layout: Layout,
     program: PathBuf,
     folder: PathBuf,
 }
 
 impl Cluster {
     /// Returns once the app answers. `settings` are passed to `hence init`.
-    pub fn start(program: PathBuf, folder: PathBuf, settings: &[String]) -> Result<Cluster> {
-        let layout = [
+    pub fn start(program: PathBuf, folder: PathBuf, layout: Layout, settings: &[String]) -> Result<Cluster> {
+        let tools = folder.join("hardware");
+        hardware::compile(&tools)?;
+        let beside_gateway = [Role::Executor].into_iter().chain(layout.hubs.then_some(Role::Hub));
+        let (within, apart): (Vec<_>, Vec<_>) = beside_gateway.partition(|_| layout.colocated);
+        let roles = [
             (Role::Etcd, 0..5),
             (Role::Controller, 0..5),
             (Role::Storage, 0..6),
             (Role::Gateway, 6..9),
-            (Role::Executor, 6..9),
             (Role::Storage, 9..MACHINES),
         ];
         let node = |(role, machine): (Role, usize)| {
             let name = format!("{}-{machine}", role.name());
-            Node {
+            Ok(Node {
+                hardware: Hardware::new(&tools, &name)?,
+                log: folder.join(format!("logs/{name}.log")),
+                also: if role == Role::Gateway { within.clone() } else { Vec::new() },
                 folder: folder.join("nodes").join(&name),
                 name,
                 role,
@@ -113,12 +160,14 @@ impl Cluster {
                 member: machine < 9,
                 may_stop: false,
                 process: None,
-            }
+            })
         };
-        let places =
-            layout.into_iter().flat_map(|(role, machines)| machines.map(move |machine| (role, machine)));
-        let nodes = places.map(node).collect();
-        let mut cluster = Cluster { nodes, network: Network::new(MACHINES)?, program, folder };
+        let places = roles
+            .into_iter()
+            .chain(apart.into_iter().map(|role| (role, 6..9)))
+            .flat_map(|(role, machines)| machines.map(move |machine| (role, machine)));
+        let nodes = places.map(node).collect::<Result<_>>()?;
+        let mut cluster = Cluster { nodes, network: Network::new(MACHINES)?, layout, program, folder };
         fs::create_dir_all(cluster.folder.join("logs"))?;
         let registry = format!("etcds://{}", cluster.addresses(Role::Etcd).join(","));
         let init = ["init", "--registry", &registry].into_iter().chain(settings.iter().map(String::as_str));
@@ -127,8 +176,10 @@ impl Cluster {
         cluster
             .insist(|cluster| cluster.hence(&["verify"]))
             .context("the new cluster did not become whole")?;
-        cluster.insist(|cluster| cluster.deploy(0))?;
-        cluster.scale(6)?;
+        for app in [APP, NEIGHBOUR] {
+            cluster.insist(|cluster| cluster.deploy(app, 0))?;
+        }
+        cluster.scale(layout.executors)?;
         let plan = r#"{"room": "", "route": [], "looks": []}"#;
         cluster
             .insist(|cluster| cluster.hence(&["call", APP, "read", plan]))
@@ -145,6 +196,16 @@ impl Cluster {
         })
     }
 
+    pub fn other_keys(&self) -> Result<OtherKeys> {
+        let key = self.hence(&["key", APP, "--new"])?;
+        let listed = self.hence(&["key", APP, "--list"])?;
+        let label = listed.split_whitespace().find(|word| key.starts_with(word)).context("no such label")?;
+        self.hence(&["key", APP, "--revoke", label])?;
+        // A gateway is not promised to hear of that at once.
+        std::thread::sleep(Duration::from_secs(1));
+        Ok(OtherKeys { neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?), revoked_key: Some(key) })
+    }
+
     /// Runs a command against the cluster, and returns what it printed.
     pub fn hence(&self, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new("timeout");
@@ -154,13 +215,11 @@ impl Cluster {
     }
 
     /// Each edition is different code that does the same.
-    pub fn deploy(&self, edition: u64) -> Result<String> {
-        let folder = self.folder.join(APP);
+    pub fn deploy(&self, app: &str, edition: u64) -> Result<String> {
+        let folder = self.folder.join(app);
         fs::create_dir_all(&folder)?;
-        fs::write(
-            folder.join("index.ts"),
-            format!("{SOURCE}\nexport const edition = query(async () => {edition});\n"),
-        )?;
+        fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
+        fs::write(folder.join("errands.ts"), ERRANDS)?;
         self.hence(&["deploy", &folder.to_string_lossy()])
     }
 
@@ -170,35 +229,20 @@ impl Cluster {
         })
     }
 
-    /// The processes that run the app's functions.
-    pub fn executors(&self) -> Result<Vec<Pid>> {
-        let status: Value =
-            serde_json::from_str(&self.insist(|cluster| cluster.hence(&["status", "--json"]))?)?;
-        let agents: Vec<Pid> =
-            self.nodes.iter().filter_map(|node| node.process.as_ref().map(Pid::from_child)).collect();
-        let is_executor =
-            |node: &&Value| node["roles"].as_array().is_some_and(|roles| roles.contains(&"executor".into()));
-        let listed = status["nodes"].as_array().into_iter().flatten().filter(is_executor);
-        let pids = listed.filter_map(|node| Pid::from_raw(node["pid"].as_i64()? as i32));
-        // The list may be out of date, and a number that has been reused is someone else's process.
-        Ok(pids.filter(|&pid| parent_of(pid).is_some_and(|parent| agents.contains(&parent))).collect())
-    }
-
     pub fn start_the_dead(&mut self) -> Result<()> {
         for node in self.nodes.iter_mut().filter(|node| node.member && node.process.is_none()) {
             let (address, port) = (self.network.address(node.machine), node.role.port().to_string());
             let mut command = self.network.command(node.machine, &self.program);
+            let roles = node.also.iter().fold(node.role.name(), |roles, role| roles + "," + &role.name());
+            node.hardware.attach(&mut command);
             match node.role {
                 Role::Etcd => command.args(["etcd", "--address", &format!("{address}:{port}")]),
                 role => command
                     .args(["join", "--address", &address, "--port", &port, "--name", &node.name])
-                    .args(["--zone", ZONES[node.zone()], "--roles", &role.name()])
+                    .args(["--zone", ZONES[node.zone()], "--roles", &roles])
                     .args((role == Role::Gateway).then_some("--https")),
             };
-            let log = File::options()
-                .create(true)
-                .append(true)
-                .open(self.folder.join(format!("logs/{}.log", node.name)))?;
+            let log = File::options().create(true).append(true).open(&node.log)?;
             command.arg("--data").arg(&node.folder).env("HENCE_DIR", self.folder.join("cluster"));
             node.process = Some(spawn(command.stdout(log.try_clone()?).stderr(log))?);
         }
@@ -210,7 +254,7 @@ impl Cluster {
         nodes.map(|node| format!("{}:{}", self.network.address(node.machine), role.port())).collect()
     }
 
-    fn insist(&self, attempt: impl Fn(&Cluster) -> Result<String>) -> Result<String> {
+    pub fn insist<T>(&self, attempt: impl Fn(&Cluster) -> Result<T>) -> Result<T> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             match attempt(self) {
@@ -219,9 +263,4 @@ impl Cluster {
             }
         }
     }
-}
-
-fn parent_of(pid: Pid) -> Option<Pid> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    Pid::from_raw(status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?)
 }

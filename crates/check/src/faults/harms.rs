@@ -8,8 +8,12 @@ use fastrand::Rng;
 use rustix::process::Signal;
 
 use super::catalogue::REFILLED;
-use super::cluster::{Role, Role::*, ZONES};
+use super::cluster::{APP, Role, Role::*, ZONES};
 use super::{Nemesis, disks};
+
+/// The promised limits for a dead executor to be replaced, and for `hence scale` to take effect.
+const REPLACED: Duration = Duration::from_secs(30);
+const SCALED: Duration = Duration::from_secs(60);
 
 pub fn kill(nemesis: &mut Nemesis, count: usize, role: Role) -> Result<()> {
     let victims = nemesis.any(count, role);
@@ -30,7 +34,7 @@ pub fn kill_executors(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.signal_executors(2, Signal::KILL)?;
         nemesis.pause(0.1..0.6);
     }
-    Ok(())
+    nemesis.cluster.await_executors(nemesis.cluster.layout.executors, REPLACED)
 }
 
 pub fn freeze_executors(nemesis: &mut Nemesis) -> Result<()> {
@@ -40,8 +44,8 @@ pub fn freeze_executors(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// Pauses of about the length after which a node is suspected, so that it wakes in mid-failover.
-pub fn stutter(nemesis: &mut Nemesis) -> Result<()> {
-    let victims = nemesis.any(2, Storage);
+pub fn stutter(nemesis: &mut Nemesis, role: Role) -> Result<()> {
+    let victims = nemesis.any(2, role);
     for turn in 0..10 {
         nemesis.signal(&[victims[turn % 2]], Signal::STOP);
         nemesis.pause(0.1..0.7);
@@ -151,10 +155,19 @@ fn harm(nemesis: &mut Nemesis, victims: &[usize], how: fn(&Path, &mut Rng) -> Re
     Ok(())
 }
 
-/// The cluster must become whole without them. Only then do empty ones take their places.
 pub fn lose_two_machines(nemesis: &mut Nemesis) -> Result<()> {
     let machines = nemesis.machines_with(2, Storage);
-    nemesis.kill(&nemesis.nodes_on(&machines));
+    lose(nemesis, &machines)
+}
+
+pub fn lose_zone(nemesis: &mut Nemesis) -> Result<()> {
+    let zone = nemesis.any_zone();
+    lose(nemesis, &zone)
+}
+
+/// The cluster must become whole without them. Only then do empty ones take their places.
+fn lose(nemesis: &mut Nemesis, machines: &[usize]) -> Result<()> {
+    nemesis.kill(&nemesis.nodes_on(machines));
     for victim in nemesis.all(|node| machines.contains(&node.machine) && node.role != Etcd) {
         disks::wipe(&nemesis.cluster.nodes[victim].folder)?;
     }
@@ -200,9 +213,10 @@ pub fn flap_zone(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 pub fn scale_executors(nemesis: &mut Nemesis) -> Result<()> {
-    for executors in [30, 1, 6] {
+    for executors in [30, 1, nemesis.cluster.layout.executors] {
         nemesis.cluster.scale(executors)?;
         nemesis.pause(1.5..2.5);
+        nemesis.cluster.await_executors(executors, SCALED)?;
     }
     Ok(())
 }
@@ -210,12 +224,36 @@ pub fn scale_executors(nemesis: &mut Nemesis) -> Result<()> {
 pub fn scale_to_zero(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.cluster.scale(0)?;
     nemesis.hold();
-    nemesis.cluster.scale(6).map(drop)
+    let stopped = nemesis.cluster.await_executors(0, SCALED);
+    nemesis.cluster.scale(nemesis.cluster.layout.executors).and(stopped)
 }
 
 pub fn deploy(nemesis: &mut Nemesis) -> Result<()> {
-    nemesis.cluster.deploy(nemesis.rng.u64(..1 << 32))?;
+    nemesis.cluster.deploy(APP, nemesis.rng.u64(..1 << 32))?;
     nemesis.hold();
+    Ok(())
+}
+
+/// With executors dying, so that calls that run again elsewhere need the code that their request began on.
+pub fn deploy_and_roll_back(nemesis: &mut Nemesis) -> Result<()> {
+    for _ in 0..4 {
+        nemesis.cluster.deploy(APP, nemesis.rng.u64(..1 << 32))?;
+        nemesis.signal_executors(2, Signal::KILL)?;
+        nemesis.cluster.hence(&["rollback", APP])?;
+        nemesis.pause(0.0..0.5);
+    }
+    Ok(())
+}
+
+/// By the end, only nodes that have started without the registry are left to take calls and run them.
+pub fn restart_gateways_without_etcd(nemesis: &mut Nemesis) -> Result<()> {
+    let etcd = nemesis.all(|node| node.role == Etcd);
+    nemesis.signal(&etcd, Signal::STOP);
+    for machine in nemesis.machines_with(usize::MAX, Gateway) {
+        nemesis.kill(&nemesis.nodes_on(&[machine]));
+        nemesis.cluster.start_the_dead()?;
+        nemesis.hold();
+    }
     Ok(())
 }
 
@@ -277,6 +315,9 @@ pub fn fill_disk(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.hold();
     disks::fill(&folder);
     for_long(nemesis, |_| Ok(()))?;
+    // One that is still running has had room in files that it made earlier.
+    let node = &mut nemesis.cluster.nodes[victim];
+    let explained = if node.is_running() { Ok(()) } else { node.require_last_words("No space left") };
     nemesis.kill(&[victim]);
-    disks::move_back(&folder)
+    disks::move_back(&folder).and(explained)
 }

@@ -1,12 +1,16 @@
 //! Injects one fault at a time into a cluster under load. After each it heals everything and waits
 //! until `hence verify` passes, so that no more is ever wrong at once than Hence promises to survive.
 
+mod aimed;
 pub mod catalogue;
 mod cluster;
 mod disks;
+mod hardware;
 mod harms;
+mod machines;
 mod network;
 mod process;
+mod status;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -15,15 +19,17 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, Layout};
 pub use network::Network;
 pub use process::output_of;
 
-use crate::history::{Event, Fault, Micros, Recording, SECOND, Verification};
+use crate::history::{Event, Fault, Micros, Recording, SECOND, Service, Verification};
 use crate::promises::LONGEST_STALL;
-use crate::record::Clients;
+use crate::record::{Clients, Mood};
 use catalogue::Kind;
 use cluster::{MACHINES, Node, Role};
+use hardware::Condition;
+use status::Ledger;
 
 /// A cluster that is this much later than allowed in becoming whole is given up on.
 const OVERTIME: Micros = 30 * SECOND;
@@ -34,7 +40,7 @@ pub struct Nemesis<'a> {
     recording: &'a Recording,
     rng: Rng,
     /// Of the fault in progress.
-    service_goes_on: bool,
+    service: Service,
     victims: Vec<String>,
     frozen_executors: Vec<Pid>,
 }
@@ -46,7 +52,7 @@ impl<'a> Nemesis<'a> {
             clients,
             recording,
             rng,
-            service_goes_on: true,
+            service: Service::All,
             victims: vec![],
             frozen_executors: vec![],
         }
@@ -56,18 +62,19 @@ impl<'a> Nemesis<'a> {
     pub fn inflict(&mut self, kind: &Kind) -> Result<bool> {
         let began = self.recording.now();
         eprint!("{:>6.1} s  {}", began as f64 / 1e6, kind.name);
-        self.service_goes_on = kind.service_goes_on;
+        self.service = kind.service;
         let inflicted = (kind.inflict)(self);
         self.heal()?;
         let (healed, detail) = (self.recording.now(), std::mem::take(&mut self.victims).join(" "));
         eprintln!(": {detail} ({:.1} s)", (healed - began) as f64 / 1e6);
-        let (name, &Kind { service_goes_on, whole_within, .. }) = (kind.name.to_owned(), kind);
+        let (name, &Kind { service, bound, whole_within, .. }) = (kind.name.to_owned(), kind);
         self.recording.add(&Event::Fault(Fault {
             name,
             detail,
             began,
             healed,
-            service_goes_on,
+            service,
+            bound,
             whole_within,
         }));
         if let Err(error) = inflicted {
@@ -103,6 +110,8 @@ impl<'a> Nemesis<'a> {
     fn heal(&mut self) -> Result<()> {
         self.note_crashes();
         self.cluster.network.heal()?;
+        self.clients.set_mood(Mood::Usual);
+        self.cluster.nodes.iter().try_for_each(|node| node.hardware.set(Condition::SOUND))?;
         self.cluster.nodes.iter().for_each(|node| node.signal(Signal::CONT));
         for pid in self.frozen_executors.drain(..) {
             // It may well have been killed and replaced by now.
@@ -126,7 +135,7 @@ impl<'a> Nemesis<'a> {
     /// Lets the fault last a few seconds and, if service must go on, until it has been seen to.
     fn hold(&mut self) {
         self.pause(2.0..4.0);
-        if self.service_goes_on {
+        if self.service == Service::All {
             self.wait_for_service();
         }
     }
@@ -146,7 +155,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn any(&mut self, count: usize, role: Role) -> Vec<usize> {
-        let mut nodes = self.all(|node| node.role == role);
+        let mut nodes = self.all(|node| node.runs(role));
         self.rng.shuffle(&mut nodes);
         nodes.truncate(count);
         nodes
@@ -159,6 +168,26 @@ impl<'a> Nemesis<'a> {
 
     fn any_zone(&mut self) -> Vec<usize> {
         (self.rng.usize(..cluster::ZONES.len())..MACHINES).step_by(cluster::ZONES.len()).collect()
+    }
+
+    /// Where a ledger is, by the cluster's own account. That is good enough for taking aim.
+    fn any_ledger(&mut self) -> Result<Ledger> {
+        let mut ledgers = self.cluster.ledgers()?;
+        Ok(ledgers.swap_remove(self.rng.usize(..ledgers.len())))
+    }
+
+    /// Lets the writes that are under way end. No more begin until the mood changes.
+    fn lull(&mut self) {
+        self.clients.set_mood(Mood::Lull);
+        self.pause(0.4..0.5);
+    }
+
+    fn tamper(&mut self, nodes: &[usize], condition: Condition) -> Result<()> {
+        for &place in nodes {
+            self.cluster.nodes[place].hardware.set(condition)?;
+            self.name_victim(self.cluster.nodes[place].name.clone());
+        }
+        Ok(())
     }
 
     fn nodes_on(&self, machines: &[usize]) -> Vec<usize> {

@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 
 use super::Vector;
 use crate::history::{Attempt, History, Id, Micros, Operation, Purpose};
-use crate::plan::{Answer, Cell, Change, Look, Mark, Seen, WRITERS};
+use crate::plan::{Answer, Cell, Change, Look, Mark, REFUSAL, Seen, WRITERS};
 
 pub struct Graph<'a> {
     pub history: &'a History,
@@ -67,6 +67,7 @@ pub struct Observation<'a> {
 pub struct View<'a> {
     pub clocks: [Option<Mark>; WRITERS],
     pub vector: Vector,
+    pub edition: u64,
     pub now: u64,
     pub id: &'a str,
     pub values: Vec<(Look, &'a RawValue)>,
@@ -95,6 +96,7 @@ impl<'a> Graph<'a> {
             let floor = floor_of(operation, &behind_token);
             let first = *graph.outcomes.entry(operation.id).or_insert(attempt);
             let behind = match operation.purpose {
+                _ if attempt.status == Some(422) => floor.join(seen_before_refusal(&attempt.body)),
                 _ if attempt.status != Some(200) => floor,
                 Purpose::Reuse(_) => floor,
                 Purpose::Replay(original) if graph.outcomes[&original].status == Some(200) => {
@@ -216,6 +218,15 @@ impl<'a> Observation<'a> {
     }
 }
 
+/// What a function says that it had read when it threw. A client is told this, so it has seen it.
+fn seen_before_refusal(body: &str) -> Vector {
+    let numbers = || {
+        let said = body.split_once(REFUSAL)?.1;
+        serde_json::from_str(said.get(said.find('[')?..=said.find(']')?)?).ok()
+    };
+    Vector(numbers().unwrap_or_default())
+}
+
 type Parsed<'a> = (Option<i64>, Vec<View<'a>>, Vec<View<'a>>);
 
 /// Pairs each value with the look that asked for it.
@@ -224,11 +235,11 @@ fn parse<'a>(operation: &Operation, body: &'a str) -> Option<Parsed<'a>> {
     let functions = plan.route.len() + 1;
     let views = |all: Vec<Seen<'a>>, looked: bool| {
         let expected = if looked { functions } else { 0 };
-        let view = |(hop, Seen { clocks, now, id, values }): (usize, Seen<'a>)| {
+        let view = |(hop, Seen { clocks, edition, now, id, values }): (usize, Seen<'a>)| {
             let looks = plan.looks.iter().copied().skip(hop).step_by(functions);
             let whole = looks.len() == values.len();
             let vector = Vector::of(&clocks);
-            whole.then(|| View { clocks, vector, now, id, values: looks.zip(values).collect() })
+            whole.then(|| View { clocks, vector, edition, now, id, values: looks.zip(values).collect() })
         };
         (all.len() == expected).then(|| all.into_iter().enumerate().map(view).collect::<Option<Vec<_>>>())?
     };

@@ -1,5 +1,6 @@
 //! Holds a history against every promise, and prints the verdict and the outages.
 
+mod bounds;
 mod graph;
 mod outage;
 #[cfg(test)]
@@ -59,6 +60,7 @@ fn findings(graph: &Graph) -> Vec<Findings> {
 pub fn judge(history: &History) -> bool {
     let graph = Graph::of(history);
     println!("\n{}", outage::table(&graph));
+    print!("{}", bounds::table(&graph));
     let acknowledged =
         graph.rooms.values().flat_map(|room| room.writes.iter().flatten()).filter_map(Write::mark);
     let (operations, attempts) = (history.operations.len(), history.attempts.len());

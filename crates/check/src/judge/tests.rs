@@ -3,7 +3,10 @@
 use serde_json::{Value, json};
 
 use super::{Graph, findings};
-use crate::history::{Attempt, Comparison, Fault, History, Id, Operation, Purpose, SECOND, Verification};
+use crate::errand::{Deed, Errand};
+use crate::history::{
+    Attempt, Comparison, Drought, Fault, History, Id, Operation, Purpose, SECOND, Service, Verification,
+};
 use crate::plan::{Cell, Change, Family, Look, Mark, Part, Plan, REFUSAL, WRITERS, WritePlan};
 use crate::promises::PROMISES;
 
@@ -34,7 +37,7 @@ fn view(seen: [u32; 2], values: &[Value]) -> Value {
     let clock =
         |writer: usize| seen.get(writer).filter(|&&number| number > 0).map(|&number| mark(writer, number));
     let clocks: Vec<_> = (0..WRITERS).map(clock).collect();
-    json!({"clocks": clocks, "now": 0, "id": uuid::Uuid::now_v7().to_string(), "values": values})
+    json!({"clocks": clocks, "edition": 0, "now": 0, "id": uuid::Uuid::now_v7().to_string(), "values": values})
 }
 
 impl Story {
@@ -387,7 +390,7 @@ fn a_fault_that_is_blamed_on_the_function() {
 
 #[test]
 fn a_stall_is_excused_only_by_a_fault_that_may_stop_service() {
-    for (service_goes_on, expected) in [(false, &NONE[..]), (true, &["progress"])] {
+    for (service, expected) in [(Service::Nothing, &NONE[..]), (Service::Reads, &["progress"])] {
         let broken = broken_by(|story| {
             let (name, detail) = (String::new(), String::new());
             story.history.faults.push(Fault {
@@ -395,7 +398,8 @@ fn a_stall_is_excused_only_by_a_fault_that_may_stop_service() {
                 detail,
                 began: 0,
                 healed: 20 * SECOND,
-                service_goes_on,
+                service,
+                bound: None,
                 whole_within: 0,
             });
             story.read([0, 0]);
@@ -403,4 +407,72 @@ fn a_stall_is_excused_only_by_a_fault_that_may_stop_service() {
         });
         assert_eq!(broken, expected);
     }
+}
+
+#[test]
+fn an_acknowledgement_with_too_few_disks() {
+    for (until, expected) in [(1, &NONE[..]), (2, &["durability"])] {
+        let broken = broken_by(|story| {
+            story.write(ANN, [0, 0], &[]);
+            story.history.droughts.push(Drought { from: 0, until });
+        });
+        assert_eq!(broken, expected);
+    }
+}
+
+#[test]
+fn a_refusal_whose_token_forgets_what_it_saw() {
+    let broken = broken_by(|story| {
+        story.write(ANN, [0, 0], &[]);
+        let refused = story.write(BOB, [1, 0], &[]);
+        story.answer_instead(422, "function_error", &format!("{REFUSAL}, having seen [1,0,0,0,0,0]"));
+        story.written[BOB] = 0;
+        let read = story.read([0, 0]);
+        story.send_tokens(read, &[refused]);
+    });
+    assert_eq!(broken, ["sessions"]);
+}
+
+#[test]
+fn a_key_that_expires_early() {
+    for (life, expected) in [(SECOND, &NONE[..]), (2 * SECOND, &["exactly once"])] {
+        let broken = broken_by(|story| {
+            story.history.receipt_life = life;
+            let first = story.write(ANN, [0, 0], &[]);
+            story.add(Purpose::Replay(first), "write", Plan::default(), Value::Null);
+            story.answer_instead(410, "key_expired", "");
+        });
+        assert_eq!(broken, expected);
+    }
+}
+
+#[test]
+fn two_deploys_in_one_request() {
+    let mut newer = view([0, 0], &[]);
+    newer["edition"] = json!(1);
+    let broken = broken_by(|story| {
+        let plan = Plan { route: vec!["elsewhere".into()], ..Plan::default() };
+        story.add(Purpose::Read, "read", plan, json!({"before": [view([0, 0], &[]), newer]}));
+    });
+    assert_eq!(broken, ["one snapshot"]);
+}
+
+#[test]
+fn deeds_and_their_tickets() {
+    let is_fine = |deed, status, count| {
+        let body = json!({"retryable": status == Some(503)}).to_string();
+        let deed = Errand::Deed { deed, ticket: 0, sent: 0, status, body };
+        let count = Errand::Count { first: 0, counts: vec![count] };
+        broken_by(|story| story.history.errands = vec![deed, count]).is_empty()
+    };
+    assert!(is_fine(Deed::Keyless, None, 0) && is_fine(Deed::Keyless, Some(503), 1));
+    assert!(!is_fine(Deed::Keyless, None, 2) && !is_fine(Deed::Keyless, Some(200), 0));
+    assert!(is_fine(Deed::RevokedKey, Some(401), 0) && !is_fine(Deed::RevokedKey, Some(200), 1));
+    assert!(!is_fine(Deed::TooDeep, Some(422), 1) && !is_fine(Deed::TooDeep, Some(503), 1));
+}
+
+#[test]
+fn an_effect_in_one_app_without_its_cause_in_another() {
+    let baton = Errand::Baton { sent: 0, effect: 2, cause: 1 };
+    assert_eq!(broken_by(|story| story.history.errands.push(baton)), ["apps"]);
 }

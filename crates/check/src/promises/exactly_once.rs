@@ -9,6 +9,16 @@ use crate::plan::Mark;
 pub fn check(graph: &Graph, findings: &mut Findings) {
     for attempt in graph.history.attempts.iter().filter(|attempt| attempt.is_final()) {
         let operation = graph.operations[&attempt.operation];
+        if attempt.status == Some(410) {
+            let made = match operation.purpose {
+                Purpose::Replay(original) | Purpose::Reuse(original) => graph.operations[&original].began,
+                _ => operation.began,
+            };
+            findings.require(attempt.ended - made >= graph.history.receipt_life, || {
+                format!("{attempt} was told that a key from {:.1} s had expired", made as f64 / 1e6)
+            });
+            continue;
+        }
         let first = match operation.purpose {
             Purpose::Read | Purpose::Audit => continue,
             Purpose::Write => graph.outcomes[&operation.id],

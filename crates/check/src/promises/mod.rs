@@ -6,6 +6,7 @@ mod causality;
 mod context;
 mod convergence;
 mod durability;
+mod errands;
 mod exactly_once;
 mod guards;
 mod merge;
@@ -30,7 +31,7 @@ const fn promise(name: &'static str, check: fn(&Graph, &mut Findings), text: &'s
 
 #[rustfmt::skip]
 pub const PROMISES: &[Promise] = &[
-    promise("durability", durability::check, "A write that got a 200 is never lost."),
+    promise("durability", durability::check, "A write that got a 200 was on three disks by then, and is never lost."),
     promise("causality", causality::check, "Whoever sees a write sees every write that it depended on."),
     promise("atomicity", atomicity::check, "A request's writes become visible all together or not at all."),
     promise("one snapshot", one_snapshot::check, "All functions of a request read one snapshot, plus its own writes."),
@@ -49,5 +50,7 @@ pub const PROMISES: &[Promise] = &[
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
     promise("statuses", statuses::check, "Every answer is one that the reference allows, and no fault is a 422."),
+    promise("refusals", errands::refusals, "A call that breaks a rule gets its status and applies nothing; a keyless one applies once."),
+    promise("apps", errands::apps, "A token carries causes from one app to another, and no state is shared."),
     promise("progress", progress::check, "Service goes on where that is promised, and resumes after every fault."),
 ];

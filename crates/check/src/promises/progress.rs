@@ -1,6 +1,6 @@
 //! A cluster that refuses everything keeps every other promise, so this one makes them count.
 
-use crate::history::{Attempt, Micros, Operation, Purpose, SECOND};
+use crate::history::{Attempt, Micros, Operation, Purpose, SECOND, Service};
 use crate::judge::{Findings, Graph};
 
 /// How long an operation may wait during a fault that service is promised to outlive. This finds
@@ -36,7 +36,8 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
         if history.faults.is_empty() {
             continue;
         }
-        let excusing = history.faults.iter().filter(|fault| !fault.service_goes_on && fault.began < ended);
+        let needs = if operation.plan.write.is_some() { Service::All } else { Service::Reads };
+        let excusing = history.faults.iter().filter(|fault| fault.service < needs && fault.began < ended);
         let owed_since = excusing.map(|fault| fault.healed).fold(operation.began, Micros::max);
         let waited = ended.saturating_sub(owed_since);
         findings.require(waited < LONGEST_STALL, || format!("{} waited {} s", describe(), waited / SECOND));

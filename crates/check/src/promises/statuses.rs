@@ -36,6 +36,10 @@ fn is_allowed(operation: &Operation, attempt: &Attempt, status: u16) -> bool {
     match status {
         422 => has_token && !retryable && code == "function_error" && detail.contains(REFUSAL),
         409 => !retryable && code == "key_reused" && matches!(operation.purpose, Purpose::Reuse(_)),
+        410 => {
+            let is_old = matches!(operation.purpose, Purpose::Replay(_) | Purpose::Reuse(_));
+            !retryable && code == "key_expired" && is_old
+        }
         429 | 500.. => retryable,
         _ => false,
     }

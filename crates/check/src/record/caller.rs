@@ -16,14 +16,14 @@ use bench::http::{Gateway, Request};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::Shared;
-use crate::history::{Attempt, Event, Id, Operation, Purpose};
+use super::{Mood, Shared};
+use crate::history::{Attempt, Event, Id, Operation, Purpose, Recording};
 use crate::plan::Plan;
 
 /// Between attempts, at first. It grows to a tenth of the time waited.
 const HEDGE: Duration = Duration::from_millis(200);
 /// A little over the documented limit on a request.
-const ATTEMPT_LIFE: Duration = Duration::from_secs(35);
+pub const ATTEMPT_LIFE: Duration = Duration::from_secs(35);
 /// Counted only once the run is ending, as a fault may last any time.
 const GIVE_UP: Duration = Duration::from_secs(60);
 const CONNECTIONS: usize = 900;
@@ -75,6 +75,14 @@ impl Caller {
 
     pub fn is_stopping(&self) -> bool {
         self.shared.stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn mood(&self) -> Mood {
+        *self.shared.mood.lock().expect("no client panics")
+    }
+
+    pub fn recording(&self) -> &Recording {
+        &self.shared.recording
     }
 
     /// Whether any operation has no final answer yet.

@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use super::Mood;
 use crate::plan::{
     Cell, Change, ELEMENTS, Family, IDS, Look, Part, Plan, SHORT_KEEP, STAY, WRITERS, WritePlan,
 };
@@ -40,14 +41,22 @@ pub fn read(rng: &mut Rng, room: &str, written: [u32; WRITERS]) -> Plan {
 }
 
 /// The function to call, and its plan.
-pub fn write(rng: &mut Rng, room: &str, written: [u32; WRITERS], writer: usize) -> (&'static str, Plan) {
+pub fn write(
+    rng: &mut Rng,
+    room: &str,
+    written: [u32; WRITERS],
+    writer: usize,
+    mood: Mood,
+) -> (&'static str, Plan) {
     let mut plan = read(rng, room, written);
     let function = match rng.u8(..100) {
-        0..12 => "guarded",
+        0..9 => "guarded",
+        9..12 => "alsoGuarded",
         12..15 => "barrier",
+        15..30 if mood == Mood::Watching => "barrier",
         _ => "write",
     };
-    plan.guard = (function == "guarded").then(|| format!("{room}/{}", rng.u8(..2)));
+    plan.guard = matches!(function, "guarded" | "alsoGuarded").then(|| format!("{room}/{}", rng.u8(..2)));
     let (number, blind) = (written[writer] + 1, plan.guard.is_none() && rng.u8(..4) == 0);
     let mut changes: Vec<Change> = Vec::new();
     for _ in 0..rng.usize(1..7) {

@@ -1,6 +1,7 @@
 //! The clients. They only send and write down; nothing here judges an answer.
 
 mod caller;
+mod errands;
 mod generate;
 mod room;
 
@@ -16,8 +17,10 @@ use fastrand::Rng;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
 
-use crate::history::{Id, Micros, Recording};
+use crate::history::{Event, Id, Micros, Recording, SECOND};
 use caller::Caller;
+use errands::Errands;
+pub use errands::NEIGHBOUR;
 use room::Room;
 
 #[derive(clap::Args, Clone)]
@@ -31,12 +34,40 @@ pub struct Load {
     /// A client's mean pause between requests
     #[arg(long, default_value_t = 20)]
     pub pause_ms: u64,
+    /// How long the cluster remembers a key. Old keys are seen to expire only if this is short, but
+    /// below 90 they may do so while a write is still waiting
+    #[arg(long, default_value_t = 3600)]
+    pub receipt_life_s: u64,
+}
+
+/// Without these, the errands that need them are left out.
+#[derive(clap::Args, Clone)]
+pub struct OtherKeys {
+    /// A key of the same app, deployed once more from a folder named `neighbour`
+    #[arg(long)]
+    pub neighbour_key: Option<String>,
+    /// A key of the app that has been revoked
+    #[arg(long)]
+    pub revoked_key: Option<String>,
+}
+
+/// What the clients mostly do. A fault may ask for whatever would show its harm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mood {
+    Usual,
+    /// Nobody begins a write.
+    Lull,
+    /// Old writes are sent again, without waiting for answers.
+    Replaying,
+    /// Many writes are barriers, and strangers keep looking through every gateway.
+    Watching,
 }
 
 /// What the thread that runs the clients shares with the one that directs the run.
 struct Shared {
     recording: Arc<Recording>,
     stopping: AtomicBool,
+    mood: Mutex<Mood>,
     /// When each operation began that has no final answer yet.
     waiting: Mutex<BTreeMap<Id, Micros>>,
 }
@@ -50,11 +81,16 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn start(target: Target, load: Load, recording: Arc<Recording>) -> Result<Clients> {
+    pub fn start(target: Target, keys: OtherKeys, load: Load, recording: Arc<Recording>) -> Result<Clients> {
         // Reports a bad target now, rather than when the thread is joined.
         bench::http::Gateway::all(&target, 0)?;
-        let shared =
-            Arc::new(Shared { recording, stopping: AtomicBool::new(false), waiting: Mutex::default() });
+        recording.add(&Event::ReceiptLife(load.receipt_life_s * SECOND));
+        let shared = Arc::new(Shared {
+            recording,
+            stopping: AtomicBool::new(false),
+            mood: Mutex::new(Mood::Usual),
+            waiting: Mutex::default(),
+        });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
         let (say_done, done) = std::sync::mpsc::channel();
         let for_thread = shared.clone();
@@ -63,11 +99,12 @@ impl Clients {
             LocalSet::new().block_on(&runtime, async {
                 let caller = Rc::new(Caller::new(&target, for_thread)?);
                 let (run, mut rng) = (fastrand::u32(..), Rng::with_seed(load.seed));
-                let room =
-                    |number| Rc::new(Room::new(format!("{run:x}-{number}"), caller.clone(), load.pause_ms));
+                let room = |number| Rc::new(Room::new(format!("{run:x}-{number}"), caller.clone(), &load));
                 let rooms: Vec<_> = (0..load.rooms).map(room).collect();
                 let mut tasks = JoinSet::new();
                 rooms.iter().for_each(|room| room.open(&mut tasks, &mut rng));
+                let errands = Rc::new(Errands::new(format!("{run:x}"), caller.clone(), &target, &keys)?);
+                errands.open(&mut tasks, &mut rng);
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
                     while caller.is_waiting() {
@@ -76,10 +113,15 @@ impl Clients {
                     say_done.send(())?;
                     let Some(()) = audits_wanted.recv().await else { return Ok(()) };
                     rooms.iter().for_each(|room| room.audit(&mut tasks));
+                    errands.audit(&mut tasks);
                 }
             })
         });
         Ok(Clients { shared, audits, done, thread })
+    }
+
+    pub fn set_mood(&self, mood: Mood) {
+        *self.shared.mood.lock().expect("no client panics") = mood;
     }
 
     /// How long the oldest unanswered operation has waited.
@@ -94,7 +136,7 @@ impl Clients {
         Ok(self.done.recv()?)
     }
 
-    /// Reads every key without a token. The clients must have stopped.
+    /// Reads every key without a token, and sends old writes again. The clients must have stopped.
     pub fn audit(&self) -> Result<()> {
         self.audits.send(())?;
         Ok(self.done.recv()?)

@@ -3,38 +3,49 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use tokio::task::{JoinSet, spawn_local};
 
 use super::caller::{Call, Caller, Token};
-use super::generate;
+use super::{Load, Mood, generate};
 use crate::history::{Attempt, Id, Purpose};
-use crate::plan::WRITERS;
+use crate::plan::{Plan, WRITERS};
 
 const READERS: usize = 2;
 /// How many finished writes are kept to be sent again.
 const ARCHIVE: usize = 256;
+/// How many requests of one room a mood may have under way, and how often it adds one for each gateway.
+const PESTERING: usize = 60;
+const PESTER_EVERY: Duration = Duration::from_millis(20);
+const NOT_A_UUID: &str = "not a uuid";
 
 pub struct Room {
     name: String,
     caller: Rc<Caller>,
     pause: Duration,
+    receipt_life: Duration,
     written: Cell<[u32; WRITERS]>,
     /// Each session's newest token, for others to take.
     tokens: RefCell<[Option<Token>; WRITERS + READERS]>,
     /// Replaced ever more rarely, so that it holds writes of every age.
-    archive: RefCell<Vec<(Id, Call)>>,
+    archive: RefCell<Vec<Finished>>,
+}
+
+struct Finished {
+    operation: Id,
+    call: Call,
+    began: Instant,
 }
 
 impl Room {
-    pub fn new(name: String, caller: Rc<Caller>, pause_ms: u64) -> Room {
-        let pause = Duration::from_millis(pause_ms);
+    pub fn new(name: String, caller: Rc<Caller>, load: &Load) -> Room {
         Room {
             name,
             caller,
-            pause,
+            pause: Duration::from_millis(load.pause_ms),
+            receipt_life: Duration::from_secs(load.receipt_life_s),
             written: Cell::default(),
             tokens: RefCell::default(),
             archive: RefCell::default(),
@@ -47,21 +58,65 @@ impl Room {
                 Session { room: self.clone(), number, tokens: Vec::new(), rng: rng.fork() }.run(),
             );
         }
+        tasks.spawn_local(self.clone().pester(rng.fork()));
         let (room, mut rng) = (self.clone(), rng.fork());
         tasks.spawn_local(async move {
             while room.rest(&mut rng).await {
                 let mut call = room.stranger(&mut rng);
                 // Someone who has been away, with a token that may be older than any history.
-                if let Some((_, old)) = room.archive.borrow().get(rng.usize(..ARCHIVE * 4)) {
-                    call.tokens.clone_from(&old.tokens);
+                if let Some(old) = room.archive.borrow().get(rng.usize(..ARCHIVE * 4)) {
+                    call.tokens.clone_from(&old.call.tokens);
                 }
                 room.caller.call(&call).await;
             }
         });
     }
 
-    /// Reads everything twice, through different gateways and executors.
+    /// Sessions wait for their answers, and so fall silent just when a fault gets interesting. This does not.
+    async fn pester(self: Rc<Self>, mut rng: Rng) {
+        let mut under_way = JoinSet::new();
+        while !self.caller.is_stopping() {
+            tokio::time::sleep(PESTER_EVERY).await;
+            while under_way.try_join_next().is_some() {}
+            for gateway in (0..self.caller.gateway_count()).take(PESTERING - under_way.len()) {
+                let call = match self.caller.mood() {
+                    Mood::Replaying => self.replay(rng.usize(..ARCHIVE), self.stranger(&mut rng)),
+                    // Only the clocks, which an executor that is cut off still has.
+                    Mood::Watching => {
+                        let plan = Plan { room: self.name.clone(), ..Plan::default() };
+                        Some(Call { plan, ..self.stranger(&mut rng) })
+                    }
+                    Mood::Usual | Mood::Lull => None,
+                };
+                if let Some(call) = call {
+                    let caller = self.caller.clone();
+                    under_way.spawn_local(async move { caller.call(&Call { gateway, ..call }).await });
+                }
+            }
+        }
+        under_way.join_all().await;
+    }
+
+    /// The write at this place in the archive, sent as `like` would be.
+    fn replay(&self, place: usize, like: Call) -> Option<Call> {
+        let archive = self.archive.borrow();
+        let Finished { operation, call, began } = archive.get(place)?;
+        // Such a key counts as new once its receipt has gone, and the replay may have to wait.
+        if call.key.starts_with(NOT_A_UUID) && began.elapsed() > self.receipt_life / 4 {
+            return None;
+        }
+        let Call { function, key, plan, .. } = call.clone();
+        Some(Call { purpose: Purpose::Replay(*operation), function, key, plan, ..like })
+    }
+
+    /// Reads everything twice, through different gateways and executors, and replays the whole archive.
     pub fn audit(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
+        let (room, mut rng) = (self.clone(), Rng::new());
+        tasks.spawn_local(async move {
+            for call in (0..ARCHIVE).filter_map(|place| room.replay(place, room.stranger(&mut rng))) {
+                let Some(_) = room.caller.call(&call).await else { break };
+            }
+        });
         for _ in 0..2 {
             let (room, mut rng) = (self.clone(), Rng::new());
             tasks.spawn_local(async move {
@@ -111,7 +166,7 @@ impl Session {
                 self.tokens.extend(self.room.tokens.borrow()[self.rng.usize(..WRITERS + READERS)].clone());
             }
             match self.rng.u8(..100) {
-                0..55 if self.number < WRITERS => self.write().await,
+                0..55 if self.number < WRITERS && self.room.caller.mood() != Mood::Lull => self.write().await,
                 55..60 => self.send_again().await,
                 60..65 => self.read_twice_at_once().await,
                 _ => {
@@ -150,9 +205,11 @@ impl Session {
 
     async fn write(&mut self) {
         let room = self.room.clone();
-        let (function, plan) = generate::write(&mut self.rng, &room.name, room.written.get(), self.number);
+        let (function, plan) =
+            generate::write(&mut self.rng, &room.name, room.written.get(), self.number, room.caller.mood());
+        let began = Instant::now();
         let key = match self.rng.u8(..10) {
-            0 => format!("not a uuid {}", fastrand::u64(..)),
+            0 => format!("{NOT_A_UUID} {}", fastrand::u64(..)),
             _ => uuid::Uuid::now_v7().to_string(),
         };
         let copies = if self.rng.u8(..8) == 0 { 3 } else { 1 };
@@ -167,10 +224,11 @@ impl Session {
             }
         }
         let (archive, total) = (&mut room.archive.borrow_mut(), room.written.get().iter().sum::<u32>());
+        let finished = Finished { operation: answer.operation, call, began };
         if archive.len() < ARCHIVE {
-            archive.push((answer.operation, call));
+            archive.push(finished);
         } else if let Some(place) = archive.get_mut(self.rng.usize(..=total as usize / 4)) {
-            *place = (answer.operation, call);
+            *place = finished;
         }
     }
 
@@ -185,14 +243,16 @@ impl Session {
 
     /// Sends a finished write of any age and any writer once more, with or without a token.
     async fn send_again(&mut self) {
-        let Some((id, old)) = self.rng.choice(&*self.room.archive.borrow()).cloned() else { return };
-        let Call { function, key, plan, .. } = old;
-        let mut call = Call { purpose: Purpose::Replay(id), function, key, plan, ..self.read() };
+        let archived = self.room.archive.borrow().len();
+        let (place, like) = (self.rng.usize(..archived.max(1)), self.read());
+        let Some(mut call) = self.room.replay(place, like) else { return };
         if self.rng.bool() {
             call.tokens.clear();
         }
-        if self.rng.u8(..4) == 0 {
-            call.purpose = Purpose::Reuse(id);
+        if let Purpose::Replay(original) = call.purpose
+            && self.rng.u8(..4) == 0
+        {
+            call.purpose = Purpose::Reuse(original);
             call.plan.parallel = !call.plan.parallel;
         }
         self.send(&call).await;

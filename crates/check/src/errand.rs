@@ -1,0 +1,72 @@
+//! What the rooms' clients never do: break the rules, go without a key, or cross to another app.
+//!
+//! Each *deed* is one attempt to add 1 to a counter of its own, its *ticket*. Its status says what may have
+//! become of that, and the audit reads what did. The functions are in `app/witness/errands.ts`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::Micros;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Errand {
+    Deed {
+        deed: Deed,
+        ticket: usize,
+        sent: Micros,
+        status: Option<u16>,
+        body: String,
+    },
+    /// The counts of the tickets from `first` on, once everything has settled.
+    Count {
+        first: usize,
+        counts: Vec<i64>,
+    },
+    /// The same ids, in the other app.
+    CountNextDoor {
+        counts: Vec<i64>,
+    },
+    /// A lap is written to one app, and then with that token to the other. They were read the other way round.
+    Baton {
+        sent: Micros,
+        effect: u64,
+        cause: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Deed {
+    Keyless,
+    /// A UUIDv7 that is older than any receipt.
+    AncientKey,
+    UnknownKey,
+    RevokedKey,
+    NeighboursKey,
+    NoSuchFunction,
+    BadJson,
+    ForgedToken,
+    WriteInQuery,
+    WithoutGuard,
+    TooDeep,
+    Hang,
+    Spin,
+    TooLargeWrites,
+    TooLargeBody,
+}
+
+impl Deed {
+    /// The final statuses that the reference allows.
+    pub fn statuses(self) -> &'static [u16] {
+        use Deed::*;
+        match self {
+            Keyless => &[200],
+            AncientKey => &[200, 410],
+            UnknownKey | RevokedKey | NeighboursKey => &[401, 403],
+            NoSuchFunction => &[404],
+            BadJson | ForgedToken => &[400],
+            WriteInQuery | WithoutGuard | TooDeep | Hang | Spin | TooLargeWrites => &[422],
+            TooLargeBody => &[413],
+        }
+    }
+}

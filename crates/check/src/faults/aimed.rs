@@ -1,0 +1,144 @@
+//! Faults that are aimed at one ledger or at the leases, and timed against the recovery from another.
+//!
+//! A fault at random seldom meets the few milliseconds in which a protocol can go wrong. These hold such a
+//! window open, with a slow disk or a frozen registry, and set the clients to do what would show the harm.
+
+use anyhow::Result;
+use rustix::process::Signal;
+
+use super::cluster::{MACHINES, Role::*};
+use super::hardware::Condition;
+use super::status::Ledger;
+use super::{Nemesis, disks};
+use crate::record::Mood;
+
+/// Enough for the writes of the moment, but not for copying what came before.
+const CRAWLING: Condition = Condition { write_us_per_kib: 500, ..Condition::SOUND };
+
+/// From the other storage machines, and so from the controllers, but not from executors or gateways.
+fn cut_from_peers(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    let machine = nemesis.cluster.nodes[node].machine;
+    let fronts = nemesis.machines_with(usize::MAX, Gateway);
+    let peers: Vec<_> = (0..MACHINES).filter(|peer| *peer != machine && !fronts.contains(peer)).collect();
+    nemesis.name_victim(format!("machine {machine}"));
+    nemesis.cluster.network.cut(&[machine], &peers, 100)?;
+    nemesis.cluster.network.cut(&peers, &[machine], 100)
+}
+
+fn outsiders(nemesis: &Nemesis, ledger: &Ledger) -> Vec<usize> {
+    let storage = nemesis.all(|node| node.role == Storage);
+    storage.into_iter().filter(|node| !ledger.members().contains(node)).collect()
+}
+
+pub fn on_leader(nemesis: &mut Nemesis, harm: fn(&mut Nemesis, usize) -> Result<()>) -> Result<()> {
+    let leader = nemesis.any_ledger()?.leader;
+    harm(nemesis, leader)
+}
+
+pub fn on_backup(nemesis: &mut Nemesis, harm: fn(&mut Nemesis, usize) -> Result<()>) -> Result<()> {
+    let backup = nemesis.any_ledger()?.backups[nemesis.rng.usize(..2)];
+    harm(nemesis, backup)
+}
+
+pub fn kill_node(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    nemesis.kill(&[node]);
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn freeze_node(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    nemesis.signal(&[node], Signal::STOP);
+    nemesis.hold();
+    Ok(())
+}
+
+/// It goes on taking attempts that it cannot save, and hearing their retries.
+pub fn strand_leader(nemesis: &mut Nemesis) -> Result<()> {
+    let leader = nemesis.any_ledger()?.leader;
+    cut_from_peers(nemesis, leader)?;
+    nemesis.hold();
+    Ok(())
+}
+
+/// With no record in flight, nothing but its own caution stops it from closing time that its successor uses.
+pub fn strand_idle_leader(nemesis: &mut Nemesis) -> Result<()> {
+    let leader = nemesis.any_ledger()?.leader;
+    nemesis.lull();
+    nemesis.cut_off(&[nemesis.cluster.nodes[leader].machine], 100, 100)?;
+    nemesis.pause(0.8..1.5);
+    nemesis.clients.set_mood(Mood::Usual);
+    nemesis.hold();
+    Ok(())
+}
+
+/// The backups have given the leader up and proposed where its log ends, when it wakes with writes to save.
+pub fn wake_deposed_leader(nemesis: &mut Nemesis) -> Result<()> {
+    let (leader, etcd) = (nemesis.any_ledger()?.leader, nemesis.all(|node| node.role == Etcd));
+    nemesis.signal(&etcd, Signal::STOP);
+    if nemesis.rng.bool() {
+        nemesis.signal(&[leader], Signal::STOP);
+    } else {
+        cut_from_peers(nemesis, leader)?;
+    }
+    nemesis.pause(0.5..1.2);
+    nemesis.signal(&[leader], Signal::CONT);
+    nemesis.cluster.network.heal()?;
+    nemesis.pause(1.0..1.5);
+    nemesis.signal(&etcd, Signal::CONT);
+    nemesis.hold();
+    Ok(())
+}
+
+/// Those who must then lead have had no time to copy the receipts, and are sent old keys. No disk is lost.
+pub fn replace_every_member(nemesis: &mut Nemesis) -> Result<()> {
+    let ledger = nemesis.any_ledger()?;
+    nemesis.tamper(&outsiders(nemesis, &ledger), CRAWLING)?;
+    nemesis.clients.set_mood(Mood::Replaying);
+    for member in ledger.members() {
+        nemesis.kill(&[member]);
+        nemesis.pause(0.4..0.9);
+    }
+    nemesis.hold();
+    Ok(())
+}
+
+/// The two who have the whole log lose it, while a slow newcomer is taking the place of the third.
+pub fn wipe_members_behind_newcomer(nemesis: &mut Nemesis) -> Result<()> {
+    let ledger = nemesis.any_ledger()?;
+    let slow = Condition { sync_us: nemesis.rng.i64(0..800_000), ..CRAWLING };
+    nemesis.tamper(&outsiders(nemesis, &ledger), slow)?;
+    let mut members = ledger.members();
+    nemesis.rng.shuffle(&mut members);
+    nemesis.cut_off(&[nemesis.cluster.nodes[members[0]].machine], 100, 100)?;
+    nemesis.pause(0.5..1.5);
+    nemesis.kill(&members[1..]);
+    members[1..].iter().try_for_each(|&member| disks::wipe(&nemesis.cluster.nodes[member].folder))
+}
+
+/// A gateway that is cut off serves until its lease ends, so barriers and their retries must outwait it.
+/// `meanwhile` comes at the moment of each cut.
+pub fn strand_gateway(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
+    nemesis.clients.set_mood(Mood::Watching);
+    for machine in nemesis.machines_with(usize::MAX, Gateway) {
+        nemesis.wait_for_service();
+        nemesis.pause(1.5..2.0);
+        nemesis.cut_off(&[machine], 100, 100)?;
+        meanwhile(nemesis)?;
+        nemesis.pause(1.3..1.6);
+        nemesis.cluster.network.heal()?;
+    }
+    Ok(())
+}
+
+/// They come back knowing nothing of the leases that they gave.
+pub fn restart_controllers(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.kill(&nemesis.all(|node| node.role == Controller));
+    nemesis.cluster.start_the_dead()
+}
+
+/// Requests run out of time in the middle of their functions, which must not pass for the functions' fault.
+pub fn outlast_requests(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.signal(&nemesis.all(|node| node.role == Storage), Signal::STOP);
+    nemesis.pause(32.0..34.0);
+    Ok(())
+}

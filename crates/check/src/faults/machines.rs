@@ -1,0 +1,114 @@
+//! Faults of a machine's hardware: its disk, its power and its clock.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use super::Nemesis;
+use super::cluster::{Role::*, ZONES};
+use super::hardware::Condition;
+use crate::history::{Drought, Event};
+use crate::record::Mood;
+
+const SLOW: Condition = Condition { sync_us: 600_000, write_us_per_kib: 500, ..Condition::SOUND };
+const HUNG: Condition = Condition { hangs: true, ..Condition::SOUND };
+/// How long a node may take to notice that its disk fails.
+const NOTICE: Duration = Duration::from_secs(10);
+
+pub fn slow_disk(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    spoil_disk(nemesis, node, SLOW)
+}
+
+pub fn hang_disk(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    spoil_disk(nemesis, node, HUNG)
+}
+
+fn spoil_disk(nemesis: &mut Nemesis, node: usize, condition: Condition) -> Result<()> {
+    nemesis.tamper(&[node], condition)?;
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn fail_disk(nemesis: &mut Nemesis) -> Result<()> {
+    let victim = nemesis.any_ledger()?.members()[nemesis.rng.usize(..3)];
+    nemesis.cluster.nodes[victim].may_stop = true;
+    spoil_disk(nemesis, victim, Condition { fails: true, ..Condition::SOUND })?;
+    let deadline = Instant::now() + NOTICE;
+    while nemesis.cluster.nodes[victim].is_running() {
+        ensure!(Instant::now() < deadline, "the node went on with a disk that fails");
+        nemesis.pause(0.1..0.2);
+    }
+    nemesis.cluster.nodes[victim].require_last_words("Input/output error")
+}
+
+/// Two disks are not enough, even those of a leader and its backup.
+pub fn hang_all_disks_but_two(nemesis: &mut Nemesis) -> Result<()> {
+    let sound = nemesis.any_ledger()?.members();
+    drought(nemesis, &sound[..2])
+}
+
+/// Nor are three in one zone, once storage has grown to that many.
+pub fn hang_all_disks_but_a_zones(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.hold();
+    let zone = nemesis.rng.usize(..ZONES.len());
+    drought(nemesis, &nemesis.all(|node| node.zone() == zone))?;
+    nemesis.heal()
+}
+
+/// While only these nodes can sync, no write can be saved as promised, so none may be acknowledged.
+fn drought(nemesis: &mut Nemesis, sound: &[usize]) -> Result<()> {
+    // Otherwise every writer would be stuck on a write that began too early to count.
+    nemesis.lull();
+    let mut others = nemesis.all(|node| node.role == Storage);
+    others.retain(|node| !sound.contains(node));
+    nemesis.tamper(&others, HUNG)?;
+    let from = nemesis.recording.now();
+    nemesis.clients.set_mood(Mood::Usual);
+    nemesis.hold();
+    nemesis.recording.add(&Event::Drought(Drought { from, until: nemesis.recording.now() }));
+    Ok(())
+}
+
+pub fn lose_power_in_zone(nemesis: &mut Nemesis) -> Result<()> {
+    let zone = nemesis.any_zone();
+    lose_power(nemesis, &zone)?;
+    nemesis.hold();
+    Ok(())
+}
+
+pub fn lose_power(nemesis: &mut Nemesis, machines: &[usize]) -> Result<()> {
+    let victims = nemesis.nodes_on(machines);
+    let storage = nemesis.all(|node| node.role == Storage && machines.contains(&node.machine));
+    for &node in &storage {
+        // Unequal, so that the members of a ledger are at different points.
+        let sync_us = nemesis.rng.i64(0..40_000);
+        nemesis.tamper(&[node], Condition { sync_us, lists_writes: true, ..Condition::SOUND })?;
+    }
+    nemesis.pause(1.0..2.0);
+    nemesis.kill(&victims);
+    let (mut lost, rng) = (0, &mut nemesis.rng);
+    for node in storage.iter().map(|&node| &nemesis.cluster.nodes[node]) {
+        let survivors = |count| if rng.bool() { rng.usize(..=count) } else { 0 };
+        lost += node.hardware.lose_unsynced_writes(&node.folder, survivors)?;
+    }
+    nemesis.victims = vec![format!("machines {machines:?}, {lost} writes undone")];
+    Ok(())
+}
+
+/// A third of the machines, a leader's among them, first one way and then the other.
+pub fn jump_clocks(nemesis: &mut Nemesis) -> Result<()> {
+    let leader = nemesis.any_ledger()?.leader;
+    let mut machines = vec![nemesis.cluster.nodes[leader].machine];
+    machines.extend([Controller, Gateway].map(|role| nemesis.machines_with(1, role)[0]));
+    let jump = 3600 * nemesis.rng.i64(2..12) * if nemesis.rng.bool() { 1 } else { -1 };
+    for clock_ahead_s in [jump, -jump] {
+        nemesis.tamper(&nemesis.nodes_on(&machines), Condition { clock_ahead_s, ..Condition::SOUND })?;
+        nemesis.hold();
+        // One that starts has nothing but the wrong clock to go by.
+        nemesis.kill(&[leader]);
+        nemesis.cluster.start_the_dead()?;
+        nemesis.hold();
+    }
+    nemesis.victims = vec![format!("machines {machines:?}, {} hours", jump / 3600)];
+    Ok(())
+}

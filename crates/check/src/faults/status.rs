@@ -1,0 +1,86 @@
+//! What `hence status --json` says of where things are. It serves to aim faults, and never to excuse one.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Pid;
+use serde::Deserialize;
+
+use super::cluster::{APP, Cluster, Node};
+
+/// Its members, by their places in the cluster.
+pub struct Ledger {
+    pub leader: usize,
+    pub backups: [usize; 2],
+}
+
+impl Ledger {
+    /// The leader comes first.
+    pub fn members(&self) -> [usize; 3] {
+        [self.leader, self.backups[0], self.backups[1]]
+    }
+}
+
+#[derive(Deserialize)]
+struct Status {
+    nodes: Vec<Listed>,
+    /// By ledger.
+    leaders: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    id: String,
+    pid: Option<i32>,
+    app: Option<String>,
+    ledgers: Vec<usize>,
+}
+
+impl Cluster {
+    fn status(&self) -> Result<Status> {
+        Ok(serde_json::from_str(&self.hence(&["status", "--json"])?)?)
+    }
+
+    pub fn ledgers(&self) -> Result<Vec<Ledger>> {
+        self.insist(|cluster| {
+            let status = cluster.status()?;
+            let place = |name: &String| cluster.nodes.iter().position(|node| node.name == *name);
+            let ledger = |(number, leader): (usize, &String)| {
+                let backups =
+                    status.nodes.iter().filter(|node| node.ledgers.contains(&number) && node.id != *leader);
+                let backups: Vec<_> = backups.filter_map(|node| place(&node.id)).collect();
+                Some(Ledger { leader: place(leader)?, backups: backups.try_into().ok()? })
+            };
+            let ledgers: Option<Vec<_>> = status.leaders.iter().enumerate().map(ledger).collect();
+            ledgers.filter(|ledgers| !ledgers.is_empty()).context("not every ledger has three members")
+        })
+    }
+
+    /// The processes that run the witness app's functions.
+    pub fn executors(&self) -> Result<Vec<Pid>> {
+        let agents: Vec<Pid> = self.nodes.iter().filter_map(Node::pid).collect();
+        let listed = self.insist(Cluster::status)?.nodes.into_iter();
+        let pids = listed
+            .filter(|node| node.app.as_deref() == Some(APP))
+            .filter_map(|node| Pid::from_raw(node.pid?));
+        // The list may be out of date, and a number that has been reused is someone else's process.
+        Ok(pids.filter(|&pid| parent_of(pid).is_some_and(|parent| agents.contains(&parent))).collect())
+    }
+
+    pub fn await_executors(&self, wanted: usize, limit: Duration) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let running = self.executors()?.len();
+            if running == wanted {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < limit, "after {limit:?} there were {running} executors, not {wanted}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+fn parent_of(pid: Pid) -> Option<Pid> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    Pid::from_raw(status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?)
+}

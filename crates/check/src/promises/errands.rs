@@ -1,0 +1,48 @@
+//! The promises that only clients who run [errands](crate::errand) can test.
+
+use rustc_hash::FxHashMap;
+use serde_json::Value;
+
+use crate::errand::Errand;
+use crate::judge::{Findings, Graph};
+
+/// A deed gets the status that it earns or is told to retry, and its ticket bears that status out.
+pub fn refusals(graph: &Graph, findings: &mut Findings) {
+    let errands = &graph.history.errands;
+    let mut audited = FxHashMap::default();
+    for errand in errands {
+        if let Errand::Count { first, counts } = errand {
+            audited.extend((*first..).zip(counts));
+        }
+    }
+    for errand in errands {
+        let Errand::Deed { deed, ticket, status, body, .. } = errand else { continue };
+        let retryable =
+            serde_json::from_str::<Value>(body).ok().and_then(|problem| problem["retryable"].as_bool());
+        let (is_allowed, counts) = match *status {
+            Some(200) => (deed.statuses().contains(&200), 1..=1),
+            None | Some(429 | 500..) => {
+                (status.is_none() || retryable == Some(true), 0..=i64::from(deed.statuses().contains(&200)))
+            }
+            Some(status) => (deed.statuses().contains(&status) && retryable == Some(false), 0..=0),
+        };
+        let count = audited.get(ticket);
+        findings.require(is_allowed && count.is_some_and(|count| counts.contains(*count)), || {
+            format!("{errand:?} was applied {count:?} times")
+        });
+    }
+}
+
+/// Apps share tokens, and nothing else.
+pub fn apps(graph: &Graph, findings: &mut Findings) {
+    for errand in &graph.history.errands {
+        match errand {
+            Errand::Baton { effect, cause, .. } => {
+                findings.require(cause >= effect, || format!("{errand:?}"))
+            }
+            Errand::CountNextDoor { counts } => findings
+                .require(counts.iter().all(|&count| count == 0), || "one app read another's counters".into()),
+            _ => {}
+        }
+    }
+}

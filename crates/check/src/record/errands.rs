@@ -1,0 +1,223 @@
+//! The clients who run [errands](crate::errand). They never retry, so they keep coming during an outage.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use bench::Target;
+use bench::http::{Gateway, Request, Response};
+use fastrand::Rng;
+use serde_json::json;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::caller::{ATTEMPT_LIFE, Caller};
+use super::{Mood, OtherKeys};
+use crate::errand::{Deed, Errand};
+use crate::history::Event;
+
+pub const NEIGHBOUR: &str = "neighbour";
+const DOERS: usize = 4;
+const CONNECTIONS: usize = 48;
+const TICKETS_A_REQUEST: usize = 500;
+/// A baton that is held up is dropped, and the next one tried.
+const LAP_LIFE: Duration = Duration::from_secs(1);
+
+pub struct Errands {
+    name: String,
+    caller: Rc<Caller>,
+    home: Vec<Gateway>,
+    next_door: Option<Vec<Gateway>>,
+    /// The ways into the witness app with a key that must not work.
+    back_doors: Vec<(Deed, Vec<Gateway>)>,
+    tickets: Cell<usize>,
+}
+
+impl Errands {
+    pub fn new(name: String, caller: Rc<Caller>, target: &Target, keys: &OtherKeys) -> Result<Errands> {
+        let door = |app: &str, key: &String| {
+            Gateway::all(
+                &Target { app: app.to_owned(), key: Some(key.clone()), ..target.clone() },
+                CONNECTIONS,
+            )
+        };
+        let bad_keys = [
+            (Deed::UnknownKey, &Some("unknown".to_owned())),
+            (Deed::RevokedKey, &keys.revoked_key),
+            (Deed::NeighboursKey, &keys.neighbour_key),
+        ];
+        let back_doors = bad_keys.into_iter().filter_map(|(deed, key)| Some((deed, key.as_ref()?)));
+        Ok(Errands {
+            name,
+            caller,
+            home: Gateway::all(target, CONNECTIONS)?,
+            next_door: keys.neighbour_key.as_ref().map(|key| door(NEIGHBOUR, key)).transpose()?,
+            back_doors: back_doors
+                .map(|(deed, key)| Ok((deed, door(&target.app, key)?)))
+                .collect::<Result<_>>()?,
+            tickets: Cell::new(0),
+        })
+    }
+
+    pub fn open(self: &Rc<Self>, tasks: &mut JoinSet<()>, rng: &mut Rng) {
+        for _ in 0..DOERS {
+            let (errands, mut rng) = (self.clone(), rng.fork());
+            tasks.spawn_local(async move {
+                while errands.rest(rng.u64(..300)).await {
+                    errands.do_deed(&mut rng).await;
+                }
+            });
+        }
+        let errands = self.clone();
+        tasks.spawn_local(async move {
+            let mut lap = 0;
+            while errands.rest(40).await {
+                lap += 1;
+                let _ = timeout(LAP_LIFE, errands.pass_baton(lap)).await;
+            }
+        });
+        let errands = self.clone();
+        tasks.spawn_local(async move {
+            while errands.rest(15).await {
+                let _ = timeout(LAP_LIFE, errands.chase_baton()).await;
+            }
+        });
+    }
+
+    pub fn audit(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
+        let errands = self.clone();
+        tasks.spawn_local(async move {
+            for first in (0..errands.tickets.get()).step_by(TICKETS_A_REQUEST) {
+                if let Some(counts) = errands.count(&errands.home, first).await {
+                    errands.note(Errand::Count { first, counts });
+                }
+            }
+            if let Some(next_door) = &errands.next_door
+                && let Some(counts) = errands.count(next_door, 0).await
+            {
+                errands.note(Errand::CountNextDoor { counts });
+            }
+        });
+    }
+
+    async fn rest(&self, milliseconds: u64) -> bool {
+        sleep(Duration::from_millis(milliseconds)).await;
+        while self.caller.mood() == Mood::Lull {
+            sleep(Duration::from_millis(10)).await;
+        }
+        !self.caller.is_stopping()
+    }
+
+    async fn do_deed(&self, rng: &mut Rng) {
+        use Deed::*;
+        let (back_deed, back_door) = &self.back_doors[rng.usize(..self.back_doors.len())];
+        let cheap = [
+            AncientKey,
+            *back_deed,
+            NoSuchFunction,
+            BadJson,
+            ForgedToken,
+            WriteInQuery,
+            WithoutGuard,
+            TooDeep,
+            Hang,
+        ];
+        let deed = match rng.usize(..400) {
+            dear @ 0..3 => [Spin, TooLargeWrites, TooLargeBody][dear],
+            3..200 => cheap[rng.usize(..cheap.len())],
+            _ => Keyless,
+        };
+        let function = match deed {
+            NoSuchFunction => "missing",
+            WriteInQuery => "punchInQuery",
+            WithoutGuard => "punchWithoutGuard",
+            TooDeep => "punchTooDeep",
+            Hang => "punchAndHang",
+            Spin => "punchAndSpin",
+            TooLargeWrites => "punchTooHard",
+            _ => "punch",
+        };
+        let ticket = self.tickets.replace(self.tickets.get() + 1);
+        let padding = "x".repeat(if deed == TooLargeBody { 4 << 20 } else { 0 });
+        let mut arguments = json!({"ticket": self.id_of(ticket), "padding": padding}).to_string();
+        let (mut key, mut token) = (String::new(), String::new());
+        match deed {
+            BadJson => arguments.push('}'),
+            AncientKey => key = ancient_key(),
+            ForgedToken => match self.read_lap(&self.home, "").await {
+                Some((_, true_token)) => token = forge(true_token, rng),
+                None => return,
+            },
+            _ => {}
+        }
+        let request = Request { function, arguments: &arguments, token: &token, key: &key, affinity: "" };
+        let sent = self.caller.recording().now();
+        let response = send(if deed == *back_deed { back_door } else { &self.home }, request).await;
+        let (status, body) = response.map(|response| (response.status, response.text())).unzip();
+        self.note(Errand::Deed { deed, ticket, sent, status, body: body.unwrap_or_default() });
+    }
+
+    async fn pass_baton(&self, lap: u64) -> Option<Response> {
+        let arguments = json!({"baton": self.name, "lap": lap}).to_string();
+        let request = Request { function: "pass", arguments: &arguments, ..Request::default() };
+        let cause = send(&self.home, request).await.filter(|response| response.status == 200)?;
+        send(self.next_door.as_ref()?, Request { token: &cause.token, ..request }).await
+    }
+
+    async fn chase_baton(&self) -> Option<()> {
+        let sent = self.caller.recording().now();
+        let (effect, token) = self.read_lap(self.next_door.as_ref()?, "").await?;
+        let (cause, _) = self.read_lap(&self.home, &token).await?;
+        self.note(Errand::Baton { sent, effect, cause });
+        Some(())
+    }
+
+    async fn read_lap(&self, door: &[Gateway], token: &str) -> Option<(u64, String)> {
+        let arguments = json!({"baton": self.name}).to_string();
+        let response =
+            send(door, Request { function: "lap", arguments: &arguments, token, ..Request::default() })
+                .await?;
+        Some((serde_json::from_slice(response.body()).ok()?, response.token))
+    }
+
+    async fn count(&self, door: &[Gateway], first: usize) -> Option<Vec<i64>> {
+        let ids: Vec<_> = (first..first + TICKETS_A_REQUEST).map(|ticket| self.id_of(ticket)).collect();
+        let arguments = json!(ids).to_string();
+        for _ in 0..20 {
+            let response =
+                send(door, Request { function: "punches", arguments: &arguments, ..Request::default() })
+                    .await;
+            match response.and_then(|response| serde_json::from_slice(response.body()).ok()) {
+                None => sleep(Duration::from_millis(500)).await,
+                counts => return counts,
+            }
+        }
+        None
+    }
+
+    fn id_of(&self, ticket: usize) -> String {
+        format!("{}/{ticket}", self.name)
+    }
+
+    fn note(&self, errand: Errand) {
+        self.caller.recording().add(&Event::Errand(errand));
+    }
+}
+
+async fn send(door: &[Gateway], request: Request<'_>) -> Option<Response> {
+    timeout(ATTEMPT_LIFE, door[fastrand::usize(..door.len())].send(request)).await.ok()?.ok()
+}
+
+fn ancient_key() -> String {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let yesterday = uuid::Timestamp::from_unix(uuid::NoContext, now.as_secs() - 86_400, 0);
+    uuid::Uuid::new_v7(yesterday).to_string()
+}
+
+/// Changes one character. Not the last, some of whose bits may mean nothing.
+fn forge(mut token: String, rng: &mut Rng) -> String {
+    let place = rng.usize(..token.len() - 1);
+    token.replace_range(place..=place, if &token[place..=place] == "A" { "B" } else { "A" });
+    token
+}
