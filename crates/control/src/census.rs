@@ -35,22 +35,27 @@ pub struct Census {
     attendees: BTreeMap<(Role, NodeId), Attendee>,
     /// When this controller started or woke from a pause. It cannot tell who was silent before.
     listening_since: Moment,
-    /// The time between the heartbeats of numerous roles.
-    slow_heartbeat: Duration,
+    /// The time between the heartbeats of numerous roles, and of storage and relays.
+    periods: (Duration, Duration),
+}
+
+fn periods(map: &Map) -> (Duration, Duration) {
+    (map.heartbeat(Role::Gateway), map.heartbeat(Role::Store))
 }
 
 impl Census {
     pub fn new(map: &Map, now: Moment) -> Census {
-        Census {
-            attendees: BTreeMap::new(),
-            listening_since: now,
-            slow_heartbeat: map.heartbeat(Role::Gateway),
-        }
+        Census { attendees: BTreeMap::new(), listening_since: now, periods: periods(map) }
     }
 
     /// How long a role may go unheard.
     fn silence(&self, role: Role) -> Duration {
-        MISSED * if role.is_numerous() { self.slow_heartbeat } else { HEARTBEAT }
+        let period = match role {
+            Role::Controller => HEARTBEAT,
+            _ if role.is_numerous() => self.periods.0,
+            _ => self.periods.1,
+        };
+        MISSED * period
     }
 
     /// Returns the attendee, and its previous heartbeat on this connection.
@@ -74,7 +79,7 @@ impl Census {
     }
 
     pub fn adopt(&mut self, map: &Map) {
-        self.slow_heartbeat = map.heartbeat(Role::Gateway);
+        self.periods = periods(map);
         self.attendees.retain(|&(role, node), _| map.address(node, role).is_some());
     }
 

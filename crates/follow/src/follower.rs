@@ -94,7 +94,7 @@ impl Follower {
                 }
                 stream.closed = stream.closed.max(Some(through));
                 stream.due = io.now() + SILENCE;
-                records.into_iter().for_each(|record| self.waiting.merge(record));
+                records.iter().for_each(|record| self.waiting.merge(record.clone()));
             }
             Publish::Trimmed { .. } => (self.trimmed, stream.due) = (true, io.now() + SILENCE),
             _ => (stream.open, stream.due) = (None, io.now() + RETRY),

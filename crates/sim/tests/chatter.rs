@@ -216,6 +216,6 @@ fn a_fleet_is_quiet_and_a_lost_zone_starts_few_executors() {
     let in_all = fleet.started.load(Relaxed) - EXECUTORS as usize;
     println!("started: {cut_off} while cut off, {in_all} in all");
 
-    assert!(idle.controller.0 < 3000 && idle.machine.0 < 100 && idle.barrier < seconds(1), "{idle:?}");
+    assert!(idle.controller.0 < 2000 && idle.machine.0 < 80 && idle.barrier < seconds(1), "{idle:?}");
     assert!((1..150).contains(&in_all));
 }

@@ -1,22 +1,24 @@
 //! How often nodes speak to the controllers when they have nothing new to say.
 //!
-//! Every controller hears every node, so at fixed periods its load would grow with the fleet. The
-//! roles that come with each executor machine therefore speak less often as they grow in number.
+//! Every controller hears every node, so at fixed periods its load would grow with the fleet. Roles
+//! therefore speak less often as they grow in number, above all those on every executor machine.
 //! Both ends work the periods out from their maps, and allow for the two maps to differ.
 
 use std::time::Duration;
 
 use crate::map::{Map, Role};
 
-/// That of storage, relays and controllers at any size, and of all roles in a small cluster.
+/// That of controllers at any size, and of all roles in a small cluster.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
-/// A controller hears about this many of the numerous roles in each `HEARTBEAT`.
-const HEARD_IN_A_HEARTBEAT: usize = 80;
-const LONGEST_HEARTBEAT: Duration = Duration::from_secs(2);
+/// In each `HEARTBEAT` a controller hears about this many numerous roles, and as many others.
+const HEARD_IN_A_HEARTBEAT: usize = 32;
+const LONGEST_OF_NUMEROUS: Duration = Duration::from_secs(2);
+/// Repairs and trimming go by what storage last said, so that must be fresh.
+const LONGEST_OF_OTHERS: Duration = Duration::from_millis(500);
 /// A controller is asked for a lease about this often.
-const BETWEEN_RENEWALS: Duration = Duration::from_micros(1600);
-/// However many gateways there are, a lease survives a few renewals that are lost or late.
-const RENEWALS_A_LEASE: u32 = 4;
+const BETWEEN_RENEWALS: Duration = Duration::from_millis(4);
+/// However many gateways there are, a lease survives a renewal that is lost or late.
+const RENEWALS_A_LEASE: u32 = 3;
 
 impl Role {
     /// Whether a fleet may have one on every executor machine. These know nothing of ledgers or ranges.
@@ -28,12 +30,14 @@ impl Role {
 impl Map {
     /// The time between a role's heartbeats.
     pub fn heartbeat(&self, role: Role) -> Duration {
-        if !role.is_numerous() {
-            return HEARTBEAT;
-        }
+        let longest = match role {
+            Role::Controller => HEARTBEAT,
+            _ if role.is_numerous() => LONGEST_OF_NUMEROUS,
+            _ => LONGEST_OF_OTHERS,
+        };
         let roles = self.nodes.values().flat_map(|node| node.roles.keys());
-        let shifts = roles.filter(|role| role.is_numerous()).count().div_ceil(HEARD_IN_A_HEARTBEAT);
-        (HEARTBEAT * shifts as u32).clamp(HEARTBEAT, LONGEST_HEARTBEAT)
+        let alike = roles.filter(|other| other.is_numerous() == role.is_numerous()).count();
+        (HEARTBEAT * alike.div_ceil(HEARD_IN_A_HEARTBEAT) as u32).clamp(HEARTBEAT, longest)
     }
 
     /// The least time between a gateway's renewals with one controller.

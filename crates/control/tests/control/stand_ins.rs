@@ -45,7 +45,8 @@ impl Machine for Ledger {
                 let after = after.min(Time(through.0 - 1));
                 io.send(
                     peer,
-                    Publish::Records { ledger: 0, stream, after, through, records: Vec::new() }.into(),
+                    Publish::Records { ledger: 0, stream, after, through, records: Default::default() }
+                        .into(),
                 );
             }
         }

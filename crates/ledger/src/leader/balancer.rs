@@ -20,6 +20,9 @@ const TURN: Duration = Duration::from_millis(500);
 /// A move that only evens the load waits this many times the usual calm after any node has come or
 /// gone. Every move is a pause.
 const SETTLING: u32 = 15;
+/// A ledger that has had no write for this many times the usual calm has nobody to pause. That is how
+/// it is while a new cluster's machines are still joining, and its ledgers are all on the first few.
+const IDLE: u32 = 2;
 const LOOK: Duration = Duration::from_millis(100);
 /// How long a node that failed as an apprentice is passed over.
 const SHUN: Duration = Duration::from_secs(5);
@@ -85,7 +88,8 @@ impl Balancer {
         // A slow member holds up every write, so it waits neither for a turn nor for the copying.
         let urgent = !slow.is_empty();
         let may_act = urgent || (calm && has_the_turn(cx));
-        let for_balance = cx.patience.is_settled(SETTLING * cx.tuning.calm, now);
+        let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
+        let for_balance = idle || cx.patience.is_settled(SETTLING * cx.tuning.calm, now);
 
         if self.apprentice.is_none() && may_act {
             self.shunned.retain(|_, until| now < *until);

@@ -15,11 +15,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use causal::Time;
 use lattice::Span;
 use wire::message::publish::{Publish, WINDOW_BYTES};
-use wire::message::replicate::Stretch;
+use wire::message::replicate::{Entry, Stretch};
 use wire::{Moment, Peer};
 
 use super::reading::{Reading, Share};
@@ -113,7 +114,7 @@ impl Publisher {
         while work < STRAGGLERS_RATION * cx.tuning.batch_bytes
             && let Some(after) = self.next_straggler()
         {
-            work += self.pass(after, replica, cx)?;
+            work += self.pass(after, replica, cx)?.iter().map(|entry| entry.weight()).sum::<usize>();
         }
         self.publish_time(cx);
         self.owing = self.streams.values().any(Stream::is_waiting);
@@ -131,8 +132,8 @@ impl Publisher {
         Some(stream.sent)
     }
 
-    /// Reads on from `after`, and serves whoever can use that. Returns how much it read.
-    fn pass(&mut self, after: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<usize> {
+    /// Reads on from `after`, and serves whoever can use that. Returns what it read.
+    fn pass(&mut self, after: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<Vec<Arc<Entry>>> {
         let wanted = Stretch { after, through: self.closed };
         let (entries, through) = replica.log.read(wanted, cx.tuning.batch_bytes, cx.files)?;
         let stands_here = |stream: &Stream| {
@@ -143,14 +144,14 @@ impl Publisher {
             for (peer, stream) in self.streams.extract_if(.., |_, stream| stands_here(stream)) {
                 cx.io.send(peer, Publish::Trimmed { ledger: cx.ledger, stream: stream.id }.into());
             }
-            return Ok(0);
+            return Ok(entries);
         }
         let mut reading = Reading::of(&entries);
         for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| stands_here(stream)) {
             stream.send(peer, through, reading.share(stream.sent, &stream.spans), cx);
             stream.owed = through > after && stream.can_take(self.closed);
         }
-        Ok(entries.iter().map(|entry| entry.weight()).sum())
+        Ok(entries)
     }
 
     fn publish_time(&mut self, cx: &mut Context) {

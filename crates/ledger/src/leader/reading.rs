@@ -1,12 +1,13 @@
 //! A stretch of the log, divided among the followers that want parts of it.
 //!
 //! Each id is hashed once, however many stores there are. Followers that want the same spans, as the
-//! replicas of a range and all relays do, are given one share.
+//! replicas of a range and all relays do, are given one share, which is encoded once.
 
 use std::sync::Arc;
 
 use causal::Time;
 use lattice::{Place, Record, Span};
+use wire::message::publish::Shipment;
 use wire::message::replicate::Entry;
 
 pub struct Reading<'a> {
@@ -20,7 +21,7 @@ pub struct Reading<'a> {
 
 #[derive(Clone, Default)]
 pub struct Share {
-    pub records: Vec<Arc<Record>>,
+    pub records: Shipment,
     pub bytes: usize,
 }
 
@@ -45,7 +46,8 @@ impl<'a> Reading<'a> {
             self.find_places();
             (first..self.entries.len()).filter_map(|index| self.part(index, spans)).collect()
         };
-        let share = Share { bytes: records.iter().map(|record| record.weight()).sum(), records };
+        let share =
+            Share { bytes: records.iter().map(|record| record.weight()).sum(), records: records.into() };
         self.shares.push((first, spans.to_vec(), share.clone()));
         share
     }

@@ -1,10 +1,12 @@
 //! A sound ledger goes on whenever the registry stops, and a move is safe whenever it is recorded.
 
+use std::collections::BTreeSet;
+
 use hence_ledger::Tuning;
-use wire::map::{End, NodeId};
+use wire::map::{End, Map, NodeId};
 use wire::message::replicate::Step;
 
-use crate::cluster::{millis, seconds};
+use crate::cluster::{Cluster, millis, seconds};
 use crate::script::{Script, stamp_of};
 
 /// Drains the member at `place`. The registry answers all but proposals, which wait for `release`.
@@ -119,4 +121,27 @@ fn broken_connections_are_made_again_without_the_registry() {
     }
     assert_eq!(script.replay().keys, Vec::from_iter(0..60));
     assert_eq!((script.epoch().number, script.audit()), (1, Vec::new()));
+}
+
+#[test]
+fn idle_ledgers_spread_over_new_nodes_while_others_come_and_go() {
+    let mut cluster = Cluster::new(1, 6, 12, Tuning::default());
+    (0..7).for_each(|_| cluster.add_node());
+    cluster.edit(|map| map.nodes.get_mut(&12).expect("it has just joined").draining = true);
+    let is_even = |map: &Map| {
+        let leaders: BTreeSet<NodeId> = map.ledgers.iter().map(|epoch| epoch.members[0].node).collect();
+        leaders.len() >= 10 && (0..12).all(|node| map.holdings(node) == 3)
+    };
+    for second in 0.. {
+        assert!(second < 40, "{:?}", cluster.map().ledgers);
+        if second % 4 == 0 {
+            cluster.start(12)
+        } else {
+            cluster.kill(12)
+        }
+        cluster.world.run_for(seconds(1));
+        if is_even(&cluster.map()) {
+            break;
+        }
+    }
 }

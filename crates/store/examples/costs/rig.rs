@@ -127,7 +127,9 @@ impl Rig {
         (self.closed, self.wire.now) = (after + TICK, self.wire.now + TICK);
         self.unfolded.push((self.closed, records.iter().map(|record| record.weight()).sum()));
         let (stream, through) = (self.wire.stream, self.closed);
-        self.turn(Some(Publish::Records { ledger: 0, stream, after, through, records }.into()));
+        self.turn(Some(
+            Publish::Records { ledger: 0, stream, after, through, records: Vec::into(records) }.into(),
+        ));
 
         // A real store's fold does not lag because time flies, nor does a real ledger run far ahead.
         self.unfolded.retain(|(time, _)| *time > self.wire.durable);

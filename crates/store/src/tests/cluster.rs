@@ -65,7 +65,10 @@ impl Machine for Ledger {
                 let wanted = |_, id: &str| spans.iter().any(|span| span.contains(Place::of(id)));
                 let records = new.filter_map(|record| record.filtered(wanted)).map(Arc::new).collect();
                 let after = std::mem::replace(after, through);
-                io.send(peer, Publish::Records { ledger, stream, after, through, records }.into());
+                io.send(
+                    peer,
+                    Publish::Records { ledger, stream, after, through, records: Vec::into(records) }.into(),
+                );
             }
         }
         let detail =

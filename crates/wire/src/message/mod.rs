@@ -9,6 +9,7 @@ pub mod oversee;
 pub mod publish;
 pub mod read;
 pub mod replicate;
+mod shipment;
 pub mod span;
 pub mod survey;
 pub mod watch;

@@ -1,10 +1,10 @@
 //! A ledger's leader streams its saved records to followers, and closes time behind them.
 
-use std::sync::Arc;
-
 use causal::{LedgerId, Time};
-use lattice::{Record, Span};
+use lattice::Span;
 use serde::{Deserialize, Serialize};
+
+pub use super::shipment::Shipment;
 
 /// A leader stops sending records while this much (by `Record::weight`) is sent and not taken.
 pub const WINDOW_BYTES: usize = 8 << 20;
@@ -16,7 +16,7 @@ pub enum Publish {
     Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span> },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved.
-    Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Vec<Arc<Record>> },
+    Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
     /// The follower has used the records up to `through`. `clock` is the highest time that it has
     /// heard from any ledger: this is how ledgers keep their clocks together.
     Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time },
