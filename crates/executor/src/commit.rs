@@ -43,26 +43,37 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
         }
-        (job.stage, job.since) = (Stage::Committing { attempt, sent_to: None, again: now }, now);
+        (job.stage, job.since) =
+            (Stage::Committing { attempt, leader: None, sent_to: None, again: now }, now);
         self.work.jobs.insert(renamed, job);
         self.submit(renamed, io);
     }
 
-    /// Sends a job's attempt, if it is due or its ledger has a new leader.
+    /// Sends a job's attempt, if it is due or its ledger has a new leader. After no answer it goes by
+    /// way of the next member, in case only the path to the leader is cut.
     pub(crate) fn submit(&mut self, id: JobId, io: &mut dyn Io) {
         let now = io.now();
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         if now.since(job.since) > GIVE_UP {
             return self.refuse(id, Refusal::Unavailable, io);
         }
-        let Stage::Committing { attempt, sent_to, again } = &mut job.stage else { return };
+        let Stage::Committing { attempt, leader, sent_to, again } = &mut job.stage else { return };
         let Some(directory) = self.subscription.directory() else { return };
         let ledger = claim::ledger(attempt, directory.ledgers.len());
-        let Some(&leader) = directory.ledgers[usize::from(ledger)].first() else { return };
-        if now >= *again || *sent_to != Some(leader) {
-            io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.clone() }.into());
-            (*sent_to, *again) = (Some(leader), now + UNANSWERED);
+        let members = &directory.ledgers[usize::from(ledger)];
+        let Some(&first) = members.first() else { return };
+        let same_leader = leader.replace(first) == Some(first);
+        if same_leader && now < *again {
+            return;
         }
+        let mut after_the_silent = members.iter().skip_while(|&&member| Some(member) != *sent_to).skip(1);
+        let attempt = attempt.clone();
+        let (to, message) = match after_the_silent.next().filter(|_| same_leader) {
+            Some(&backup) => (backup, Append::Detour { id, ledger, attempt }),
+            None => (first, Append::Submit { id, ledger, attempt }),
+        };
+        io.send(Peer::At(to), message.into());
+        (*sent_to, *again) = (Some(to), now + UNANSWERED.min(directory.settings.request_limit / 3));
     }
 
     pub(crate) fn lost_leader(&mut self, peer: Peer, now: Moment) {
@@ -77,7 +88,7 @@ impl Executor {
 
     pub(crate) fn judged(&mut self, id: JobId, verdict: Verdict, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing { attempt, again, .. } = &mut job.stage else { return };
+        let Stage::Committing { attempt, sent_to, again, .. } = &mut job.stage else { return };
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }
@@ -93,7 +104,7 @@ impl Executor {
                 (outcome, token, barrier.filter(|_| causal::rules::holds(14)))
             }
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
-            Verdict::NotNow => return *again = io.now() + SOON,
+            Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::KeyExpired => return self.refuse(id, Refusal::KeyExpired, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),

@@ -57,6 +57,9 @@ pub enum Stage {
     Running,
     Committing {
         attempt: Arc<Attempt>,
+        /// Who led when it was last sent.
+        leader: Option<Address>,
+        /// The member that owes an answer.
         sent_to: Option<Address>,
         again: Moment,
     },

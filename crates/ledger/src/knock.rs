@@ -1,7 +1,7 @@
 //! Asking whether the registry is there, before giving up an epoch that could still go on.
 //!
-//! A seal cannot be taken back, as a proposal that got no answer may yet take effect. So with the
-//! registry down, a false suspicion would stop a sound ledger until it returned.
+//! With the registry down a seal can gain nothing. Taking it back needs a `reprieve`, after which the
+//! ledger depends on every newcomer that it has proposed.
 
 use std::time::Duration;
 

@@ -16,6 +16,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 use crate::audit::Digest;
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::detours::Detours;
 use crate::knock::Knock;
 use crate::leader::Asker;
 use crate::patience::Patience;
@@ -34,6 +35,7 @@ pub struct LedgerNode {
     clock: Clock,
     patience: Patience,
     knock: Knock,
+    detours: Detours,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
     patrol: Patrol,
     state: State,
@@ -58,6 +60,7 @@ impl LedgerNode {
             clock: Clock::default(),
             patience: Patience::default(),
             knock: Knock::default(),
+            detours: Detours::default(),
             digests: VecDeque::new(),
             patrol: Patrol::first_due(Moment::NEVER),
             state: State::AwaitingMap(Box::new(disk)),
@@ -146,12 +149,21 @@ impl LedgerNode {
                     asker.tell(Verdict::NotNow, io);
                 }
             }
+            Append::Detour { id, ledger, attempt } => {
+                match self.with_seat(ledger, io, |seat, cx| Ok(seat.backs(cx))).flatten() {
+                    Some(leader) => {
+                        self.detours.pass_on(Asker { peer: from, id }, ledger, attempt, leader, io)
+                    }
+                    None => self.append(from, Append::Submit { id, ledger, attempt }, io),
+                }
+            }
+            Append::Verdict { id, verdict } => self.detours.pass_back(id, verdict, io),
             Append::Fetch(stamp) => {
                 let record =
                     self.with_seat(stamp.ledger(), io, |seat, cx| seat.replica.fetch(stamp, cx.files));
                 io.send(from, Append::Fetched(stamp, record.flatten()).into());
             }
-            Append::Verdict { .. } | Append::Fetched(..) => {}
+            Append::Fetched(..) => {}
         }
     }
 
@@ -256,6 +268,7 @@ impl Machine for LedgerNode {
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.digests.retain(|(asker, ..)| *asker != peer);
+        self.detours.lost(peer, io);
         self.each_seat(io, |seat, cx| {
             seat.lost(peer, cx);
             Ok(())

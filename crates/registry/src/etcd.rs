@@ -7,6 +7,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use base64::Engine;
@@ -22,6 +23,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// Short, because a ledger's failover may be waiting while a dead member is tried.
 const MAP_PATIENCE: Duration = Duration::from_millis(700);
 const CODE_PATIENCE: Duration = Duration::from_secs(4);
+const LEADER_CHANGED: &str = "etcdserver: leader changed";
 
 #[derive(Clone, Debug)]
 pub struct EtcdConfig {
@@ -81,30 +83,38 @@ impl Etcd {
         })
     }
 
-    /// Tries each member once. Every call here is safe to repeat.
+    /// Asks the members in turn, and takes the first answer. The next is asked when one fails or has
+    /// had its share of `patience`, so a frozen member costs only that. Every call is safe to repeat.
     fn call(&self, method: &str, body: &Value, patience: Duration) -> io::Result<Value> {
-        let (body, first) = (body.to_string(), self.preferred.load(Relaxed));
-        let mut problem = "it has no endpoints".to_owned();
-        for member in (first..first + self.urls.len()).map(|turn| turn % self.urls.len()) {
-            match self.post(&format!("{}/{method}", self.urls[member]), &body, patience) {
-                Ok(answer) => {
+        let (body, first) = (Arc::<str>::from(body.to_string()), self.preferred.load(Relaxed));
+        let (sender, answers) = mpsc::channel();
+        let (mut awaited, mut problem) = (0, "it has no endpoints".to_owned());
+        let mut members = (first..first + self.urls.len()).map(|turn| turn % self.urls.len()).peekable();
+        while members.peek().is_some() || awaited > 0 {
+            if let Some(member) = members.next() {
+                let (http, url) = (self.http.clone(), format!("{}/{method}", self.urls[member]));
+                let (body, sender) = (body.clone(), sender.clone());
+                let ask = move || drop(sender.send((member, post(&http, &url, &body, patience))));
+                std::thread::Builder::new().name("etcd".into()).spawn(ask)?;
+                awaited += 1;
+            }
+            let share = if members.peek().is_some() { patience / self.urls.len() as u32 } else { patience };
+            match answers.recv_timeout(share) {
+                Ok((member, Ok(answer))) => {
                     self.preferred.store(member, Relaxed);
                     return Ok(answer);
                 }
-                Err(error) => problem = format!("{}: {error}", self.urls[member]),
+                Ok((member, Err(error))) => {
+                    (awaited, problem) = (awaited - 1, format!("{}: {error}", self.urls[member]));
+                    // During an election all of them wait, and then fail. Asking afresh beats waiting for the rest.
+                    if members.peek().is_none() && error.to_string().contains(LEADER_CHANGED) {
+                        break;
+                    }
+                }
+                Err(_) => {}
             }
         }
         Err(io::Error::other(format!("etcd does not answer ({problem})")))
-    }
-
-    fn post(&self, url: &str, body: &str, patience: Duration) -> io::Result<Value> {
-        let request = self.http.post(url).config().timeout_global(Some(patience)).build();
-        let mut response = request.send(body).map_err(io::Error::other)?;
-        let text = response.body_mut().read_to_string().map_err(io::Error::other)?;
-        if !response.status().is_success() {
-            return Err(io::Error::other(text.trim().to_owned()));
-        }
-        Ok(serde_json::from_str(&text)?)
     }
 
     fn key(&self, name: &str) -> String {
@@ -126,6 +136,16 @@ impl Etcd {
     fn get_number(&self, name: &str, patience: Duration) -> io::Result<Option<u64>> {
         Ok(self.get(name, patience)?.map(|digits| serde_json::from_slice(&digits)).transpose()?)
     }
+}
+
+fn post(http: &ureq::Agent, url: &str, body: &str, patience: Duration) -> io::Result<Value> {
+    let request = http.post(url).config().timeout_global(Some(patience)).build();
+    let mut response = request.send(body).map_err(io::Error::other)?;
+    let text = response.body_mut().read_to_string().map_err(io::Error::other)?;
+    if !response.status().is_success() {
+        return Err(io::Error::other(text.trim().to_owned()));
+    }
+    Ok(serde_json::from_str(&text)?)
 }
 
 impl Backend for Etcd {

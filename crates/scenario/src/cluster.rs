@@ -35,7 +35,7 @@ impl Cluster {
     pub async fn start_with(options: &Options, up: &str, app: &Path) -> Result<Cluster> {
         let name = app.file_name().context("an app is a folder")?.to_string_lossy().into_owned();
         let mut cluster = Cluster {
-            program: options.hence.clone().unwrap_or(std::env::current_exe()?.with_file_name("hence")),
+            program: options.program()?,
             folder: tempfile::Builder::new()
                 .prefix("hence-scenario-")
                 .disable_cleanup(options.keep)

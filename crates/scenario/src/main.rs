@@ -10,6 +10,7 @@ mod chains;
 mod client;
 mod cluster;
 mod evening;
+mod failover;
 mod gaps;
 mod plot;
 mod rollout;
@@ -47,6 +48,12 @@ struct Options {
     keep: bool,
 }
 
+impl Options {
+    fn program(&self) -> Result<PathBuf> {
+        Ok(self.hence.clone().unwrap_or(std::env::current_exe()?.with_file_name("hence")))
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Scenario {
     /// 10,000 executors come and go, all writing the same register, counter and set
@@ -57,6 +64,8 @@ enum Scenario {
     Shrink,
     /// Storage grows from 6 nodes to 24 and back, under load
     Storage,
+    /// A ledger's leader or backup is killed, frozen or given a slow disk, 128 times
+    Failover,
     /// New code is deployed again and again, under load
     Rollout,
     /// The first call to an app that has no executor
@@ -75,6 +84,7 @@ fn main() -> Result<()> {
             Scenario::Gaps => gaps::run(&options).await,
             Scenario::Shrink => shrink::run(&options).await,
             Scenario::Storage => storage::run(&options).await,
+            Scenario::Failover => failover::run(&options).await,
             Scenario::Rollout => rollout::run(&options).await,
             Scenario::Wake => wake::run(&options).await,
             Scenario::Evening(evening) => evening.run(&options).await,

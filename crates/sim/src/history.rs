@@ -134,7 +134,7 @@ impl History {
 
     pub fn overhear(&mut self, message: &Message) {
         match message {
-            Message::Append(Append::Submit { attempt, .. }) => {
+            Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
                     self.runs
                         .insert(id, Run { view: attempt.view.clone(), outcome: attempt.outcome.clone() });

@@ -87,6 +87,9 @@ impl Etcd {
         ]);
         // A member that returns from a partition must not unseat the leader, and old maps are of no use.
         command.args(["--pre-vote", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]);
+        // A zone may take etcd's leader and a ledger's together. The election should be over by the time
+        // that the ledger needs it, and one too many costs little, as no request waits for etcd.
+        command.args(["--heartbeat-interval=50", "--election-timeout=300"]);
         // Otherwise it warns, at every request, that it ignores the name in our certificate.
         command.args(["--logger=zap", "--log-level=error"]);
         if etcd.tls {

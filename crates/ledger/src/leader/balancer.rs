@@ -13,6 +13,7 @@ use wire::map::{Epoch, Member, NodeId};
 use wire::message::replicate::{Batch, Health, Marks, Standing, Step};
 
 use crate::context::Context;
+use crate::laggards::laggards;
 use crate::placement::{self, Trio};
 
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
@@ -81,12 +82,12 @@ impl Balancer {
         cx: &mut Context,
     ) -> Option<Trio> {
         let now = cx.now();
-        let syncs = health.iter().map(|(&node, health)| (node, health.sync));
-        let slow = placement::slow(syncs.clone());
+        let disks = health.iter().map(|(&node, &health)| (node, health));
+        let slow = slow_or_lagging(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole) && !cx.patience.is_troubled(now);
-        // A slow member holds up every write, so it waits neither for a turn nor for the copying.
-        let urgent = !slow.is_empty();
+        // A slow member holds up every write, so unlike a laggard it waits neither for a turn nor for the copying.
+        let urgent = !placement::slow(disks.clone().map(|(node, health)| (node, health.sync))).is_empty();
         let may_act = urgent || (calm && has_the_turn(cx));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let for_balance = idle || cx.patience.is_settled(SETTLING * cx.tuning.calm, now);
@@ -103,7 +104,7 @@ impl Balancer {
 
         let apprentice = self.apprentice.as_mut()?;
         let Apprentice { node, goal, told, heard, standing } = *apprentice;
-        let is_slow = |it: Standing| placement::slow(syncs.chain([(node, it.health.sync)])).contains(&node);
+        let is_slow = |it: Standing| slow_or_lagging(disks.chain([(node, it.health)])).contains(&node);
         if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
             self.shunned.insert(node, now + SHUN);
             self.apprentice = None;
@@ -120,6 +121,11 @@ impl Balancer {
         cx.send(node, Step::CatchUp(saved));
         None
     }
+}
+
+fn slow_or_lagging(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
+    let slow = placement::slow(disks.clone().map(|(node, health)| (node, health.sync)));
+    [slow, laggards(disks.map(|(node, health)| (node, health.stalls)))].concat()
 }
 
 /// The end of each turn is left free, for a move to reach the map before the next ledger looks.

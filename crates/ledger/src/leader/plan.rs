@@ -6,10 +6,10 @@
 //!
 //! It is safe whenever it lands, because the leader proposes only once every member of the next
 //! epoch has synced a batch, and from then on saves nothing without them all: a newcomer is a
-//! **guest** until then. So each of them holds
-//! all that was saved, and stops the old epoch by entering the new. The new leader begins only with
-//! the old one's last entry, so every log is still a prefix of the leader's, and nothing is cut. If
-//! it never gets that, the new epoch is recovered like any other.
+//! **guest** for the rest of the epoch. So each of them holds all that was saved, and stops the old
+//! epoch by entering the new. The new leader begins only with the old one's last entry, so every log
+//! is still a prefix of the leader's, and nothing is cut. If it never gets that, the new epoch is
+//! recovered like any other.
 
 use std::time::Duration;
 

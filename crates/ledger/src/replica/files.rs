@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::clock::Timings;
 use crate::disk::{Chore, Disk, Inspection};
+use crate::laggards::Slowest;
 
 /// The version of everything in the folder. It is the first byte of the label.
 const FORMAT: u8 = 1;
@@ -137,6 +138,7 @@ pub struct Files {
     /// Files that are still waiting their turn are read from here.
     unwritten: VecDeque<(Ticket, Name, Arc<Vec<u8>>)>,
     pub syncs: Timings,
+    pub slowest: Slowest,
     /// How many files scrubs have found damaged.
     pub damaged: u64,
 }
@@ -172,6 +174,7 @@ impl Files {
             done: Ticket(0),
             unwritten: VecDeque::new(),
             syncs: Timings::default(),
+            slowest: Slowest::default(),
             damaged: 0,
         };
         files.write_label()?;
@@ -204,7 +207,9 @@ impl Files {
 
         let began = io.now();
         self.disk.commit(&name.to_string(), offset, bytes)?;
-        self.syncs.add(io.now().since(began));
+        let now = io.now();
+        self.syncs.add(now.since(began));
+        self.slowest.add(now.since(began), now);
         Ok(())
     }
 

@@ -153,7 +153,11 @@ impl Replica {
     }
 
     pub fn health(&mut self, files: &Files) -> Health {
-        Health { whole: self.gap().is_none() && !self.is_writing_a_copy(files), sync: files.syncs.quickest() }
+        Health {
+            whole: self.gap().is_none() && !self.is_writing_a_copy(files),
+            sync: files.syncs.quickest(),
+            stalls: files.slowest.best(),
+        }
     }
 
     /// The newest piece of a stretch, if this replica holds it and knows that it was saved.

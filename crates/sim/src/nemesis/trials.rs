@@ -16,7 +16,16 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
         computers.truncate(1);
     }
     let (nodes, hosts) = (cluster.nodes_on(&computers), cluster.hosts_on(&computers));
-    let trial = random.pick(&["dead", "frozen", "off", "cut off", "slow", "frozen executor", "no registry"]);
+    let trial = random.pick(&[
+        "dead",
+        "frozen",
+        "off",
+        "cut off",
+        "slow",
+        "frozen executor",
+        "no way to a leader",
+        "no registry",
+    ]);
     cluster.world.note(format_args!("a trial: {trial}; computers {computers:?}"));
     match trial {
         "dead" => nodes.into_iter().for_each(|node| cluster.kill(node)),
@@ -30,6 +39,11 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
         }),
         "frozen executor" => {
             cluster.executors().into_iter().take(1).for_each(|host| cluster.world.pause(host))
+        }
+        "no way to a leader" => {
+            let leader = cluster.node_with_id(random.pick(&cluster.map().ledgers).members[0].node);
+            let leader = Vec::from_iter(leader.map(|node| cluster.nodes[node].host));
+            cluster.world.partition(&cluster.executors(), &leader);
         }
         _ => cluster.stop_registry(),
     }

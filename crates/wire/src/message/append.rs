@@ -16,6 +16,12 @@ pub enum Append {
         ledger: LedgerId,
         attempt: Arc<Attempt>,
     },
+    /// The same, to a backup, for when the leader does not answer. It is passed on once.
+    Detour {
+        id: u64,
+        ledger: LedgerId,
+        attempt: Arc<Attempt>,
+    },
     Verdict {
         id: u64,
         verdict: Verdict,

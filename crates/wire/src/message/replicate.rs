@@ -201,6 +201,14 @@ pub struct Health {
     pub whole: bool,
     /// The quickest of its last few syncs.
     pub sync: Duration,
+    pub stalls: Stalls,
+}
+
+/// How long a disk's slower syncs have lately taken. Zero if that is not known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stalls {
+    pub often: Duration,
+    pub seldom: Duration,
 }
 
 /// What a node holds of a ledger. All of it is synced.

@@ -3,17 +3,18 @@
 //! A seat is only ever put to work by an epoch that names this very process. So nothing about
 //! sealing is written down: a restart seals every epoch that the node was in (rule 5).
 
+mod oversight;
+mod steps;
+
 use std::io;
 use std::time::Duration;
 
-use causal::{Time, rules};
+use causal::Time;
 use wire::map::{Epoch, NodeId};
-use wire::message::control::{LedgerReport, Report};
-use wire::message::oversee::Description;
-use wire::message::replicate::{Batch, Health, Standing, Step, Terms};
+use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
 
-use crate::backup::{self, Backup};
+use crate::backup::Backup;
 use crate::context::Context;
 use crate::knock;
 use crate::leader::{Leader, Turn};
@@ -22,10 +23,6 @@ use crate::refill::Refill;
 use crate::replica::Replica;
 use crate::reprieve::{Plea, Pledges};
 
-/// How long a member that was sealed by another leaves the recovery to it.
-const DEFERENCE: Duration = Duration::from_millis(200);
-/// How long an apprentice goes on copying without word from the leader.
-const APPRENTICESHIP: Duration = Duration::from_secs(2);
 const CLAIM_AGAIN: Duration = Duration::from_millis(50);
 const ASK_TO_LEAVE: Duration = Duration::from_secs(1);
 
@@ -98,6 +95,11 @@ impl Seat {
         if let Duty::Leading(leader) = &mut self.duty { Some(leader) } else { None }
     }
 
+    /// The leader, if this node is its backup.
+    pub fn backs(&self, cx: &Context) -> Option<Peer> {
+        cx.peer(self.leading_node().filter(|_| matches!(self.duty, Duty::Backing(_)))?)
+    }
+
     /// The cluster time until which it needs no messages. `None` if it has no part to play.
     pub fn can_sleep_until(&self) -> Option<Time> {
         match &self.duty {
@@ -161,14 +163,6 @@ impl Seat {
         Duty::Leading(Box::new(Leader::new(epoch, &self.pledges, &self.replica, cx)))
     }
 
-    fn inherit(&mut self, tail: Batch, cx: &mut Context) -> io::Result<()> {
-        if let (Duty::Heir { .. }, Some(epoch)) = (&self.duty, self.epoch.clone()) {
-            self.replica.extend(tail, cx)?;
-            self.duty = self.lead(&epoch, cx);
-        }
-        Ok(())
-    }
-
     /// Stops acknowledging. After `delay`, if there is no next epoch, it will make one.
     fn seal(&mut self, why: &str, delay: Duration, suspects: Vec<NodeId>, cx: &mut Context) {
         let Some(epoch) = &self.epoch else { return };
@@ -202,101 +196,6 @@ impl Seat {
         }
     }
 
-    pub fn receive(&mut self, peer: Peer, node: NodeId, step: Step, cx: &mut Context) -> io::Result<()> {
-        if let Step::Epoch(epoch) | Step::Claim(epoch) | Step::Seal { epoch, .. } = &step {
-            self.learn(epoch, cx)?;
-        }
-        match step {
-            Step::Epoch(_) => {}
-            Step::Clock(time) => cx.hear(time),
-            Step::Batch(Batch { epoch, .. })
-            | Step::CatchUp(Batch { epoch, .. })
-            | Step::Tail(Batch { epoch, .. })
-            | Step::Handover(Batch { epoch, .. })
-            | Step::Enlist { epoch, .. }
-            | Step::Resume { epoch, .. }
-            | Step::Terms { epoch, .. }
-            | Step::Claim(Epoch { number: epoch, .. })
-            | Step::Seal { epoch: Epoch { number: epoch, .. }, .. }
-                if !self.is_in(epoch) =>
-            {
-                self.epoch.iter().for_each(|epoch| cx.reply(peer, Step::Epoch(epoch.clone())));
-            }
-            Step::Batch(batch) => self.back(peer, batch, cx)?,
-            Step::Synced { epoch, last, reserved, health } => {
-                if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
-                    leader.synced(node, (last, reserved), health, &mut self.replica, cx)?;
-                }
-            }
-            Step::Probe => cx.reply(peer, Step::Standing(self.standing(cx))),
-            Step::CatchUp(saved) => self.catch_up(peer, saved, cx)?,
-            Step::Enlist { member, .. } => {
-                if member == cx.me
-                    && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. } | Duty::Courted)
-                {
-                    self.duty = Duty::Guest;
-                }
-            }
-            Step::Claim(epoch) if self.led == Some(epoch.number - 1) => {
-                cx.reply(peer, Step::Handover(self.replica.tail(Time::ZERO)));
-            }
-            Step::Claim(_) => {}
-            Step::Handover(tail) => self.inherit(tail, cx)?,
-            Step::Resume { epoch, terms } => self.resume(peer, epoch, terms, cx),
-            Step::Terms { terms, .. } => {
-                if let Duty::Pleading(plea) = &mut self.duty {
-                    plea.answered(node, &terms, &mut self.pledges.terms, cx.now());
-                }
-            }
-            // These were sent before a reprieve.
-            Step::Seal { above: Some(above), .. }
-                if self.is_at_work() && above < self.pledges.terms.above => {}
-            Step::Tail(_) if self.is_at_work() => {}
-            Step::Seal { sure, above, .. } => {
-                self.pledges.sealed_for_good |= above.is_none();
-                let delay = if sure { DEFERENCE } else { Duration::ZERO };
-                self.seal("another member asked", delay, Vec::new(), cx);
-                cx.reply(peer, Step::Standing(self.standing(cx)));
-            }
-            Step::Tail(tail) => {
-                self.seal("another member is recovering", DEFERENCE, Vec::new(), cx);
-                self.replica.extend(tail, cx)?;
-                cx.reply(peer, Step::Standing(self.standing(cx)));
-            }
-            Step::Standing(standing) => self.hear_standing(node, standing, cx),
-            Step::Ask(part, gap) => {
-                let piece = self.replica.piece(part, gap, cx)?;
-                cx.reply(peer, Step::Copy(piece, self.replica.marks().horizon));
-            }
-            Step::Copy(piece, horizon) if self.is_refilling() => {
-                self.refill.copied(node, piece, horizon, &mut self.replica, cx);
-            }
-            Step::Copy(..) => {}
-        }
-        Ok(())
-    }
-
-    fn back(&mut self, leader: Peer, batch: Batch, cx: &mut Context) -> io::Result<()> {
-        match &mut self.duty {
-            Duty::Backing(backup) => backup.sync(leader, batch, &mut self.replica, cx),
-            Duty::Guest => backup::acknowledge(leader, batch, &mut self.replica, cx),
-            Duty::Sealed(_) if !rules::holds(5) => backup::acknowledge(leader, batch, &mut self.replica, cx),
-            _ => Ok(()),
-        }
-    }
-
-    fn resume(&mut self, leader: Peer, epoch: u64, terms: Terms, cx: &mut Context) {
-        let is_backup =
-            self.epoch.as_ref().is_some_and(|epoch| epoch.members.iter().skip(1).any(|it| *it == cx.me));
-        if !is_backup || self.pledges.sealed_for_good {
-            return;
-        }
-        if terms.cover(&self.pledges.terms) {
-            (self.duty, self.pledges.terms) = (Duty::Backing(Backup::new(cx.now())), terms);
-        }
-        cx.reply(leader, Step::Terms { epoch, terms: self.pledges.terms.clone() });
-    }
-
     fn recover(&mut self, cx: &mut Context) -> Moment {
         let mine = self.standing(cx);
         let (Duty::Sealed(recovery), Some(epoch)) = (&mut self.duty, &self.epoch) else {
@@ -323,31 +222,6 @@ impl Seat {
             Some(_) => self.duty = self.lead(&epoch, cx),
         }
         cx.now()
-    }
-
-    fn catch_up(&mut self, leader: Peer, saved: Batch, cx: &mut Context) -> io::Result<()> {
-        if let Duty::Aside { .. } | Duty::Apprentice { .. } = self.duty {
-            self.duty = Duty::Apprentice { until: cx.now() + APPRENTICESHIP };
-            let before = self.standing(cx);
-            // While it is still copying, a sync in the same place is enough to time the disk.
-            self.replica
-                .extend(if before.health.whole { saved } else { self.replica.tail(before.last) }, cx)?;
-            let health = Health { sync: cx.files.syncs.quickest(), ..before.health };
-            cx.reply(leader, Step::Standing(Standing { health, ..before }));
-        }
-        Ok(())
-    }
-
-    fn hear_standing(&mut self, node: NodeId, standing: Standing, cx: &mut Context) {
-        let released = standing.all_whole && self.is_in(standing.epoch);
-        match &mut self.duty {
-            Duty::Sealed(recovery) => recovery.answered(node, standing, cx.now()),
-            Duty::Leading(leader) => leader.balancer.answered(node, standing, cx.now()),
-            Duty::Aside { keep_until, .. } if released && cx.now() >= *keep_until => {
-                self.replica.discard(cx.files)
-            }
-            _ => {}
-        }
     }
 
     pub fn lost(&mut self, peer: Peer, cx: &mut Context) {
@@ -416,75 +290,5 @@ impl Seat {
             _ => {}
         }
         Ok(Moment::NEVER)
-    }
-
-    /// An operator says that what this epoch is waiting for will never come.
-    pub fn force(&mut self, number: u64, cx: &mut Context) {
-        // A registry that was restored from an old copy has forgotten who was in this disk's epoch.
-        let unrecorded = Epoch { number: self.replica.log.epoch, ..Epoch::default() };
-        let epoch = self.epoch.get_or_insert(unrecorded).clone();
-        if epoch.number != number && !epoch.members.is_empty() {
-            return;
-        }
-        let all_gone = epoch
-            .members
-            .iter()
-            .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
-        if all_gone && !matches!(self.duty, Duty::Sealed(_)) && !self.is_at_work() {
-            self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new())));
-        }
-        match &mut self.duty {
-            Duty::Sealed(recovery) => {
-                self.pledges.sealed_for_good = true;
-                recovery.force(cx.now());
-            }
-            Duty::Leading(_) if self.refill.is_stuck(cx) => {
-                Refill::give_up(&mut self.replica, cx);
-                self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
-            }
-            _ => {}
-        }
-    }
-
-    pub fn describe(&mut self, cx: &Context) -> Description {
-        let marks = self.replica.marks();
-        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
-        Description {
-            epoch: self.epoch.clone().unwrap_or_default(),
-            whole,
-            saved: marks.saved,
-            horizon: marks.horizon,
-        }
-    }
-
-    /// Adds to what the node tells the controllers, and returns its line for this ledger if any.
-    pub fn report(&mut self, report: &mut Report, cx: &Context) -> Option<LedgerReport> {
-        let ledger = cx.ledger;
-        let mut closed = Time::ZERO;
-        match &self.duty {
-            Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
-                "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; if \
-                 that was restored from an old copy, start every ledger node and run `hence ledger recover {ledger}`",
-                self.replica.log.epoch
-            )),
-            Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted | Duty::Guest => return None,
-            Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
-            Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_) => {}
-            Duty::Leading(leader) => {
-                closed = leader.closed;
-                let mut gauge =
-                    |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
-                gauge("commit_seconds", leader.typical_round().as_secs_f64());
-                gauge("followers", leader.publisher.followers() as f64);
-                report.waiting_for.extend(self.refill.is_stuck(cx).then(|| {
-                    format!(
-                        "ledger {ledger} needs records or receipts that no running node has; start its \
-                         former members, or give those up with `hence ledger recover {ledger}`"
-                    )
-                }));
-            }
-        }
-        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
-        Some(LedgerReport { ledger, epoch: self.replica.log.epoch, closed, whole })
     }
 }

@@ -1,0 +1,60 @@
+//! A way to the leader for executors that cannot reach it: a backup passes their attempts on.
+//!
+//! The backups hear the leader, so to them nothing is wrong, and one executor's word is too little to
+//! end an epoch on. A detour needs no suspicion, and so cannot be a false one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use causal::LedgerId;
+use wire::message::append::{Append, Attempt, Verdict};
+use wire::{Io, Peer};
+
+use crate::leader::Asker;
+
+/// Beyond this many, the oldest is forgotten. Its executor will try again.
+const MOST: usize = 4096;
+/// A leader that is this far behind is overloaded or frozen, and gains nothing by more.
+const MOST_BACKLOG: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Detours {
+    /// In order of their ids.
+    pending: VecDeque<(u64, Peer, Asker)>,
+    last_id: u64,
+}
+
+impl Detours {
+    pub fn pass_on(
+        &mut self,
+        asker: Asker,
+        ledger: LedgerId,
+        attempt: Arc<Attempt>,
+        leader: Peer,
+        io: &mut dyn Io,
+    ) {
+        if io.backlog(leader) > MOST_BACKLOG {
+            return asker.tell(Verdict::NotNow, io);
+        }
+        if self.pending.len() == MOST {
+            self.pending.pop_front();
+        }
+        self.last_id += 1;
+        self.pending.push_back((self.last_id, leader, asker));
+        io.send(leader, Append::Submit { id: self.last_id, ledger, attempt }.into());
+    }
+
+    pub fn pass_back(&mut self, id: u64, verdict: Verdict, io: &mut dyn Io) {
+        let place = self.pending.binary_search_by_key(&id, |(id, ..)| *id);
+        if let Some((.., asker)) = place.ok().and_then(|place| self.pending.remove(place)) {
+            asker.tell(verdict, io);
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        for (.., asker) in self.pending.iter().filter(|(_, leader, _)| *leader == peer) {
+            asker.tell(Verdict::NotNow, io);
+        }
+        self.pending.retain(|(_, leader, _)| *leader != peer);
+    }
+}

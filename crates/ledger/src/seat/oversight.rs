@@ -1,0 +1,85 @@
+//! What a seat tells operators and controllers, and the one command that it takes from them.
+
+use std::time::Duration;
+
+use causal::Time;
+use wire::map::Epoch;
+use wire::message::control::{LedgerReport, Report};
+use wire::message::oversee::Description;
+
+use super::{Duty, Seat};
+use crate::context::Context;
+use crate::recovery::Recovery;
+use crate::refill::Refill;
+
+impl Seat {
+    /// An operator says that what this epoch is waiting for will never come.
+    pub fn force(&mut self, number: u64, cx: &mut Context) {
+        // A registry that was restored from an old copy has forgotten who was in this disk's epoch.
+        let unrecorded = Epoch { number: self.replica.log.epoch, ..Epoch::default() };
+        let epoch = self.epoch.get_or_insert(unrecorded).clone();
+        if epoch.number != number && !epoch.members.is_empty() {
+            return;
+        }
+        let all_gone = epoch
+            .members
+            .iter()
+            .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
+        if all_gone && !matches!(self.duty, Duty::Sealed(_)) && !self.is_at_work() {
+            self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new())));
+        }
+        match &mut self.duty {
+            Duty::Sealed(recovery) => {
+                self.pledges.sealed_for_good = true;
+                recovery.force(cx.now());
+            }
+            Duty::Leading(_) if self.refill.is_stuck(cx) => {
+                Refill::give_up(&mut self.replica, cx);
+                self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn describe(&mut self, cx: &Context) -> Description {
+        let marks = self.replica.marks();
+        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
+        Description {
+            epoch: self.epoch.clone().unwrap_or_default(),
+            whole,
+            saved: marks.saved,
+            horizon: marks.horizon,
+        }
+    }
+
+    /// Adds to what the node tells the controllers, and returns its line for this ledger if any.
+    pub fn report(&mut self, report: &mut Report, cx: &Context) -> Option<LedgerReport> {
+        let ledger = cx.ledger;
+        let mut closed = Time::ZERO;
+        match &self.duty {
+            Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
+                "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; if \
+                 that was restored from an old copy, start every ledger node and run `hence ledger recover {ledger}`",
+                self.replica.log.epoch
+            )),
+            Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted | Duty::Guest => return None,
+            Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
+            Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_) => {}
+            Duty::Leading(leader) => {
+                closed = leader.closed;
+                let mut gauge =
+                    |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
+                gauge("commit_seconds", leader.typical_round().as_secs_f64());
+                gauge("followers", leader.publisher.followers() as f64);
+                report.waiting_for.extend(self.refill.is_stuck(cx).then(|| {
+                    format!(
+                        "ledger {ledger} needs records or receipts that no running node has; start its \
+                         former members, or give those up with `hence ledger recover {ledger}`"
+                    )
+                }));
+            }
+        }
+        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
+        Some(LedgerReport { ledger, epoch: self.replica.log.epoch, closed, whole })
+    }
+}

@@ -1,0 +1,148 @@
+//! What a seat does with each message from another node.
+
+use std::io;
+use std::time::Duration;
+
+use causal::{Time, rules};
+use wire::Peer;
+use wire::map::{Epoch, NodeId};
+use wire::message::replicate::{Batch, Health, Standing, Step, Terms};
+
+use super::{Duty, Seat};
+use crate::backup::{self, Backup};
+use crate::context::Context;
+
+/// How long a member that was sealed by another leaves the recovery to it.
+const DEFERENCE: Duration = Duration::from_millis(200);
+/// How long an apprentice goes on copying without word from the leader.
+const APPRENTICESHIP: Duration = Duration::from_secs(2);
+
+impl Seat {
+    pub fn receive(&mut self, peer: Peer, node: NodeId, step: Step, cx: &mut Context) -> io::Result<()> {
+        if let Step::Epoch(epoch) | Step::Claim(epoch) | Step::Seal { epoch, .. } = &step {
+            self.learn(epoch, cx)?;
+        }
+        match step {
+            Step::Epoch(_) => {}
+            Step::Clock(time) => cx.hear(time),
+            Step::Batch(Batch { epoch, .. })
+            | Step::CatchUp(Batch { epoch, .. })
+            | Step::Tail(Batch { epoch, .. })
+            | Step::Handover(Batch { epoch, .. })
+            | Step::Enlist { epoch, .. }
+            | Step::Resume { epoch, .. }
+            | Step::Terms { epoch, .. }
+            | Step::Claim(Epoch { number: epoch, .. })
+            | Step::Seal { epoch: Epoch { number: epoch, .. }, .. }
+                if !self.is_in(epoch) =>
+            {
+                self.epoch.iter().for_each(|epoch| cx.reply(peer, Step::Epoch(epoch.clone())));
+            }
+            Step::Batch(batch) => self.back(peer, batch, cx)?,
+            Step::Synced { epoch, last, reserved, health } => {
+                if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
+                    leader.synced(node, (last, reserved), health, &mut self.replica, cx)?;
+                }
+            }
+            Step::Probe => cx.reply(peer, Step::Standing(self.standing(cx))),
+            Step::CatchUp(saved) => self.catch_up(peer, saved, cx)?,
+            Step::Enlist { member, .. } => {
+                if member == cx.me
+                    && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. } | Duty::Courted)
+                {
+                    self.duty = Duty::Guest;
+                }
+            }
+            Step::Claim(epoch) if self.led == Some(epoch.number - 1) => {
+                cx.reply(peer, Step::Handover(self.replica.tail(Time::ZERO)));
+            }
+            Step::Claim(_) => {}
+            Step::Handover(tail) => self.inherit(tail, cx)?,
+            Step::Resume { epoch, terms } => self.resume(peer, epoch, terms, cx),
+            Step::Terms { terms, .. } => {
+                if let Duty::Pleading(plea) = &mut self.duty {
+                    plea.answered(node, &terms, &mut self.pledges.terms, cx.now());
+                }
+            }
+            // These were sent before a reprieve.
+            Step::Seal { above: Some(above), .. }
+                if self.is_at_work() && above < self.pledges.terms.above => {}
+            Step::Tail(_) if self.is_at_work() => {}
+            Step::Seal { sure, above, .. } => {
+                self.pledges.sealed_for_good |= above.is_none();
+                let delay = if sure { DEFERENCE } else { Duration::ZERO };
+                self.seal("another member asked", delay, Vec::new(), cx);
+                cx.reply(peer, Step::Standing(self.standing(cx)));
+            }
+            Step::Tail(tail) => {
+                self.seal("another member is recovering", DEFERENCE, Vec::new(), cx);
+                self.replica.extend(tail, cx)?;
+                cx.reply(peer, Step::Standing(self.standing(cx)));
+            }
+            Step::Standing(standing) => self.hear_standing(node, standing, cx),
+            Step::Ask(part, gap) => {
+                let piece = self.replica.piece(part, gap, cx)?;
+                cx.reply(peer, Step::Copy(piece, self.replica.marks().horizon));
+            }
+            Step::Copy(piece, horizon) if self.is_refilling() => {
+                self.refill.copied(node, piece, horizon, &mut self.replica, cx);
+            }
+            Step::Copy(..) => {}
+        }
+        Ok(())
+    }
+
+    fn back(&mut self, leader: Peer, batch: Batch, cx: &mut Context) -> io::Result<()> {
+        match &mut self.duty {
+            Duty::Backing(backup) => backup.sync(leader, batch, &mut self.replica, cx),
+            Duty::Guest => backup::acknowledge(leader, batch, &mut self.replica, cx),
+            Duty::Sealed(_) if !rules::holds(5) => backup::acknowledge(leader, batch, &mut self.replica, cx),
+            _ => Ok(()),
+        }
+    }
+
+    fn resume(&mut self, leader: Peer, epoch: u64, terms: Terms, cx: &mut Context) {
+        let is_backup =
+            self.epoch.as_ref().is_some_and(|epoch| epoch.members.iter().skip(1).any(|it| *it == cx.me));
+        if !is_backup || self.pledges.sealed_for_good {
+            return;
+        }
+        if terms.cover(&self.pledges.terms) {
+            (self.duty, self.pledges.terms) = (Duty::Backing(Backup::new(cx.now())), terms);
+        }
+        cx.reply(leader, Step::Terms { epoch, terms: self.pledges.terms.clone() });
+    }
+
+    fn catch_up(&mut self, leader: Peer, saved: Batch, cx: &mut Context) -> io::Result<()> {
+        if let Duty::Aside { .. } | Duty::Apprentice { .. } = self.duty {
+            self.duty = Duty::Apprentice { until: cx.now() + APPRENTICESHIP };
+            let before = self.standing(cx);
+            // While it is still copying, a sync in the same place is enough to time the disk.
+            self.replica
+                .extend(if before.health.whole { saved } else { self.replica.tail(before.last) }, cx)?;
+            let health = Health { sync: cx.files.syncs.quickest(), ..before.health };
+            cx.reply(leader, Step::Standing(Standing { health, ..before }));
+        }
+        Ok(())
+    }
+
+    fn hear_standing(&mut self, node: NodeId, standing: Standing, cx: &mut Context) {
+        let released = standing.all_whole && self.is_in(standing.epoch);
+        match &mut self.duty {
+            Duty::Sealed(recovery) => recovery.answered(node, standing, cx.now()),
+            Duty::Leading(leader) => leader.balancer.answered(node, standing, cx.now()),
+            Duty::Aside { keep_until, .. } if released && cx.now() >= *keep_until => {
+                self.replica.discard(cx.files)
+            }
+            _ => {}
+        }
+    }
+
+    fn inherit(&mut self, tail: Batch, cx: &mut Context) -> io::Result<()> {
+        if let (Duty::Heir { .. }, Some(epoch)) = (&self.duty, self.epoch.clone()) {
+            self.replica.extend(tail, cx)?;
+            self.duty = self.lead(&epoch, cx);
+        }
+        Ok(())
+    }
+}
