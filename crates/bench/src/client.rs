@@ -26,12 +26,19 @@ pub struct Client {
     gateways: Vec<Gateway>,
     balancer: Balancer,
     pub retries: Cell<u64>,
+    /// Attempts that had to wait for a connection.
+    pub held_back: Cell<u64>,
 }
 
 impl Client {
     pub fn new(target: &Target, connections: usize) -> Result<Client> {
         let gateways = Gateway::all(target, connections)?;
-        Ok(Client { gateways, balancer: Balancer::new(&target.urls), retries: Cell::new(0) })
+        Ok(Client {
+            gateways,
+            balancer: Balancer::new(&target.urls),
+            retries: Cell::new(0),
+            held_back: Cell::new(0),
+        })
     }
 
     /// An attempt is abandoned after `patience`, which then doubles.
@@ -45,7 +52,9 @@ impl Client {
         let mut pause = Duration::ZERO;
         loop {
             let attempt = self.balancer.choose(&mut route, Instant::now());
-            let result = tokio::time::timeout(patience, self.gateways[attempt.gateway].send(request)).await;
+            let gateway = &self.gateways[attempt.gateway];
+            self.held_back.update(|count| count + u64::from(gateway.is_full()));
+            let result = tokio::time::timeout(patience, gateway.send(request)).await;
             match &result {
                 Ok(Ok(response)) if response.status < 500 => attempt.answered(),
                 _ => attempt.failed(Instant::now()),

@@ -130,6 +130,11 @@ impl Gateway {
         })
     }
 
+    /// Whether a request would have to wait for a connection.
+    pub fn is_full(&self) -> bool {
+        self.places.available_permits() == 0
+    }
+
     /// Sends the request once. Dropping the future closes its connection.
     pub async fn send(&self, request: Request<'_>) -> io::Result<Response> {
         let _place = self.places.acquire().await.map_err(io::Error::other)?;

@@ -163,6 +163,7 @@ impl Lane {
         let effort = effort.await?;
         self.report.borrow_mut().efforts.push(effort);
         self.report.borrow_mut().totals.retries = self.client.retries.get();
+        self.report.borrow_mut().totals.held_back = self.client.held_back.get();
         bar.set_message("auditing");
         sleep_until((self.end + Duration::from_secs(traffic.settle.into())).into()).await;
         audit::audit(&self).await;

@@ -31,6 +31,8 @@ pub struct Percentiles {
     pub p99: f64,
     pub p999: f64,
     pub max: f64,
+    /// Leaving out misses. Under overload, it shows how those fared who were let in.
+    pub p99_answered: f64,
 }
 
 impl Latencies {
@@ -61,6 +63,7 @@ impl Latencies {
             p99: at(0.99),
             p999: at(0.999),
             max: at(1.0),
+            p99_answered: self.micros.value_at_quantile(0.99) as f64 / 1e3,
         }
     }
 }

@@ -73,6 +73,8 @@ pub struct Totals {
     pub stats: Stats,
     pub answer_bytes: u64,
     pub retries: u64,
+    /// Attempts that had to wait for a connection.
+    pub held_back: u64,
     /// Got a 429.
     pub refused: u64,
     pub unanswered: u64,
@@ -124,11 +126,21 @@ impl Report {
         for (digest, tally) in other.tallies {
             self.tallies.entry(digest).and_modify(|known| known.merge(&tally)).or_insert(tally);
         }
-        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } =
-            other.totals;
+        let Totals {
+            stats,
+            answer_bytes,
+            retries,
+            held_back,
+            refused,
+            unanswered,
+            unsent,
+            audited,
+            unaudited,
+        } = other.totals;
         self.totals.stats += stats;
         self.totals.answer_bytes += answer_bytes;
         self.totals.retries += retries;
+        self.totals.held_back += held_back;
         self.totals.refused += refused;
         self.totals.unanswered += unanswered;
         self.totals.unsent += unsent;

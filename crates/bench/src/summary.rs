@@ -112,14 +112,15 @@ impl Summary {
     }
 
     fn write_windows(&self, out: &mut String) -> std::fmt::Result {
-        writeln!(out, "  at s  requests/s  missed | p99 ms: reads    writes  barriers   visible  send lag")?;
+        write!(out, "  at s  requests/s  missed | p99 ms: reads    writes  barriers   visible  send lag")?;
+        writeln!(out, " | answered: reads    writes")?;
         for Period { at_s, requests_per_s, reads, writes, barriers, visibility, send_lag } in &self.windows {
             let missed = reads.missed + writes.missed + barriers.missed;
             write!(out, "{at_s:>6}{requests_per_s:>12.0}{missed:>8} |    ")?;
             for class in [reads, writes, barriers, visibility, send_lag] {
                 write!(out, "{:>10.2}", class.p99)?;
             }
-            writeln!(out)?;
+            writeln!(out, " |{:>16.2}{:>10.2}", reads.p99_answered, writes.p99_answered)?;
         }
         writeln!(out)
     }
@@ -135,7 +136,7 @@ impl Summary {
             }
             writeln!(out)?;
         }
-        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited } =
+        let Totals { stats, answer_bytes, retries, refused, unanswered, unsent, audited, unaudited, .. } =
             self.totals;
         writeln!(
             out,
@@ -176,9 +177,18 @@ fn limits_missed(overall: &Period, windows: &[Period], limits: &Limits) -> Vec<S
 }
 
 fn driver_trouble(report: &Report, windows: &[Period], limits: &Limits) -> Option<String> {
-    let lag = windows.iter().map(|window| window.send_lag.p99).fold(0.0, f64::max);
-    match report.efforts.iter().find(|effort| effort.busiest > SATURATED) {
-        Some(effort) => Some(format!("thread {} used {:.0}% of a core", effort.lane, effort.busiest * 100.0)),
-        None => (lag > limits.read_ms / 2.0).then(|| format!("1% of a window was sent {lag:.1} ms late")),
-    }
+    let saturated: Vec<_> = report.efforts.iter().filter(|effort| effort.busiest > SATURATED).collect();
+    let busiest = saturated.iter().max_by(|one, other| one.busiest.total_cmp(&other.busiest)).map(|effort| {
+        let (count, lane, percent) = (saturated.len(), effort.lane, effort.busiest * 100.0);
+        format!("{count} threads were saturated, and thread {lane} used {percent:.0}% of a core")
+    });
+    let lags = || windows.iter().map(|window| window.send_lag.p99).filter(|&lag| lag > limits.read_ms / 2.0);
+    let late = lags().reduce(f64::max).map(|lag| {
+        format!("in {} of {} windows, 1% was sent up to {lag:.1} ms late", lags().count(), windows.len())
+    });
+    let (sent, held_back) =
+        (windows.iter().map(|w| w.send_lag.answered).sum::<u64>(), report.totals.held_back);
+    let held =
+        (held_back > sent / 100).then(|| format!("{held_back} attempts waited for one of --connections"));
+    [busiest, late, held].into_iter().flatten().reduce(|all, next| format!("{all}; {next}"))
 }
