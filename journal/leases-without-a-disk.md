@@ -19,6 +19,20 @@ The cost: a controller that restarts while some ledger is stalled cannot grant u
 moves. If most controllers restart during such a stall, reads stop too. We accept that, since it takes
 three faults at once, and `hence status` names the ledger.
 
+## Two outages that we keep
+
+We came back to that, and to its sibling: most controllers restarting while etcd is down. All reasoned.
+
+| Way out | Why not |
+|---|---|
+| Take the floor from controllers that did not restart | It must hear one from every majority that it was in, which is most of the others. Then they are a majority without it, and nothing had stopped |
+| Take it from gateways | One that was cut off has an old floor, and the one that answered the last barrier may be dead |
+| Probe only the ledgers that run | That gives a safe floor, but above the stalled frontier, where no store can answer |
+| Let apps without barriers do without leases | A gateway that is cut off cannot know that the app has not been deployed again with one |
+| Take the map from any node that has it | Its council may be two changes old. {A, B} of {A, B, C} would grant while {C, D, E} cleared barriers |
+
+Each would trade a rare outage for a rare wrong answer, so both are listed as not promised.
+
 ## A wrong first version: the gateway that never hears
 
 At first `cleared` was the lowest floor reported by any unexpired holder. Reading the gateway's half

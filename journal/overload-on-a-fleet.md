@@ -51,7 +51,7 @@ the stretch while any follower waits (`67d44aa`). Its gain was not measured.
 - That this would be enough. With a domain cut off at 70% of the highest load, p99 stayed in seconds for over a minute
   after the healing, and the check of progress failed. That is still open. We would try, in order: sharing a
   machine's CPU by app and not by process; not replacing a lost domain's executors when the rest are full, as
-  each new one starts cold; and no ticks for an executor with nothing to do.
+  each new one starts cold ([since done](a-quiet-fleet.md)); and no ticks for an executor with nothing to do.
 
 ## Patience had a price
 

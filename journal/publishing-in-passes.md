@@ -28,3 +28,31 @@ code gives a seed another history.
 
 What is left: if most stores are slower than the writes, their windows fill, floors pass them, and reads wait
 or fail. To a leader that looks the same as two frozen stores out of three, which must not stop anything.
+
+## What a follower costs
+
+On the fleet, loading was held to the 15 to 20 MB/s that each relay took in, and each record was filtered for every
+store and encoded for every follower. We loaded 15,000 users (56 posts and 30 follows each) into 24 storage nodes,
+4 ledgers and 36 executors, all on four cores of a busy machine, under `perf`. One run each; the samples are of all
+ledger threads, backups included, and the other roles' moved by up to 20% between these runs.
+
+| | Ledgers' CPU samples | Ledgers sent, MB | Relays received, MB | Load, s |
+|---|---|---|---|---|
+| `6771e66` | 4,728 | 3,591 | 2,543 | 29.1 |
+| Ids hashed once, one share for equal spans (`1fdb98c`) | 4,122 | 3,591 | 2,543 | 27.6 |
+| And a share encoded once, with LZ4 (`9fc00f5`) | 3,302 | 1,622 | 949 | 25.4 |
+
+The bytes are the real gain, and they do not depend on noise: 2.7 times fewer to relays. The posts' text is random
+letters, so this is all from repeated ids, families and JSON. Compression would not have paid while it had to be done
+for each follower. Encoding once was not measured without it.
+
+Our guess was wrong that publishing is much of a load's CPU. Ledgers were 15% of all samples before, stores 29% and
+executors 30%. The stores' profile is flat: decoding, the table of recent changes, and one lookup in the engine for each id.
+We changed nothing there.
+
+## Spreading new ledgers
+
+Ledgers are founded on the first machines to join, and a move made only for balance waited until no node had come
+or gone for 30 s, which is never while 200 are joining. That wait is to spare writers a pause, so a ledger with no
+write for 4 s now skips it. In a scripted test with a node that keeps restarting, 12 ledgers founded on six nodes were even
+over twelve within 12 s.

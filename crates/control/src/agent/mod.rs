@@ -28,13 +28,13 @@ pub use processes::Processes;
 
 /// How often executors are looked at, if nothing happens to them.
 const TEND_EVERY: Duration = Duration::from_millis(250);
-/// The leader answers each roll, which is how an agent knows that it still leads.
-const HEARTBEATS_A_ROLL: u32 = 4;
+/// The leader answers each roll, which is how an agent knows that it still leads. Where heartbeats
+/// are rare, a roll goes with every second one.
+const ROLL_EVERY: Duration = Duration::from_secs(1);
 /// A roll lists every executor, so an agent with many gathers its news for longer.
 const GATHER_AN_EXECUTOR: Duration = Duration::from_micros(100);
-/// If two controllers think that they lead, the first is obeyed until it is silent for this
-/// many heartbeats.
-const LOYALTY: u32 = 10;
+/// If two controllers think that they lead, the first is obeyed until it is silent for this many rolls.
+const LOYALTY: f32 = 2.5;
 
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
@@ -84,6 +84,10 @@ impl Agent {
     fn roll(&self) -> Fleet {
         let (agent, room) = (self.uplink.node(), self.crew.room() as u32);
         Fleet::Roll(Roll { agent, cores: self.cores, room, apps: self.crew.berths() })
+    }
+
+    fn roll_period(&self) -> Duration {
+        ROLL_EVERY.max(2 * self.uplink.period())
     }
 
     fn tell_controllers(&self, message: Fleet, io: &mut dyn Io) {
@@ -151,7 +155,7 @@ impl Machine for Agent {
             }
             (Message::Fleet(Fleet::Assign { controller, assignment }), _)
                 if self.leader.is_none_or(|(leader, _, heard)| {
-                    controller <= leader || now > heard + LOYALTY * self.uplink.period()
+                    controller <= leader || now > heard + self.roll_period().mul_f32(LOYALTY)
                 }) =>
             {
                 self.leader = Some((controller, from, now));
@@ -185,7 +189,7 @@ impl Machine for Agent {
         }
         let gathering = GATHER_AN_EXECUTOR * self.crew.count() as u32;
         let mut roll_due = if self.crew.changed { self.last_roll + gathering } else { Moment::NEVER };
-        if io.now() >= roll_due || self.rounds >= HEARTBEATS_A_ROLL {
+        if io.now() >= roll_due || self.rounds * self.uplink.period() >= self.roll_period() {
             (self.last_roll, self.rounds, self.crew.changed, roll_due) = (io.now(), 0, false, Moment::NEVER);
             self.tell_controllers(self.roll(), io);
         }
