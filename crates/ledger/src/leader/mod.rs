@@ -111,6 +111,7 @@ impl Leader {
             .then(|| Round::new(replica.tail(Time::ZERO), epoch, &guests));
         let unsaved = round.as_ref().and_then(Round::first);
         let closable = unsaved.map_or(Time::MAX, |first| on_tick(Time(first.0 - 1), cx.map.settings.tick));
+        let closed = epoch.start.max(pledges.closed).min(closable);
         for backup in &epoch.members[1..] {
             cx.send(backup.node, Step::Epoch(epoch.clone()));
         }
@@ -134,9 +135,9 @@ impl Leader {
             filled: false,
             rounds: Timings::default(),
             reserved: epoch.start,
-            closed: epoch.start.max(pledges.closed).min(closable),
+            closed,
             health: epoch.members.iter().map(|member| (member.node, Health::default())).collect(),
-            publisher: Publisher::starting_at(epoch.start),
+            publisher: Publisher::starting_at(closed),
             balancer: Balancer::new(cx),
         }
     }

@@ -4,14 +4,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{LedgerId, Time};
 use follow::Identity;
 use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use wire::map::{Epoch, Map, Node, NodeId, Role};
 use wire::message::control::{Amendment, Control, Pulse, Report};
 use wire::message::replicate::{Replicate, Step};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
-use world::{Fate, Host, World};
+use world::{Fate, Host, Random, World};
 
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -28,6 +28,20 @@ pub struct Registry {
     pub trim: Time,
     pub down: bool,
     pub reports: BTreeMap<NodeId, Report>,
+    /// While there is a shelf, proposals go on it, and land only when a test says so.
+    pub shelf: Option<Vec<(LedgerId, Epoch)>>,
+}
+
+impl Registry {
+    /// Lands any one of the shelved proposals that still can. Nodes hear of it with their heartbeats.
+    pub fn land_any(&mut self, random: &mut Random) {
+        let Registry { map, shelf: Some(shelf), .. } = self else { return };
+        shelf.retain(|(ledger, epoch)| epoch.number > map.ledgers[usize::from(*ledger)].number);
+        if !shelf.is_empty() {
+            let (ledger, epoch) = random.pick(shelf);
+            (map.ledgers[usize::from(ledger)], map.version) = (epoch, map.version + 1);
+        }
+    }
 }
 
 struct Controller {
@@ -38,7 +52,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, down, reports } = &mut *self.registry.borrow_mut();
+        let Registry { map, trim, down, reports, shelf } = &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 self.listeners.insert(from);
@@ -59,6 +73,13 @@ impl Machine for Controller {
             {
                 let zones: BTreeSet<_> = epoch.members.iter().map(|it| &map.nodes[&it.node].zone).collect();
                 assert!(epoch.members.len() == 3 && zones.len() >= 2, "{epoch:?}");
+                if let Some(shelf) = shelf {
+                    // A plan is proposed again and again, and would crowd out the rest.
+                    shelf.retain(|(of, it)| {
+                        (*of, &it.members, &it.ends) != (ledger, &epoch.members, &epoch.ends)
+                    });
+                    return shelf.push((ledger, epoch));
+                }
                 (map.ledgers[usize::from(ledger)], map.version) = (epoch, map.version + 1);
                 let map = Arc::new(map.clone());
                 self.listeners.iter().for_each(|&peer| io.send(peer, Control::Map(map.clone()).into()));
@@ -101,8 +122,13 @@ impl Cluster {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
         };
-        let registry =
-            Rc::new(RefCell::new(Registry { map, trim: Time::ZERO, down: false, reports: BTreeMap::new() }));
+        let registry = Rc::new(RefCell::new(Registry {
+            map,
+            trim: Time::ZERO,
+            down: false,
+            reports: BTreeMap::new(),
+            shelf: None,
+        }));
         let machine =
             Controller { registry: registry.clone(), listeners: BTreeSet::new(), heard: BTreeMap::new() };
         world.start(controller, controller.address(1), machine);

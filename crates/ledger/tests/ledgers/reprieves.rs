@@ -1,13 +1,16 @@
 //! A ledger that is sealed by mistake goes on without the registry, and the proposals that were made
 //! meanwhile are safe whenever they land.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use causal::Stamp;
 use hence_ledger::Tuning;
 use wire::Message;
 use wire::map::{End, NodeId};
 use wire::message::append::Verdict;
 use wire::message::control::Control;
-use wire::message::replicate::{Replicate, Step};
+use wire::message::replicate::{Batch, Replicate, Step};
 use world::Fate;
 
 use crate::cluster::{millis, seconds};
@@ -140,4 +143,57 @@ fn an_heir_that_gave_up_on_the_last_leader_too_soon_goes_on() {
     script.write(1);
     script.expect_receipt(0, stamp);
     assert_eq!(script.epoch().number, 2);
+}
+
+/// Leaves `short` with only so many of the batches that follow a plea, and lands one proposal then.
+/// `None` if there are not that many.
+fn land_half_way(place: usize, (short, batches): (NodeId, u32), proposal: usize) -> Option<(Script, NodeId)> {
+    let mut script = Script::new(4, Tuning::default());
+    let [leader, ..] = suspect_wrongly(&mut script, place);
+    script.registry.borrow_mut().shelf = Some(Vec::new());
+    let (short, pleaded) = (script.address(short), Rc::new(Cell::new(false)));
+    let (has_pleaded, mut delivered) = (pleaded.clone(), 0);
+    script.world.set_filter(move |envelope| {
+        let Message::Replicate(Replicate { step, .. }) = envelope.message else { return Fate::Deliver };
+        pleaded.set(pleaded.get() || matches!(step, Step::Resume { .. }));
+        let counts =
+            pleaded.get() && envelope.to == short && matches!(step, Step::Batch(Batch { epoch: 1, .. }));
+        delivered += u32::from(counts);
+        if counts && delivered > batches { Fate::Hold } else { Fate::Deliver }
+    });
+    assert!(script.world.run_until(seconds(2), |_| has_pleaded.get()));
+    script.wait(millis(20));
+
+    let shelf = script.registry.borrow_mut().shelf.take()?;
+    let (_, epoch) = shelf.into_iter().nth(proposal)?;
+    script.edit(|map| map.ledgers[0] = epoch.clone());
+    (0..4).for_each(|node| {
+        script.tell(node, Replicate { ledger: 0, from: 99, step: Step::Epoch(epoch.clone()) })
+    });
+    Some((script, leader))
+}
+
+#[test]
+fn any_proposal_may_land_at_any_step_of_a_reprieve() {
+    let steps = (0..4).flat_map(|short| (0..5).map(move |batches| (short, batches)));
+    for (place, step) in (0..3).flat_map(|place| steps.clone().map(move |step| (place, step))) {
+        for leader_dies in [false, true] {
+            for (mut script, leader) in (0..).map_while(|proposal| land_half_way(place, step, proposal)) {
+                if leader_dies {
+                    script.destroy(leader);
+                }
+                script.wait(millis(5));
+                script.release();
+                let stamps = [0, 1].map(|key| script.write(key));
+                assert_eq!(script.audit(), [""; 0], "{:?}", (place, step, leader_dies));
+                (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+                assert_eq!(script.replay().keys, [0, 1]);
+                assert!(
+                    leader_dies || script.epoch().number == 2,
+                    "the logs had parted: {:?}",
+                    (place, step)
+                );
+            }
+        }
+    }
 }

@@ -8,8 +8,10 @@ use std::rc::Rc;
 
 use causal::Time;
 use hence_ledger::{Image, Tuning};
+use wire::Message;
 use wire::map::NodeId;
-use world::{Host, Random};
+use wire::message::replicate::{Replicate, Step};
+use world::{Fate, Host, Random};
 
 use crate::client::{Client, History};
 use crate::cluster::{Cluster, millis, seconds};
@@ -88,6 +90,22 @@ impl Run {
         self.cluster.edit(|map| map.nodes.iter_mut().for_each(|(id, it)| it.draining = *id == node));
         self.cluster.registry.borrow_mut().down = true;
         self.wait(seconds(5));
+    }
+
+    /// Until the next call, stops some of the connections between nodes at a random message. It is
+    /// likeliest just after a plea or a claim, so that an epoch is left half way to going on.
+    fn stall_at_random(&mut self) {
+        let (mut random, mut delicate) = (self.random.fork(), 0_u32);
+        let odds = random.pick(&[5, 100, 100_000, 100_000]);
+        self.cluster.world.set_filter(move |envelope| {
+            let Message::Replicate(Replicate { step, .. }) = envelope.message else { return Fate::Deliver };
+            delicate =
+                if let Step::Resume { .. } | Step::Claim(_) = step { 25 } else { delicate.saturating_sub(1) };
+            match random.one_in(if delicate > 0 { 15 } else { odds }) {
+                true => random.pick(&[Fate::Hold, Fate::Hold, Fate::Hold, Fate::Break]),
+                false => Fate::Deliver,
+            }
+        });
     }
 
     fn harm_disk(&mut self, node: NodeId) {
@@ -224,6 +242,36 @@ fn run_with_reprieves(seed: u64) {
 #[test]
 fn every_request_is_applied_once_through_faults_in_the_middle_of_reprieves() {
     for_each_seed(run_with_reprieves);
+}
+
+/// Every proposal that was ever made to end an epoch may be the one that lands, at any moment.
+fn run_with_any_proposal(seed: u64) {
+    let mut run = Run::new(seed);
+    let (landings, faults) = (run.random.pick(&[2, 4, 10]), run.random.pick(&[4, 20, 1000]));
+    run.cluster.registry.borrow_mut().shelf = Some(Vec::new());
+    for _ in 0..60 {
+        run.stall_at_random();
+        let longest = run.random.pick(&[20, 700, 1500]);
+        let pause = run.random.millis(0..longest);
+        run.wait(pause);
+        if run.random.one_in(landings) {
+            run.cluster.registry.borrow_mut().land_any(&mut run.random);
+            let pause = run.random.millis(0..400);
+            run.wait(pause);
+        }
+        if run.random.one_in(faults) {
+            run.fault();
+        }
+    }
+    run.cluster.registry.borrow_mut().shelf = None;
+    run.cluster.world.clear_filter();
+    run.mend();
+    run.finish();
+}
+
+#[test]
+fn every_request_is_applied_once_whichever_proposal_lands() {
+    for_each_seed(run_with_any_proposal);
 }
 
 #[test]
