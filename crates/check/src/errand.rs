@@ -17,6 +17,13 @@ pub enum Errand {
         status: Option<u16>,
         body: String,
     },
+    /// One attempt in a race of two tickets for one key.
+    Rival {
+        ticket: usize,
+        other: usize,
+        sent: Micros,
+        status: Option<u16>,
+    },
     /// The counts of the tickets from `first` on, once everything has settled.
     Count {
         first: usize,

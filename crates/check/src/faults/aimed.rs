@@ -8,6 +8,7 @@ use rustix::process::Signal;
 
 use super::cluster::{MACHINES, Role::*};
 use super::hardware::Condition;
+use super::machines::HUNG;
 use super::status::Ledger;
 use super::{Nemesis, disks};
 use crate::record::Mood;
@@ -15,11 +16,15 @@ use crate::record::Mood;
 /// Enough for the writes of the moment, but not for copying what came before.
 const CRAWLING: Condition = Condition { write_us_per_kib: 500, ..Condition::SOUND };
 
-/// From the other storage machines, and so from the controllers, but not from executors or gateways.
+/// The other storage machines, which have the controllers too, but no executors or gateways.
+fn peers_of(nemesis: &mut Nemesis, machine: usize) -> Vec<usize> {
+    let fronts = nemesis.machines_with(usize::MAX, Gateway);
+    (0..MACHINES).filter(|peer| *peer != machine && !fronts.contains(peer)).collect()
+}
+
 fn cut_from_peers(nemesis: &mut Nemesis, node: usize) -> Result<()> {
     let machine = nemesis.cluster.nodes[node].machine;
-    let fronts = nemesis.machines_with(usize::MAX, Gateway);
-    let peers: Vec<_> = (0..MACHINES).filter(|peer| *peer != machine && !fronts.contains(peer)).collect();
+    let peers = peers_of(nemesis, machine);
     nemesis.name_victim(format!("machine {machine}"));
     nemesis.cluster.network.cut(&[machine], &peers, 100)?;
     nemesis.cluster.network.cut(&peers, &[machine], 100)
@@ -55,6 +60,10 @@ pub fn freeze_node(nemesis: &mut Nemesis, node: usize) -> Result<()> {
 /// It goes on taking attempts that it cannot save, and hearing their retries.
 pub fn strand_leader(nemesis: &mut Nemesis) -> Result<()> {
     let leader = nemesis.any_ledger()?.leader;
+    nemesis.clients.set_mood(Mood::Racing);
+    // While it syncs one batch, attempts and their duplicates gather for the next, which goes nowhere.
+    nemesis.tamper(&[leader], Condition { sync_us: 150_000, ..Condition::SOUND })?;
+    nemesis.pause(0.5..0.7);
     cut_from_peers(nemesis, leader)?;
     nemesis.hold();
     Ok(())
@@ -72,21 +81,35 @@ pub fn strand_idle_leader(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// The backups have given the leader up and proposed where its log ends, when it wakes with writes to save.
-pub fn wake_deposed_leader(nemesis: &mut Nemesis) -> Result<()> {
-    let (leader, etcd) = (nemesis.any_ledger()?.leader, nemesis.all(|node| node.role == Etcd));
-    nemesis.signal(&etcd, Signal::STOP);
-    if nemesis.rng.bool() {
-        nemesis.signal(&[leader], Signal::STOP);
-    } else {
-        cut_from_peers(nemesis, leader)?;
+/// Some of its connections may still be held up, so that it can reach them without hearing of that.
+pub fn wake_deposed_leader(nemesis: &mut Nemesis, held_up: HeldUp) -> Result<()> {
+    let (ledger, etcd) = (nemesis.any_ledger()?, nemesis.all(|node| node.role == Etcd));
+    let (leader, newcomers) = (ledger.leader, outsiders(nemesis, &ledger));
+    let machine = nemesis.cluster.nodes[leader].machine;
+    let peers = peers_of(nemesis, machine);
+    // Nobody gives a leader up while the registry is silent, so at first it is the newcomer who is late.
+    nemesis.tamper(&newcomers, HUNG)?;
+    nemesis.signal(&[leader], Signal::STOP);
+    match held_up {
+        HeldUp::None => {}
+        HeldUp::Incoming => nemesis.cluster.network.stall(&peers, &[machine])?,
+        HeldUp::Outgoing => nemesis.cluster.network.stall(&[machine], &peers)?,
     }
-    nemesis.pause(0.5..1.2);
+    nemesis.pause(0.4..0.8);
+    nemesis.signal(&etcd, Signal::STOP);
+    nemesis.tamper(&newcomers, Condition::SOUND)?;
+    nemesis.pause(0.1..0.3);
     nemesis.signal(&[leader], Signal::CONT);
-    nemesis.cluster.network.heal()?;
-    nemesis.pause(1.0..1.5);
+    nemesis.pause(0.2..1.5);
     nemesis.signal(&etcd, Signal::CONT);
     nemesis.hold();
     Ok(())
+}
+
+pub enum HeldUp {
+    None,
+    Incoming,
+    Outgoing,
 }
 
 /// Those who must then lead have had no time to copy the receipts, and are sent old keys. No disk is lost.

@@ -151,7 +151,13 @@ pub const KINDS: &[Kind] = &[
     fault("jump wall clocks", jump_clocks),
     fault("strand a leader", strand_leader).needs_namespaces().may_stop_service(),
     fault("strand an idle leader", strand_idle_leader).needs_namespaces(),
-    fault("wake a deposed leader", wake_deposed_leader).needs_namespaces().may_stop_writes(),
+    fault("wake a deposed leader", |nemesis| wake_deposed_leader(nemesis, HeldUp::None)).may_stop_writes(),
+    fault("wake a deposed leader, half deaf", |nemesis| wake_deposed_leader(nemesis, HeldUp::Incoming))
+        .needs_namespaces()
+        .may_stop_service(),
+    fault("wake a deposed leader, half mute", |nemesis| wake_deposed_leader(nemesis, HeldUp::Outgoing))
+        .needs_namespaces()
+        .may_stop_service(),
     fault("replace every member at once", replace_every_member).may_stop_service(),
     fault("wipe members behind a newcomer", wipe_members_behind_newcomer)
         .needs_namespaces()

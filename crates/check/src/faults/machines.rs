@@ -11,7 +11,7 @@ use crate::history::{Drought, Event};
 use crate::record::Mood;
 
 const SLOW: Condition = Condition { sync_us: 600_000, write_us_per_kib: 500, ..Condition::SOUND };
-const HUNG: Condition = Condition { hangs: true, ..Condition::SOUND };
+pub const HUNG: Condition = Condition { hangs: true, ..Condition::SOUND };
 /// How long a node may take to notice that its disk fails.
 const NOTICE: Duration = Duration::from_secs(10);
 

@@ -14,6 +14,9 @@ use super::process::{output_of, spawn};
 /// Set once the check runs in a namespace of its own.
 const INSIDE: &str = "HENCE_CHECK_HAS_NAMESPACE";
 
+/// Where Linux begins to pick ports for outgoing connections. Nodes listen below.
+const FIRST_CALLER_PORT: u16 = 32_768;
+
 pub enum Network {
     /// Each namespace is kept alive by a process that sleeps in it.
     Namespaces(Vec<Child>),
@@ -73,12 +76,21 @@ impl Network {
 
     /// Drops this percentage of the packets that go from any of `from` to any of `to`.
     pub fn cut(&self, from: &[usize], to: &[usize], percent: u8) -> Result<()> {
-        let set =
-            |side: &[usize]| side.iter().map(|&machine| self.address(machine)).collect::<Vec<_>>().join(",");
         let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
-        let (from, to) = (set(from), set(to));
+        self.drop_packets(from, to, &chance)
+    }
+
+    /// Holds up the connections that any of `callers` has opened to any of `called`, and not those the other way.
+    pub fn stall(&self, callers: &[usize], called: &[usize]) -> Result<()> {
+        self.drop_packets(callers, called, &format!("tcp dport < {FIRST_CALLER_PORT}"))?;
+        self.drop_packets(called, callers, &format!("tcp sport < {FIRST_CALLER_PORT}"))
+    }
+
+    fn drop_packets(&self, from: &[usize], to: &[usize], which: &str) -> Result<()> {
+        let [from, to] = [from, to]
+            .map(|side| side.iter().map(|&machine| self.address(machine)).collect::<Vec<_>>().join(","));
         shell(&format!(
-            "nft 'add rule ip cuts forward ip saddr {{ {from} }} ip daddr {{ {to} }} {chance} drop'"
+            "nft 'add rule ip cuts forward ip saddr {{ {from} }} ip daddr {{ {to} }} {which} drop'"
         ))
     }
 

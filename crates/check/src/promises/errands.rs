@@ -8,14 +8,8 @@ use crate::judge::{Findings, Graph};
 
 /// A deed gets the status that it earns or is told to retry, and its ticket bears that status out.
 pub fn refusals(graph: &Graph, findings: &mut Findings) {
-    let errands = &graph.history.errands;
-    let mut audited = FxHashMap::default();
-    for errand in errands {
-        if let Errand::Count { first, counts } = errand {
-            audited.extend((*first..).zip(counts));
-        }
-    }
-    for errand in errands {
+    let audited = audited(graph);
+    for errand in &graph.history.errands {
         let Errand::Deed { deed, ticket, status, body, .. } = errand else { continue };
         let retryable =
             serde_json::from_str::<Value>(body).ok().and_then(|problem| problem["retryable"].as_bool());
@@ -27,7 +21,7 @@ pub fn refusals(graph: &Graph, findings: &mut Findings) {
             Some(status) => (deed.statuses().contains(&status) && retryable == Some(false), 0..=0),
         };
         let count = audited.get(ticket);
-        findings.require(is_allowed && count.is_some_and(|count| counts.contains(*count)), || {
+        findings.require(is_allowed && count.is_some_and(|count| counts.contains(count)), || {
             format!("{errand:?} was applied {count:?} times")
         });
     }
@@ -45,4 +39,31 @@ pub fn apps(graph: &Graph, findings: &mut Findings) {
             _ => {}
         }
     }
+}
+
+/// Of two tickets that race for a key, at most one is punched, and each status says truly which.
+pub fn rivals(graph: &Graph, findings: &mut Findings) {
+    let audited = audited(graph);
+    for errand in &graph.history.errands {
+        let Errand::Rival { ticket, other, status, .. } = errand else { continue };
+        let counts = audited.get(ticket).zip(audited.get(other));
+        let is_true = matches!(
+            (status, counts),
+            (Some(200), Some((1, 0)))
+                | (Some(409), Some((0, 1)))
+                | (None | Some(429 | 500..), Some((0, 0 | 1) | (1, 0)))
+        );
+        findings.require(is_true, || format!("{errand:?}, but the two were applied {counts:?} times"));
+    }
+}
+
+/// How often each ticket was punched.
+fn audited(graph: &Graph) -> FxHashMap<usize, i64> {
+    let mut audited = FxHashMap::default();
+    for errand in &graph.history.errands {
+        if let Errand::Count { first, counts } = errand {
+            audited.extend((*first..).zip(counts.iter().copied()));
+        }
+    }
+    audited
 }

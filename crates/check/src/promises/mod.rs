@@ -38,6 +38,7 @@ pub const PROMISES: &[Promise] = &[
     promise("context", context::check, "All functions of a request have one time, and no id is made twice."),
     promise("sessions", sessions::check, "A request sees all that the holders of its tokens saw and wrote."),
     promise("exactly once", exactly_once::check, "A key has one outcome, which every attempt gets, and only it is applied."),
+    promise("reused keys", errands::rivals, "A 409 means that the other arguments were applied, and these never are."),
     promise("guards", guards::check, "Mutations with one guard run as if one at a time."),
     promise("barriers", barriers::check, "No request that begins after a barrier's 200 misses it."),
     promise("register", merge::last_wins::registers, "The last write wins, in one order that respects causes."),

@@ -19,7 +19,8 @@ use crate::history::Event;
 
 pub const NEIGHBOUR: &str = "neighbour";
 const DOERS: usize = 4;
-const CONNECTIONS: usize = 48;
+const RACES: usize = 40;
+const CONNECTIONS: usize = 300;
 const TICKETS_A_REQUEST: usize = 500;
 /// A baton that is held up is dropped, and the next one tried.
 const LAP_LIFE: Duration = Duration::from_secs(1);
@@ -69,6 +70,17 @@ impl Errands {
                 }
             });
         }
+        let errands = self.clone();
+        tasks.spawn_local(async move {
+            let mut races = JoinSet::new();
+            while errands.rest(10).await {
+                while races.try_join_next().is_some() {}
+                if races.len() < RACES && (errands.caller.mood() == Mood::Racing || fastrand::u8(..20) == 0) {
+                    races.spawn_local(errands.clone().race());
+                }
+            }
+            races.join_all().await;
+        });
         let errands = self.clone();
         tasks.spawn_local(async move {
             let mut lap = 0;
@@ -156,6 +168,29 @@ impl Errands {
         let response = send(if deed == *back_deed { back_door } else { &self.home }, request).await;
         let (status, body) = response.map(|response| (response.status, response.text())).unzip();
         self.note(Errand::Deed { deed, ticket, sent, status, body: body.unwrap_or_default() });
+    }
+
+    /// A 409 says that the other has the key, so that must stay true. The loser keeps asking for as long
+    /// as the winner has no answer, which is just when a failover might let it in after all.
+    async fn race(self: Rc<Self>) {
+        let (first, key) = (self.tickets.replace(self.tickets.get() + 2), uuid::Uuid::now_v7().to_string());
+        let answered = Cell::new(0);
+        let rival = async |ticket, other| {
+            let arguments = json!({"ticket": self.id_of(ticket)}).to_string();
+            let request =
+                Request { function: "punch", arguments: &arguments, key: &key, ..Request::default() };
+            for attempt in 0.. {
+                let sent = self.caller.recording().now();
+                let status = send(&self.home, request).await.map(|response| response.status);
+                self.note(Errand::Rival { ticket, other, sent, status });
+                answered.set(answered.get() + usize::from(attempt == 0));
+                if answered.get() == 2 || status != Some(409) {
+                    break;
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::join!(rival(first, first + 1), rival(first + 1, first));
     }
 
     async fn pass_baton(&self, lap: u64) -> Option<Response> {

@@ -59,6 +59,8 @@ pub enum Mood {
     Lull,
     /// Old writes are sent again, without waiting for answers.
     Replaying,
+    /// Pairs of new writes race for one key, without waiting for answers.
+    Racing,
     /// Many writes are barriers, and strangers keep looking through every gateway.
     Watching,
 }
