@@ -3,6 +3,9 @@
 //! Each affinity ranks the gateways in an order of its own (rendezvous hashing), and takes the first
 //! that is neither down nor far busier than the rest. So a user stays where their data is cached, a
 //! lost gateway's users spread over all the others, and no hot user or slow machine gathers a queue.
+//!
+//! Machines differ in speed, and the slowest would set everyone's p99. So each gateway has a weight,
+//! which falls while it reports more load than the others and rises while it reports less.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -13,8 +16,18 @@ use xxhash_rust::xxh3::xxh3_64;
 const SLACK: usize = 4;
 /// A gateway that is down gets one request after this long, to see whether it is back.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const WEIGH_EVERY: Duration = Duration::from_secs(1);
+/// Users who move find a cold cache, which adds load at first. So weights move slowly, and not at all
+/// for a small difference or while every machine has room.
+const GAIN: f64 = 0.15;
+const CLOSE_ENOUGH: f64 = 0.08;
+const ROOMY: f64 = 30.0;
+const WEIGHTS: (f64, f64) = (0.3, 3.0);
 
 struct Standing {
+    weight: Cell<f64>,
+    /// What it has reported since the last weighing.
+    load: Cell<Option<u8>>,
     name: u64,
     owed: Cell<usize>,
     answered: Cell<Option<Instant>>,
@@ -24,6 +37,7 @@ struct Standing {
 pub struct Balancer {
     gateways: Vec<Standing>,
     owed: Cell<usize>,
+    weighed: Cell<Instant>,
 }
 
 /// One request's way down its ranking.
@@ -44,9 +58,12 @@ impl Route {
         Route::of("")
     }
 
+    /// A gateway's chance of the highest score is in proportion to its weight.
     fn score(&self, gateway: &Standing) -> u64 {
         let product = u128::from(self.hash ^ gateway.name) * 0x9e37_79b9_7f4a_7c15;
-        (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93)
+        let draw = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93);
+        // Positive floats sort as their bits do.
+        (gateway.weight.get() / (u64::MAX as f64 / draw as f64).ln()).to_bits()
     }
 }
 
@@ -60,16 +77,39 @@ pub struct Attempt<'a> {
 impl Balancer {
     pub fn new(urls: &[String]) -> Balancer {
         let standing = |url: &String| Standing {
+            weight: Cell::new(1.0),
+            load: Cell::new(None),
             name: xxh3_64(url.as_bytes()),
             owed: Cell::new(0),
             answered: Cell::new(None),
             down_until: Cell::new(None),
         };
-        Balancer { gateways: urls.iter().map(standing).collect(), owed: Cell::new(0) }
+        Balancer {
+            gateways: urls.iter().map(standing).collect(),
+            owed: Cell::new(0),
+            weighed: Cell::new(Instant::now()),
+        }
+    }
+
+    fn weigh(&self) {
+        let reported = |gateway: &Standing| gateway.load.take().map(|load| f64::from(load).max(ROOMY));
+        let loads: Vec<_> =
+            self.gateways.iter().filter_map(|gateway| Some((gateway, reported(gateway)?))).collect();
+        let mean = loads.iter().map(|(_, load)| load.ln()).sum::<f64>() / loads.len() as f64;
+        for (gateway, load) in loads {
+            let room = mean - load.ln();
+            if room.abs() > CLOSE_ENOUGH {
+                gateway.weight.update(|weight| (weight * (room * GAIN).exp()).clamp(WEIGHTS.0, WEIGHTS.1));
+            }
+        }
     }
 
     /// Each call with the same route goes further down its ranking, and in the end round again.
     pub fn choose(&self, route: &mut Route, now: Instant) -> Attempt<'_> {
+        if now >= self.weighed.get() + WEIGH_EVERY {
+            self.weighed.set(now);
+            self.weigh();
+        }
         let most = 2 * self.owed.get() / self.gateways.len() + SLACK;
         let merit = |(_, gateway): &(usize, &Standing)| {
             let (score, is_up) =
@@ -90,7 +130,8 @@ impl Attempt<'_> {
         &self.balancer.gateways[self.gateway]
     }
 
-    pub fn answered(self) {
+    pub fn answered(self, load: Option<u8>) {
+        self.standing().load.set(load);
         self.standing().answered.set(Some(self.began));
         self.standing().down_until.set(None);
     }
@@ -129,6 +170,24 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_machine_ends_up_with_fewer_users() {
+        let balancer = Balancer::new(&["quick", "as quick", "half as quick"].map(String::from));
+        let (began, mut loads) = (Instant::now(), [0; 3]);
+        for second in 0..40 {
+            let mut users = [0; 3];
+            for user in 0..3000 {
+                let attempt =
+                    balancer.choose(&mut Route::of(&format!("u{user}")), began + WEIGH_EVERY * second);
+                let gateway = attempt.gateway;
+                users[gateway] += 1;
+                attempt.answered(Some(loads[gateway]));
+            }
+            loads = [users[0] / 25, users[1] / 25, users[2] * 2 / 25].map(|load: u32| load as u8);
+        }
+        assert!(loads.iter().all(|load| (43..=55).contains(load)), "{loads:?}");
+    }
+
+    #[test]
     fn a_gateway_that_is_down_is_left_and_taken_back() {
         let (balancer, now, mut route) = (balancer(), Instant::now(), Route::of("ada"));
         let choose = |at| balancer.choose(&mut Route::of("ada"), at);
@@ -140,7 +199,7 @@ mod tests {
         let later = now + TRY_AGAIN_AFTER;
         let trial = choose(later);
         assert_eq!((trial.gateway, choose(later).gateway), (home, second));
-        trial.answered();
+        trial.answered(None);
         assert_eq!(choose(later).gateway, home);
     }
 }

@@ -38,6 +38,8 @@ pub struct Response {
     /// Empty if the answer had none.
     pub token: String,
     pub stats: Stats,
+    /// How busy the gateway's machine is, in percent, if it says.
+    pub load: Option<u8>,
     bytes: Vec<u8>,
     body_start: usize,
 }
@@ -221,6 +223,7 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<(Response, usize)>> {
         status: head.code.unwrap_or_default(),
         token: header("hence-session").to_owned(),
         stats: Stats::parse(header("hence-stats")),
+        load: header("hence-load").parse().ok(),
         bytes: Vec::new(),
         body_start,
     };

@@ -23,7 +23,8 @@ impl Executor {
         job.trace = job.scope.traced.then(|| Trace::new(self.remote.address, job.since));
         let id = self.work.new_id();
         let is_request = job.is_request();
-        let swamped = is_request && self.load.is_swamped(self.work.ready.len());
+        let swamped = is_request
+            && (self.load.is_swamped(self.work.ready.len()) || self.misses.reads.is_backed_up(job.since));
         let crowded = is_request
             && self.load.is_slow(&job.root.function)
             && self.load.slow_lane_is_full(self.remote.in_slow_lane(job.since));

@@ -70,7 +70,7 @@ impl Executor {
         results: Vec<Result<Fill, Unable>>,
         io: &mut dyn Io,
     ) {
-        let (subscription, cache) = (&self.subscription, &mut self.work.cache);
+        let (subscription, cache) = (&mut self.subscription, &mut self.work.cache);
         let answer =
             self.misses.reads.filled((from, id, watched_after), results, subscription, cache, io.now());
         let Some(Answer { purpose: job, wants, fills, .. }) = answer else { return };

@@ -106,6 +106,10 @@ impl Gateway {
         self.responses.pop_front()
     }
 
+    pub fn routes_locally(&self) -> bool {
+        self.uplink.map().is_some_and(|map| map.settings.routing == wire::Routing::Local)
+    }
+
     /// Why a call would not be started now, if it would not.
     pub fn readiness(&self, now: Moment) -> Result<(), Problem> {
         self.directory.as_ref().and(self.wall).ok_or(Problem::Starting)?;

@@ -167,7 +167,7 @@ impl Machine for Hub {
             Message::Watch(Watch::Subscribe { .. }) => self.subscribe(from, io),
             Message::Watch(Watch::Probe) => io.send(from, Watch::Reached(self.cache.frontier()).into()),
             Message::Watch(Watch::Filled { id, watched_after, results }) => {
-                let (subscription, cache) = (&self.subscription, &mut self.cache);
+                let (subscription, cache) = (&mut self.subscription, &mut self.cache);
                 match self.reads.filled((from, id, watched_after), results, subscription, cache, io.now()) {
                     Some(Answer { purpose, fills: Ok(fills), watched_after, .. }) => {
                         purpose.answer(fills, watched_after, io)

@@ -190,7 +190,7 @@ impl Reads {
         if results.iter().any(|result| matches!(result, Err(Unable::Behind))) {
             self.stores.avoid(get.store, io.now() + AVOID_BEHIND);
         } else {
-            self.stores.answered(get.store, io.now().since(get.sent));
+            self.stores.answered(get.store, get.sent, io.now());
         }
         self.close(get, results, site, io);
     }
@@ -230,9 +230,11 @@ impl Reads {
             let waited = self.pending.get(&get.read).map(|pending| now.since(pending.begun));
             match waited {
                 Some(waited) if waited < GIVE_UP => {
-                    let (read, slots) = (get.read, get.slots.clone());
                     self.hedges.push_back((now + self.stores.hedge_after(), id));
-                    self.ask(read, slots.into_iter(), waited > LAST_RESORT, site, io);
+                    if self.stores.may_hedge(get.store, get.sent, now) {
+                        let (read, slots) = (get.read, get.slots.clone());
+                        self.ask(read, slots.into_iter(), waited > LAST_RESORT, site, io);
+                    }
                 }
                 Some(_) => {
                     self.finished.extend(self.pending.remove(&get.read));

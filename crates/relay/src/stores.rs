@@ -5,6 +5,10 @@ use wire::{Moment, Table};
 
 const SOONEST_HEDGE: Duration = Duration::from_millis(5);
 const LATEST_HEDGE: Duration = Duration::from_millis(100);
+/// A hedge costs this many answers, and no more than `MOST_SAVED` are kept for that. So hedging
+/// covers a stall, but cannot double the load on stores that are slow because they are full.
+const HEDGE_COST: u32 = 8;
+const MOST_SAVED: u32 = 256 * HEDGE_COST;
 
 /// What the relay has learnt of the stores: which to avoid, and how long an answer should take.
 #[derive(Default)]
@@ -12,6 +16,9 @@ pub struct Stores {
     avoided: Table<NodeId, Moment>,
     /// A moving average.
     round_trip: Duration,
+    last_heard: Table<NodeId, Moment>,
+    /// What hedges have cost that answers have not yet paid for.
+    spent: u32,
 }
 
 impl Stores {
@@ -43,7 +50,19 @@ impl Stores {
         self.avoided.insert(store, until);
     }
 
-    pub fn answered(&mut self, store: NodeId, took: Duration) {
+    /// Whether a get that was `sent` then and is overdue may go to another store too. One that is
+    /// with a store that has been quite silent for long always may.
+    pub fn may_hedge(&mut self, store: NodeId, sent: Moment, now: Moment) -> bool {
+        let heard = self.last_heard.get(&store).map_or(sent, |&heard| heard.max(sent));
+        let is_affordable = self.spent < MOST_SAVED;
+        self.spent += if is_affordable { HEDGE_COST } else { 0 };
+        is_affordable || now.since(heard) > LATEST_HEDGE
+    }
+
+    pub fn answered(&mut self, store: NodeId, sent: Moment, now: Moment) {
+        let took = now.since(sent);
+        self.last_heard.insert(store, now);
+        self.spent = self.spent.saturating_sub(1);
         if took <= self.hedge_after() * 2 {
             self.avoided.remove(&store);
         }

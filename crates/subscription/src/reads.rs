@@ -16,7 +16,10 @@ const SOONEST_HEDGE: Duration = Duration::from_millis(25);
 /// A relay that still ticks gets this long.
 const LATEST_HEDGE: Duration = Duration::from_secs(1);
 const SOON: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const GIVE_UP: Duration = Duration::from_secs(3);
+/// This many reads that have each waited this long, while answers are slow too, make a queue.
+const BACKED_UP: (usize, Duration) = (4, Duration::from_millis(75));
 
 struct Read<T> {
     purpose: T,
@@ -89,6 +92,13 @@ impl<T> Reads<T> {
 
     pub fn is_empty(&self) -> bool {
         self.reads.is_empty()
+    }
+
+    /// Whether storage has more to do than it can. More requests would only make these wait until
+    /// nobody wants them. A few reads that are stuck among many quick ones do not count.
+    pub fn is_backed_up(&self, now: Moment) -> bool {
+        let mut overdue = self.reads.values().filter(|read| now.since(read.begun) > BACKED_UP.1);
+        self.round_trip > BACKED_UP.1 / 3 && overdue.nth(BACKED_UP.0 - 1).is_some()
     }
 
     pub fn purposes(&mut self) -> impl Iterator<Item = &mut T> {
@@ -165,15 +175,19 @@ impl<T> Reads<T> {
         &mut self,
         (from, id, watched_after): (Peer, u64, Option<Time>),
         results: Vec<Result<Fill, Unable>>,
-        subscription: &Subscription,
+        subscription: &mut Subscription,
         cache: &mut Cache<M>,
         now: Moment,
     ) -> Option<Answer<T>> {
+        subscription.hear(from, now);
         let read = self.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())?;
         let has = |why: &Unable| results.iter().any(|result| result.as_ref().err() == Some(why));
         let hopeless = [Unable::TooLarge, Unable::Expired].into_iter().find(has);
         if hopeless.is_none() && results.iter().any(Result::is_err) {
-            (read.under_way, read.again) = (false, read.again.min(now + SOON * read.attempts));
+            // A refusal that was slow in coming is a sign of load, and a quick retry would add to it.
+            let pause =
+                (SOON + now.since(read.begun)).min(LONGEST_PAUSE).min(subscription.longest_wait() / 2);
+            (read.under_way, read.again) = (false, now + pause);
             return None;
         }
 
@@ -189,7 +203,7 @@ impl<T> Reads<T> {
             }
             _ => read.unwatch(cache),
         }
-        self.round_trip = (self.round_trip * 31 + now.since(read.begun).min(SOONEST_HEDGE * 4)) / 32;
+        self.round_trip = (self.round_trip * 15 + now.since(read.begun).min(SOONEST_HEDGE * 4)) / 16;
         Some(Answer { purpose: read.purpose, wants: read.wants, fills, watched_after })
     }
 }

@@ -182,6 +182,13 @@ impl Subscription {
         fed
     }
 
+    /// An answer shows that the relay is alive as well as a tick does.
+    pub(crate) fn hear(&mut self, from: Peer, now: Moment) {
+        if self.state == State::On && self.feeds_from(from) {
+            self.heard = now;
+        }
+    }
+
     fn learn(&mut self, directory: Arc<Directory>) {
         let (current, home) = (self.relays[0], self.home);
         self.relays

@@ -15,8 +15,9 @@ const HEARD_IN_A_HEARTBEAT: usize = 32;
 const LONGEST_OF_NUMEROUS: Duration = Duration::from_secs(2);
 /// Repairs and trimming go by what storage last said, so that must be fresh.
 const LONGEST_OF_OTHERS: Duration = Duration::from_millis(500);
-/// A controller is asked for a lease about this often.
-const BETWEEN_RENEWALS: Duration = Duration::from_millis(4);
+/// A controller is asked for a lease about this often in a tick, which is the operator's choice
+/// between freshness and messages.
+const RENEWALS_A_TICK: f64 = 2.5;
 /// However many gateways there are, a lease survives a renewal that is lost or late.
 const RENEWALS_A_LEASE: u32 = 3;
 
@@ -43,6 +44,6 @@ impl Map {
     /// The least time between a gateway's renewals with one controller.
     pub fn shortest_renewal(&self) -> Duration {
         let gateways = self.with_role(Role::Gateway).count() as u32;
-        (BETWEEN_RENEWALS * gateways).min(self.settings.lease / RENEWALS_A_LEASE)
+        (self.settings.tick * gateways).div_f64(RENEWALS_A_TICK).min(self.settings.lease / RENEWALS_A_LEASE)
     }
 }

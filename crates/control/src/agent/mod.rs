@@ -6,6 +6,7 @@ mod crew;
 mod launcher;
 mod logs;
 mod processes;
+mod processors;
 mod relays;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use crew::Crew;
 pub use launcher::{Launch, Launched, Launcher};
 use logs::Logs;
 pub use processes::Processes;
+pub use processors::Processors;
 
 /// How often executors are looked at, if nothing happens to them.
 const TEND_EVERY: Duration = Duration::from_millis(250);
@@ -130,7 +132,10 @@ impl Agent {
         let relays = |slot| {
             let mut relays = relays::for_slot(map, self.uplink.node(), slot);
             let best = relays.first().map(|&(_, address)| address);
-            relays.sort_by_key(|(node, _)| self.uplink.pulse().down.contains(node));
+            // Whatever the controllers last heard, this node is up.
+            relays.sort_by_key(|(node, _)| {
+                *node != self.uplink.node() && self.uplink.pulse().down.contains(node)
+            });
             (best, relays.into_iter().map(|(_, address)| address).collect::<Vec<Address>>())
         };
         self.crew.follow(&self.assignment, io.now());

@@ -17,7 +17,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use wire::Table;
 
-use super::{Launch, Launched, Launcher};
+use super::{Launch, Launched, Launcher, Processors};
 
 const ORDERS: Token = Token(usize::MAX);
 const QUEUED_EVENTS: usize = 4096;
@@ -34,8 +34,7 @@ pub struct Processes {
     waker: Waker,
     events: Receiver<Launched>,
     cpu_clocks: Table<u64, libc::clockid_t>,
-    /// As [`machine_ticks`] last said.
-    ticks: (u64, u64),
+    processors: Processors,
 }
 
 impl Processes {
@@ -47,7 +46,13 @@ impl Processes {
         let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::sync_channel(QUEUED_EVENTS));
         let watcher = Watcher { program, poll, children: Table::default(), outbox, wake: Box::new(wake) };
         std::thread::Builder::new().name("launcher".into()).spawn(move || watcher.run(&inbox))?;
-        Ok(Processes { orders, waker, events, cpu_clocks: Table::default(), ticks: (0, 0) })
+        Ok(Processes {
+            orders,
+            waker,
+            events,
+            cpu_clocks: Table::default(),
+            processors: Processors::default(),
+        })
     }
 
     fn order(&self, id: u64, order: Order) {
@@ -79,9 +84,7 @@ impl Launcher for Processes {
     }
 
     fn machine_busy(&mut self) -> f32 {
-        let Some((busy, all)) = machine_ticks() else { return 0.0 };
-        let before = std::mem::replace(&mut self.ticks, (busy, all));
-        busy.saturating_sub(before.0) as f32 / all.saturating_sub(before.1).max(1) as f32
+        self.processors.busy()
     }
 
     fn next(&mut self) -> Option<Launched> {
@@ -99,17 +102,6 @@ impl Launcher for Processes {
         }
         Some(event)
     }
-}
-
-/// The clock ticks that all cores have spent busy, and in all. What a virtual machine's host took
-/// counts as busy, and waiting for a disk does not.
-fn machine_ticks() -> Option<(u64, u64)> {
-    let text = std::fs::read_to_string("/proc/stat").ok()?;
-    let mut columns = text.split_whitespace().skip(1).map_while(|column| column.parse::<u64>().ok());
-    let [user, nice, system, idle, waiting, interrupts, soft_interrupts, stolen] =
-        std::array::from_fn(|_| columns.next().unwrap_or(0));
-    let busy = user + nice + system + interrupts + soft_interrupts + stolen;
-    Some((busy, busy + idle + waiting))
 }
 
 struct Watched {

@@ -45,6 +45,9 @@ pub struct Server {
     resumable: Vec<usize>,
     serial: u64,
     next_check: Moment,
+    machine_busy: Box<dyn FnMut() -> f32 + Send>,
+    /// A moving average of that.
+    load: f32,
 }
 
 impl Server {
@@ -71,7 +74,15 @@ impl Server {
             resumable: Vec::new(),
             serial: 0,
             next_check: Moment(0),
+            machine_busy: Box::new(|| 0.0),
+            load: 0.0,
         })
+    }
+
+    /// With local routing only clients can even out the machines' load, so answers tell them of it.
+    /// `busy` gives the share of its time that this machine has been busy since it was last asked.
+    pub fn report_load(&mut self, busy: impl FnMut() -> f32 + Send + 'static) {
+        self.machine_busy = Box::new(busy);
     }
 
     fn accept(&mut self, now: Moment) {
@@ -238,17 +249,19 @@ impl Machine for Server {
         let deadline = self.gateway.poll(io);
         // Executors can be at work while the responses are written.
         io.flush();
+        let load = self.gateway.routes_locally().then_some((self.load * 100.0) as u8);
         while let Some((ticket, response)) = self.gateway.next_response() {
             self.step((ticket % (1 << SLOT_BITS)) as usize, |connection, _, _, _| {
                 if connection.ticket() != Some(ticket) {
                     return Ok(());
                 }
                 connection.proven |= response.is_ok();
-                connection.respond(now, |out, manner| response::write(out, &response, manner))
+                connection.respond(now, |out, manner| response::write(out, &response, load, manner))
             });
         }
         if now >= self.next_check {
             self.next_check = now + CHECK_EVERY;
+            self.load = (self.load + (self.machine_busy)()) / 2.0;
             let checked = self.connections.iter().filter(|(_, connection)| connection.is_overdue(now));
             for slot in checked.map(|(slot, _)| slot).collect::<Vec<_>>() {
                 self.step(slot, |connection, _, _, _| connection.time_out(now));

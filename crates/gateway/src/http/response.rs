@@ -11,7 +11,7 @@ const PROBLEM: &str = "application/problem+json";
 
 /// Any page may call: a key is needed anyway, and no cookie is ever looked at.
 const CORS: &str = "Access-Control-Allow-Origin: *\r\n\
-    Access-Control-Expose-Headers: Hence-Session, Hence-Stats, Retry-After\r\n";
+    Access-Control-Expose-Headers: Hence-Session, Hence-Stats, Hence-Load, Retry-After\r\n";
 const PREFLIGHT: &str = "Access-Control-Allow-Methods: GET, POST\r\n\
     Access-Control-Allow-Headers: Authorization, Content-Type, Hence-Session, Hence-Affinity, Idempotency-Key, Traceparent, Tracestate\r\n\
     Access-Control-Max-Age: 86400\r\n";
@@ -53,7 +53,7 @@ impl<'a> Head<'a> {
     }
 }
 
-pub fn write(out: &mut Vec<u8>, response: &Response, manner: Manner) {
+pub fn write(out: &mut Vec<u8>, response: &Response, load: Option<u8>, manner: Manner) {
     let served = match response {
         Ok(served) => served,
         Err(problem) => return write_problem(out, problem, manner),
@@ -61,10 +61,10 @@ pub fn write(out: &mut Vec<u8>, response: &Response, manner: Manner) {
     match &served.outcome {
         Outcome::Returned(result) => {
             out.reserve(512 + result.len());
-            served_head(out, 200, served, manner).body(JSON, result);
+            served_head(out, 200, served, load, manner).body(JSON, result);
         }
         Outcome::Threw(message) => {
-            served_head(out, 422, served, manner)
+            served_head(out, 422, served, load, manner)
                 .body(PROBLEM, &problem_json(422, "function_error", message, false));
         }
     }
@@ -74,12 +74,14 @@ fn served_head<'a>(
     out: &'a mut Vec<u8>,
     status: u16,
     Served { token, stats, .. }: &Served,
+    load: Option<u8>,
     manner: Manner,
 ) -> Head<'a> {
     let head = Head::new(out, status, manner).text("Hence-Session: ").text(token);
     let head =
         head.text("\r\nHence-Stats: calls=").number(stats.calls).text(", executors=").number(stats.executors);
-    head.text(", hits=").number(stats.hits).text(", misses=").number(stats.misses).text("\r\n")
+    let head = head.text(", hits=").number(stats.hits).text(", misses=").number(stats.misses).text("\r\n");
+    load.into_iter().fold(head, |head, load| head.text("Hence-Load: ").number(load).text("\r\n"))
 }
 
 pub fn write_problem(out: &mut Vec<u8>, problem: &Problem, manner: Manner) {

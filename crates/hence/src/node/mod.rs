@@ -142,6 +142,8 @@ fn gateway(
             gateway.trace_to(export);
         }
         let mut server = gateway::Server::new(gateway, http, https, driver.poller())?;
+        let mut processors = control::Processors::default();
+        server.report_load(move || processors.busy());
         Ok(driver.run_host(&mut server)?)
     })
 }
