@@ -8,10 +8,14 @@
 #define REPLACES(name) name
 #define INLINE inline __attribute__((always_inline))
 
+/* Of each size. They are billed to nobody, and each may hold a page in place. */
+#define MOST_SPARES 96
+
 struct Extras {
-    /* Freed blocks, by size class. Each holds the address of the next. */
-    void *spares[32];
-    unsigned short spare_counts[32];
+    /* Freed blocks, by size class. A list through the blocks would be a wait for memory at each one,
+       whenever the thread has moved to another core. */
+    unsigned char spare_counts[32];
+    void *spares[32][MOST_SPARES];
     /* How many objects are being freed, each from within the last. */
     int freeing;
     /* By class: the shape of a new object, and that of a new closure. Kept for good. */

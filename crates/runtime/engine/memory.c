@@ -4,8 +4,6 @@
    given back and set up again for each call, so the blocks freed last are kept and handed out first.
    They are also the ones that the processor still has. */
 
-/* Of each size. They are billed to nobody, and each may hold a page in place. */
-#define MOST_SPARES 128
 #define LARGEST_SPARE (JS_ARENA_MAX_SMALL_SIZE - sizeof(JSMallocBlockHeader))
 /* Beyond this, objects are freed from a queue and not from the stack. */
 #define DEEPEST_FREEING 16
@@ -17,12 +15,11 @@ static INLINE size_t bill(int class) {
 INLINE void *REPLACES(js_malloc_rt)(JSRuntime *rt, size_t size) {
     if (likely(size - 1 < LARGEST_SPARE)) {
         int class = arena_get_size_index(size + sizeof(JSMallocBlockHeader));
-        void **block = rt->extras.spares[class];
-        if (likely(block)) {
-            rt->extras.spares[class] = *block;
-            rt->extras.spare_counts[class]--;
+        if (likely(rt->extras.spare_counts[class])) {
+            unsigned left = --rt->extras.spare_counts[class];
+            __builtin_prefetch(rt->extras.spares[class][left - min_uint32(left, 3)], 1);
             rt->malloc_state.malloc_size += bill(class);
-            return block;
+            return rt->extras.spares[class][left];
         }
     }
     return stock_js_malloc_rt(rt, size);
@@ -35,9 +32,7 @@ static INLINE void release(JSRuntime *rt, void *block) {
     bool is_small = js_rc(block)->u.block_idx != JS_ARENA_FREE_NIL;
     if (unlikely(!is_small || rt->extras.spare_counts[class] == MOST_SPARES))
         return stock_js_free_rt(rt, block);
-    *(void **)block = rt->extras.spares[class];
-    rt->extras.spares[class] = block;
-    rt->extras.spare_counts[class]++;
+    rt->extras.spares[class][rt->extras.spare_counts[class]++] = block;
     rt->malloc_state.malloc_size -= bill(class);
 }
 

@@ -85,10 +85,13 @@ impl<'a> Local<'a> {
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "run", &node.name(), "--dir"]).arg(&self.cluster.dir);
             command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            // SAFETY: `setsid` is safe between fork and exec.
+            // Not a session each. Linux shares the cores equally between sessions, whatever their threads'
+            // priorities, so all the executors together would count for no more than one store's fold.
+            command.process_group(0);
+            // SAFETY: `signal` is safe between fork and exec.
             unsafe {
                 command.pre_exec(|| {
-                    libc::setsid();
+                    libc::signal(libc::SIGHUP, libc::SIG_IGN);
                     Ok(())
                 })
             };

@@ -120,10 +120,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         };
         let (name, ended) = (role_name(role), ended.clone());
         let thread = std::thread::Builder::new().name(name.into());
-        thread.spawn(move || {
-            ask_for_short_slices();
-            ended.send(run().with_context(|| format!("the {name} stopped")))
-        })?;
+        thread.spawn(move || ended.send(run().with_context(|| format!("the {name} stopped"))))?;
     }
     first_to_end.recv()?
 }
@@ -204,23 +201,6 @@ fn lock_folder(dir: &Path) -> Result<File> {
         Ok(folder.try_lock().err().map(|_| format!("another node is using {}", dir.display())))
     })?;
     Ok(folder)
-}
-
-/// These roles do little in a turn, and many requests wait for each. With a short slice the thread gets a
-/// core as soon as it wakes, though no greater share. Kernels before 6.12 ignore this.
-fn ask_for_short_slices() {
-    const SLICE: Duration = Duration::from_micros(300);
-    // SAFETY: the structure is plain data, and outlives both calls.
-    unsafe {
-        let (mut wishes, size) = (std::mem::zeroed::<libc::sched_attr>(), size_of::<libc::sched_attr>());
-        let known = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut wishes, size, 0) == 0;
-        if known && wishes.sched_policy == libc::SCHED_OTHER as u32 && wishes.sched_nice >= 0 {
-            // Its workers and its executors are not to inherit this.
-            wishes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
-            wishes.sched_runtime = SLICE.as_nanos() as u64;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const wishes, 0);
-        }
-    }
 }
 
 /// To be called before there is a second thread.
