@@ -8,6 +8,7 @@ mod logs;
 mod processes;
 mod processors;
 mod relays;
+mod shares;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

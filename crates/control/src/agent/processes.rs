@@ -13,11 +13,12 @@ use std::process::{Child, Command};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::time::Duration;
 
+use lattice::Text;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use wire::Table;
 
-use super::{Launch, Launched, Launcher, Processors};
+use super::{Launch, Launched, Launcher, Processors, shares};
 
 const ORDERS: Token = Token(usize::MAX);
 const QUEUED_EVENTS: usize = 4096;
@@ -44,7 +45,9 @@ impl Processes {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), ORDERS)?;
         let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::sync_channel(QUEUED_EVENTS));
-        let watcher = Watcher { program, poll, children: Table::default(), outbox, wake: Box::new(wake) };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let watcher =
+            Watcher { program, cores, poll, children: Table::default(), outbox, wake: Box::new(wake) };
         std::thread::Builder::new().name("launcher".into()).spawn(move || watcher.run(&inbox))?;
         Ok(Processes {
             orders,
@@ -106,6 +109,8 @@ impl Launcher for Processes {
 
 struct Watched {
     child: Child,
+    app: Text,
+    niceness: i32,
     socket: UnixStream,
     ready: bool,
     unfinished_line: Vec<u8>,
@@ -113,6 +118,7 @@ struct Watched {
 
 struct Watcher {
     program: PathBuf,
+    cores: usize,
     poll: Poll,
     children: Table<u64, Watched>,
     outbox: SyncSender<Launched>,
@@ -169,8 +175,19 @@ impl Watcher {
             .stdin(OwnedFd::from(childs_end.try_clone()?))
             .stdout(OwnedFd::from(childs_end))
             .spawn()?;
-        self.children.insert(id, Watched { child, socket, ready: false, unfinished_line: Vec::new() });
+        let (app, unfinished_line) = (launch.app.clone(), Vec::new());
+        self.children.insert(id, Watched { child, app, niceness: 0, socket, ready: false, unfinished_line });
+        self.share_out(&launch.app);
         Ok(())
+    }
+
+    fn share_out(&mut self, app: &str) {
+        let crew: Vec<_> = self.children.values_mut().filter(|watched| watched.app == app).collect();
+        let niceness = shares::niceness(crew.len(), self.cores);
+        for watched in crew.into_iter().filter(|watched| watched.niceness != niceness) {
+            shares::set_niceness(watched.child.id(), niceness);
+            watched.niceness = niceness;
+        }
     }
 
     /// Reads once, so that a child that prints without end cannot hold the thread.
@@ -183,7 +200,8 @@ impl Watcher {
             _ => {
                 let status = watched.child.kill().and_then(|()| watched.child.wait());
                 tracing::debug!("executor {} ended: {status:?}", watched.child.id());
-                return self.report(Launched::Exited { id });
+                self.report(Launched::Exited { id });
+                return self.share_out(&watched.app);
             }
         };
         for piece in buffer[..length].split_inclusive(|&byte| byte == b'\n') {

@@ -28,7 +28,10 @@ const SLOT_BITS: u32 = 17;
 const SERIAL_BITS: u32 = 56 - SLOT_BITS;
 /// For requests that are partly received and responses that are partly sent, all together.
 const MAX_HELD_BYTES: usize = 256 << 20;
-const ACCEPTS_A_TURN: usize = 64;
+/// Enough to empty the kernel's queue. Clients would time out in it, reconnect, and so keep it full.
+const ACCEPTS_A_TURN: usize = 4096;
+/// If this many have gathered, one that has closed its end has given up, and is not waiting for an answer.
+const CROWD: usize = 128;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Server {
@@ -86,11 +89,13 @@ impl Server {
     }
 
     fn accept(&mut self, now: Moment) {
-        for _ in 0..ACCEPTS_A_TURN {
-            match self.listener.accept() {
-                Some(socket) if self.https.is_some() => self.lobby.enter(socket, now),
-                Some(socket) => self.open(socket, now),
-                None => return,
+        let most = ACCEPTS_A_TURN.min(self.max_connections / 8);
+        let sockets: Vec<Socket> = std::iter::from_fn(|| self.listener.accept()).take(most).collect();
+        let is_crowd = sockets.len() >= CROWD;
+        for socket in sockets.into_iter().filter(|socket| !(is_crowd && net::has_hung_up(socket))) {
+            match self.https {
+                Some(_) => self.lobby.enter(socket, now),
+                None => self.open(socket, now),
             }
         }
     }
