@@ -26,6 +26,11 @@ All by reading; each has a script that failed first. The simulator had found non
 | `verify` passed without reading one member | A former member's late sum, on a quiet ledger | Only members' answers count |
 | `verify` said that a sound ledger had no copies | Receipts expiring faster than one audit takes, as on any cluster that has been busy for an hour. It summed the oldest last | It sums oldest first, and scrubs afterwards |
 
+One more is beyond the promise. With two members' disks destroyed, one bad bit in the third's last segment made it
+look like a shorter log, and the ledger went on without a word. Loading now passes over a damaged frame whose
+length leads to a sound one, which the argument above makes safe. The loss is then one frame, and the ledger stops
+and says so. Damage to a length, or to two frames in a row, still hides the rest of the file.
+
 ## Scrubbing
 
 Ledgers read their files back only for `hence verify`, on the serving thread. Stores read their rows once after a

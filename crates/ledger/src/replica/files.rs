@@ -81,6 +81,20 @@ impl Name {
     pub fn frames(self, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, &[u8])> {
         frames(self.seed(), bytes)
     }
+
+    /// Likewise, but it passes over a damaged frame whose length leads to a sound one. A torn frame
+    /// is the last that was written, so that one has rotted.
+    pub fn frames_past_rot(self, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, &[u8])> {
+        let sound_at = move |start: usize| {
+            let (range, body) = self.frames(bytes.get(start..)?).next()?;
+            Some((start as u64..start as u64 + range.end, body))
+        };
+        let next_from = move |start: usize| {
+            let length = u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize;
+            sound_at(start).or_else(|| sound_at(start + FRAME_HEADER + length))
+        };
+        std::iter::successors(next_from(0), move |(range, _)| next_from(range.end as usize))
+    }
 }
 
 fn frame(seed: u64, value: &impl Serialize, bytes: &mut Vec<u8>) {

@@ -4,7 +4,7 @@
 //! follows an earlier entry than the last cuts the log back; one that follows a later entry leaves
 //! a gap. Loading replays the same batches through the same code.
 //!
-//! Damage loses the rest of a file, and with it perhaps a batch that cut the log. The void entries
+//! Damage loses a frame or the rest of a file, and perhaps a batch that cut the log. The void entries
 //! stay void: no time is stamped twice, so the next batch that is read cannot follow one of them.
 //! It follows an earlier entry, and cuts them again, or a later one, and a gap drops whatever was
 //! not known to be saved. If no batch follows, the disk is merely an old one.
@@ -60,7 +60,7 @@ impl Log {
         for &name in names.iter().filter(|name| name.kind != Kind::Receipts) {
             let bytes = cx.files.read_whole(name)?;
             let mut used = false;
-            for (range, batch) in batches(name, &bytes) {
+            for (range, batch) in name.frames_past_rot(&bytes).map_while(decode) {
                 let end = range.end;
                 if name.kind == Kind::Log {
                     log.apply(&batch, name, range, cx.tuning.recent_bytes);
@@ -171,7 +171,7 @@ impl Log {
         self.segments.lengths()
     }
 
-    /// Writes again whatever a restart would lose by stopping at byte `end` of `file`, knowing only
+    /// Writes again whatever a restart could lose by stopping at byte `end` of `file`, knowing only
     /// that entries through `saved` were saved. What cannot be read any more becomes a gap.
     pub fn rescue(&mut self, file: Name, end: u64, saved: Time, cx: &mut Context) -> io::Result<()> {
         tracing::warn!("{file} is damaged at byte {end}; what follows will be written again");
@@ -318,5 +318,9 @@ impl Extent {
 }
 
 pub(super) fn batches(name: Name, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Batch)> {
-    name.frames(bytes).map_while(|(range, body)| Some((range, postcard::from_bytes(body).ok()?)))
+    name.frames(bytes).map_while(decode)
+}
+
+fn decode((range, body): (Range<u64>, &[u8])) -> Option<(Range<u64>, Batch)> {
+    Some((range, postcard::from_bytes(body).ok()?))
 }

@@ -44,7 +44,7 @@ enum Subject {
 
 #[derive(Clone, Copy, Default)]
 struct Finding {
-    /// Where a restart would stop reading, if that is too soon.
+    /// Where a restart might stop reading, if that is too soon.
     damaged_at: Option<u64>,
     saved: Time,
 }

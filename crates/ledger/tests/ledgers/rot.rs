@@ -1,6 +1,6 @@
 //! Damage to a disk may cost what it held, but never brings back what was void.
 
-use hence_ledger::{Disk, MemoryDisk};
+use hence_ledger::{Disk, MemoryDisk, Tuning};
 use wire::map::NodeId;
 use wire::message::append::Verdict;
 use wire::message::invoke::Outcome;
@@ -200,5 +200,29 @@ fn whichever_frame_rots_it_is_mended_unasked_and_the_disk_is_then_enough_by_itse
         script.wait(seconds(1));
         assert_eq!(script.replay().keys, Vec::from_iter(0..50), "{} at {}", frame.file, frame.offset);
         assert!((0..50).all(|key| matches!(script.request(key), Verdict::Earlier { .. })));
+    }
+}
+
+/// This is a third disk harmed, and more than is promised.
+#[test]
+fn the_last_copy_does_not_pass_for_a_shorter_log_because_one_frame_has_rotted() {
+    let written = || {
+        let mut script = Script::new(3, Tuning::default());
+        (0..10).for_each(|key| _ = script.write(key));
+        script.wait(millis(300));
+        (0..3).for_each(|node| script.kill(node));
+        script
+    };
+    for frame in Frame::all(written().disk(0).clone()) {
+        let mut script = written();
+        frame.rot(script.disk(0).clone());
+        [1, 2].into_iter().for_each(|node| script.destroy(node));
+        (0..3).for_each(|node| script.start(node));
+        let verdict = script.request(9);
+        assert!(
+            matches!(verdict, Verdict::Earlier { .. } | Verdict::NotNow),
+            "{verdict:?} at {}",
+            frame.offset
+        );
     }
 }
