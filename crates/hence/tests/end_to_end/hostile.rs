@@ -66,7 +66,8 @@ fn a_function_cannot_fill_the_memory_of_other_nodes() {
             let answer = hostile.call(function, json!({}));
             assert!(answer.thrown().contains(complaint), "{function}: {}", answer.body);
         }
-        assert!(matches!(hostile.post("hoardTogether", None, b"{}").unwrap().status, 429 | 503));
+        let answer = hostile.post("hoardTogether", None, b"{}").unwrap();
+        assert!(matches!(answer.status, 429 | 503), "{}: {}", answer.status, answer.body);
         assert_eq!(hostile.call("get", json!({})).ok(), 1_000_000);
     });
 }
