@@ -47,6 +47,9 @@ pub enum Deed {
     Keyless,
     /// A UUIDv7 that is older than any receipt.
     AncientKey,
+    /// An idempotency key that has been used, but under other values of the guard, or in the other app.
+    KeyOfOtherGuard,
+    KeyOfOtherApp,
     UnknownKey,
     RevokedKey,
     NeighboursKey,
@@ -67,7 +70,7 @@ impl Deed {
     pub fn statuses(self) -> &'static [u16] {
         use Deed::*;
         match self {
-            Keyless => &[200],
+            Keyless | KeyOfOtherGuard | KeyOfOtherApp => &[200],
             AncientKey => &[200, 410],
             UnknownKey | RevokedKey | NeighboursKey => &[401, 403],
             NoSuchFunction => &[404],

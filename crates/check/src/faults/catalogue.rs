@@ -128,6 +128,7 @@ pub const KINDS: &[Kind] = &[
     fault("mayhem", mayhem).needs_namespaces().may_stop_service(),
     fault("deploy and roll back", deploy_and_roll_back),
     fault("restart gateways without etcd", restart_gateways_without_etcd),
+    fault("restore etcd from an old copy", restore_old_registry).may_stop_service().loses_disks(),
     fault("lose a zone for good", lose_zone).loses_disks(),
     fault("kill a ledger's leader", |nemesis| on_leader(nemesis, kill_node)).timed_as(Bound::MemberFailed),
     fault("kill a ledger's backup", |nemesis| on_backup(nemesis, kill_node)).timed_as(Bound::MemberFailed),

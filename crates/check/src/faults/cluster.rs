@@ -208,8 +208,12 @@ impl Cluster {
 
     /// Runs a command against the cluster, and returns what it printed.
     pub fn hence(&self, arguments: &[&str]) -> Result<String> {
+        self.hence_within(PATIENCE, arguments)
+    }
+
+    pub fn hence_within(&self, patience: Duration, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new("timeout");
-        command.arg(PATIENCE.as_secs().to_string()).arg(&self.program).args(arguments);
+        command.arg(patience.as_secs().to_string()).arg(&self.program).args(arguments);
         output_of(command.env("HENCE_DIR", self.folder.join("cluster")))
             .with_context(|| format!("hence {}", arguments[0]))
     }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustix::process::Signal;
 
+use super::aimed::{kill_node, on_leader};
 use super::catalogue::REFILLED;
 use super::cluster::{APP, Role, Role::*, ZONES};
 use super::{Nemesis, disks};
@@ -88,7 +89,35 @@ pub fn freeze_etcd_during_repair(nemesis: &mut Nemesis) -> Result<()> {
 
 pub fn kill_storage_without_etcd(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.kill(&nemesis.all(|node| node.role == Etcd));
-    kill(nemesis, 2, Storage)
+    kill(nemesis, 2, Storage)?;
+    nemesis.require_explanation()
+}
+
+/// The map goes back to before a ledger changed its members. The operator does as `hence status` says.
+pub fn restore_old_registry(nemesis: &mut Nemesis) -> Result<()> {
+    let etcd = nemesis.all(|node| node.role == Etcd);
+    nemesis.signal(&etcd, Signal::STOP);
+    nemesis.pause(0.02..0.05);
+    etcd.iter().try_for_each(|&member| disks::back_up(&nemesis.cluster.nodes[member].folder))?;
+    nemesis.signal(&etcd, Signal::CONT);
+    on_leader(nemesis, kill_node)?;
+    kill_everything(nemesis)?;
+    etcd.iter().try_for_each(|&member| disks::restore(&nemesis.cluster.nodes[member].folder))?;
+    nemesis.cluster.start_the_dead()?;
+    for _ in 0..20 {
+        nemesis.pause(0.5..1.0);
+        let waiting_for = nemesis.cluster.waiting_for().unwrap_or_default();
+        if let Some((_, advice)) = waiting_for.split_once("`hence ledger recover ") {
+            let ledger = advice.split('`').next().unwrap_or_default();
+            nemesis.name_victim(format!("recover {ledger}"));
+            // The ledger may have recovered meanwhile. All that counts is that service resumes.
+            let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover", ledger]);
+        }
+        if nemesis.clients.longest_wait() < Duration::from_secs(1) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 pub fn signal_zone(nemesis: &mut Nemesis, signal: Signal) -> Result<()> {

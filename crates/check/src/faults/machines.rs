@@ -66,7 +66,7 @@ fn drought(nemesis: &mut Nemesis, sound: &[usize]) -> Result<()> {
     nemesis.clients.set_mood(Mood::Usual);
     nemesis.hold();
     nemesis.recording.add(&Event::Drought(Drought { from, until: nemesis.recording.now() }));
-    Ok(())
+    nemesis.require_explanation()
 }
 
 pub fn lose_power_in_zone(nemesis: &mut Nemesis) -> Result<()> {

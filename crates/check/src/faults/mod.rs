@@ -15,7 +15,7 @@ mod status;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -146,6 +146,14 @@ impl<'a> Nemesis<'a> {
         while stuck.contains(&self.clients.longest_wait()) {
             sleep(Duration::from_millis(50));
         }
+    }
+
+    /// A cluster that is holding requests up must say what it is waiting for.
+    fn require_explanation(&self) -> Result<()> {
+        let is_stuck = || self.clients.longest_wait() > Duration::from_secs(2);
+        let unexplained = is_stuck() && self.cluster.waiting_for()?.is_empty() && is_stuck();
+        ensure!(!unexplained, "requests were stuck, and `hence status` did not say why");
+        Ok(())
     }
 
     /// The members that pass the test, by their places in the cluster.

@@ -26,6 +26,7 @@ struct Status {
     nodes: Vec<Listed>,
     /// By ledger.
     leaders: Vec<String>,
+    waiting_for: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -39,6 +40,10 @@ struct Listed {
 impl Cluster {
     fn status(&self) -> Result<Status> {
         Ok(serde_json::from_str(&self.hence(&["status", "--json"])?)?)
+    }
+
+    pub fn waiting_for(&self) -> Result<String> {
+        Ok(self.status()?.waiting_for.join("\n"))
     }
 
     pub fn ledgers(&self) -> Result<Vec<Ledger>> {

@@ -25,7 +25,7 @@ const HEDGE: Duration = Duration::from_millis(200);
 /// A little over the documented limit on a request.
 pub const ATTEMPT_LIFE: Duration = Duration::from_secs(35);
 /// Counted only once the run is ending, as a fault may last any time.
-const GIVE_UP: Duration = Duration::from_secs(60);
+pub const GIVE_UP: Duration = Duration::from_secs(60);
 const CONNECTIONS: usize = 900;
 
 /// A session token, and the attempt that it answered.

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use bench::Target;
@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::caller::{ATTEMPT_LIFE, Caller};
+use super::caller::{ATTEMPT_LIFE, Caller, GIVE_UP};
 use super::{Mood, OtherKeys};
 use crate::errand::{Deed, Errand};
 use crate::history::Event;
@@ -101,9 +101,8 @@ impl Errands {
         let errands = self.clone();
         tasks.spawn_local(async move {
             for first in (0..errands.tickets.get()).step_by(TICKETS_A_REQUEST) {
-                if let Some(counts) = errands.count(&errands.home, first).await {
-                    errands.note(Errand::Count { first, counts });
-                }
+                let Some(counts) = errands.count(&errands.home, first).await else { return };
+                errands.note(Errand::Count { first, counts });
             }
             if let Some(next_door) = &errands.next_door
                 && let Some(counts) = errands.count(next_door, 0).await
@@ -126,6 +125,8 @@ impl Errands {
         let (back_deed, back_door) = &self.back_doors[rng.usize(..self.back_doors.len())];
         let cheap = [
             AncientKey,
+            KeyOfOtherGuard,
+            KeyOfOtherApp,
             *back_deed,
             NoSuchFunction,
             BadJson,
@@ -142,6 +143,7 @@ impl Errands {
         };
         let function = match deed {
             NoSuchFunction => "missing",
+            KeyOfOtherGuard => "guardedPunch",
             WriteInQuery => "punchInQuery",
             WithoutGuard => "punchWithoutGuard",
             TooDeep => "punchTooDeep",
@@ -157,6 +159,13 @@ impl Errands {
         match deed {
             BadJson => arguments.push('}'),
             AncientKey => key = ancient_key(),
+            KeyOfOtherGuard => key.clone_from(&self.name),
+            KeyOfOtherApp => {
+                let Some(next_door) = &self.next_door else { return };
+                key = uuid::Uuid::now_v7().to_string();
+                let arguments = r#"{"ticket": "next door"}"#;
+                send(next_door, Request { function, arguments, key: &key, ..Request::default() }).await;
+            }
             ForgedToken => match self.read_lap(&self.home, "").await {
                 Some((_, true_token)) => token = forge(true_token, rng),
                 None => return,
@@ -219,7 +228,8 @@ impl Errands {
     async fn count(&self, door: &[Gateway], first: usize) -> Option<Vec<i64>> {
         let ids: Vec<_> = (first..first + TICKETS_A_REQUEST).map(|ticket| self.id_of(ticket)).collect();
         let arguments = json!(ids).to_string();
-        for _ in 0..20 {
+        let began = Instant::now();
+        while began.elapsed() < GIVE_UP {
             let response =
                 send(door, Request { function: "punches", arguments: &arguments, ..Request::default() })
                     .await;
