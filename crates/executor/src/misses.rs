@@ -57,7 +57,7 @@ impl Executor {
     pub(crate) fn patrol_misses(&mut self, io: &mut dyn Io) {
         let jobs = &self.work.jobs;
         let awaited = |id, job: &JobId| jobs.get(job).is_some_and(|job| job.run.read == Some(id));
-        let mut over = self.misses.reads.patrol(awaited, &self.subscription, &mut self.work.cache, io);
+        let mut over = self.misses.reads.patrol(awaited, &mut self.subscription, &mut self.work.cache, io);
         over.retain(|(id, job)| awaited(*id, job));
         over.into_iter().for_each(|(_, job)| self.refuse(job, Refusal::Unavailable, io));
     }

@@ -208,7 +208,7 @@ impl Machine for Hub {
         if now >= self.next_patrol {
             self.next_patrol = now + PATROL;
             let awaited = |_, _: &Passed| true;
-            for (_, passed) in self.reads.patrol(awaited, &self.subscription, &mut self.cache, io) {
+            for (_, passed) in self.reads.patrol(awaited, &mut self.subscription, &mut self.cache, io) {
                 refuse(passed.peer, passed.id, passed.known.len(), Unable::Behind, io);
             }
         }

@@ -150,7 +150,7 @@ impl<T> Reads<T> {
     pub fn patrol<M: Memo>(
         &mut self,
         awaited: impl Fn(u64, &T) -> bool,
-        subscription: &Subscription,
+        subscription: &mut Subscription,
         cache: &mut Cache<M>,
         io: &mut dyn Io,
     ) -> Vec<(u64, T)> {
@@ -162,7 +162,9 @@ impl<T> Reads<T> {
             let is_over = !awaited(id, &read.purpose) || now.since(read.begun) >= GIVE_UP;
             if is_over {
                 read.unwatch(cache);
-            } else if !read.is_queued(subscription, now) {
+            } else if read.is_queued(subscription, now) {
+                subscription.challenge(io);
+            } else {
                 read.send(id, usual, subscription, io);
             }
             is_over

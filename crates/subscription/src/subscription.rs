@@ -57,6 +57,8 @@ pub struct Subscription {
     /// Whether the cache has a frontier.
     fed: bool,
     heard: Moment,
+    /// When the relay was last asked to show that it can hear, and whether it has yet to.
+    challenged: (Moment, bool),
     /// The frontier, and when it got there.
     advanced: (Time, Moment),
     last_busy: Moment,
@@ -78,6 +80,7 @@ impl Subscription {
             directory: None,
             fed: false,
             heard: Moment(0),
+            challenged: (Moment(0), false),
             advanced: (Time::ZERO, Moment(0)),
             last_busy: Moment(0),
             lagging_since: None,
@@ -147,13 +150,16 @@ impl Subscription {
     ) -> Option<Fed> {
         if let Watch::Reached(frontier) = message {
             let keeps_up = frontier + self.settings.tick * 2 >= cache.frontier();
-            self.probed.1 = keeps_up && Some(from) == self.home.map(Peer::At);
+            self.probed.1 = keeps_up && !self.is_home() && Some(from) == self.home.map(Peer::At);
+            self.hear(from, now);
             return None;
         }
         if !self.feeds_from(from) {
             return None;
         }
-        self.heard = now;
+        if !self.challenged.1 {
+            self.heard = now;
+        }
         let fed = match message {
             Watch::Changes { frontier, changes } => {
                 cache.advance(frontier, &changes);
@@ -182,10 +188,20 @@ impl Subscription {
         fed
     }
 
-    /// An answer shows that the relay is alive as well as a tick does.
+    /// A relay whose network has failed one way ticks on, and answers nothing. So when a read is
+    /// overdue, ticks do not count until the relay has answered something.
+    pub(crate) fn challenge(&mut self, io: &mut dyn Io) {
+        let (now, (last, unmet)) = (io.now(), self.challenged);
+        let is_due = self.state == State::On && !unmet && now.since(last) >= self.longest_silence();
+        if let Some(relay) = self.relay(0).filter(|_| is_due) {
+            (self.challenged, self.heard) = ((now, true), now);
+            io.send(relay, Watch::Probe.into());
+        }
+    }
+
     pub(crate) fn hear(&mut self, from: Peer, now: Moment) {
         if self.state == State::On && self.feeds_from(from) {
-            self.heard = now;
+            (self.heard, self.challenged.1) = (now, false);
         }
     }
 
@@ -257,6 +273,7 @@ impl Subscription {
             tags.extend(cache.tags());
             io.send(relay, Watch::Subscribe { after, tags }.into());
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
+            self.challenged.1 = false;
             return None;
         } else {
             (self.patience, self.gave_up) = ((4 * self.patience).min(MOST_PATIENCE), now);
