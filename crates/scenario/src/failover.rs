@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
-use wire::map::Role;
+use wire::map::{NodeId, Role};
 
 use crate::client::Crowd;
 use crate::cluster::Cluster;
@@ -54,14 +54,16 @@ pub async fn run(options: &Options) -> Result<()> {
     });
 
     let (mut waits, mut calm) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let mut replacements = BTreeMap::<_, Vec<_>>::new();
     for _ in 0..if options.small { 1 } else { 16 } {
         for (fault, leader) in FAULTS.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
             await_whole(&cluster).await?;
             longest.take();
             sleep(Duration::from_millis(500)).await;
-            let victim = member(&cluster, if leader { 0 } else { fastrand::usize(1..3) }).await?;
+            let (victim, pid) = member(&cluster, if leader { 0 } else { fastrand::usize(1..3) }).await?;
             calm.push(longest.take());
-            inflict(fault, victim, &cluster).await?;
+            let (_, took) = tokio::try_join!(inflict(fault, pid, &cluster), replacement(victim, &cluster))?;
+            replacements.entry(fault).or_default().push(took);
             // A write that outlasted the fault is counted once it is answered.
             await_whole(&cluster).await?;
             waits
@@ -77,6 +79,8 @@ pub async fn run(options: &Options) -> Result<()> {
     show_times("in half a second before each fault", &mut calm);
     waits.iter_mut().for_each(|((fault, whom), waits)| show_times(&format!("{fault:?}, {whom}"), waits));
     show_times("in any fault", &mut waits.into_values().flatten().collect::<Vec<_>>());
+    println!("Until the member was replaced, or the fault was over");
+    replacements.iter_mut().for_each(|(fault, times)| show_times(&format!("{fault:?}"), times));
     crowd.show_failures();
     sleep(Duration::from_secs(1)).await;
     let total: u64 = crowd.session().call("touches", json!({ "id": "all" }), "").await?;
@@ -104,11 +108,21 @@ async fn start_etcd(options: &Options, folder: &std::path::Path) -> Result<(Stri
     Ok((registry, members))
 }
 
-async fn member(cluster: &Cluster, place: usize) -> Result<u32> {
+async fn member(cluster: &Cluster, place: usize) -> Result<(NodeId, u32)> {
     let status = cluster.status().await?;
     let node = status.map.ledgers[0].members[place].node;
     let role = status.roles.iter().find(|role| role.node == node && role.role == Role::Ledger);
-    role.and_then(|role| role.pid).context("a member has no process")
+    Ok((node, role.and_then(|role| role.pid).context("a member has no process")?))
+}
+
+async fn replacement(victim: NodeId, cluster: &Cluster) -> Result<Duration> {
+    let began = Instant::now();
+    while began.elapsed() < FAULT_LASTS
+        && cluster.status().await?.map.ledgers[0].members.iter().any(|member| member.node == victim)
+    {
+        sleep(Duration::from_millis(25)).await;
+    }
+    Ok(began.elapsed())
 }
 
 /// Returns once the fault has been undone.
