@@ -8,6 +8,7 @@ use lattice::{Adds, Family, Json, Kind, Op, Origin, Place, Record, Write};
 
 use crate::engine::{Batch, Result, Rows};
 use crate::layout::{self, Delta, Prefix, collection, feed, scalar};
+use crate::leisure;
 use crate::spans::Spans;
 
 /// The records, in order, that the rows in some spans lack. Their other writes are passed over.
@@ -43,6 +44,7 @@ pub fn fold(
     let (mut writes, mut touches) = (Vec::<(Family, Delta)>::new(), Vec::new());
     for Backlog { spans, records } in backlogs {
         for record in records {
+            leisure::pause();
             for write in &record.writes {
                 let ids = layout::changed_ids(write).map(|id| Touch {
                     place: Place::of(id),
@@ -59,6 +61,7 @@ pub fn fold(
     let (mut due, mut visits) = (Time::ZERO, Vec::new());
     let (family, delta) = (|touch: &Touch| writes[touch.write].0, |touch: &Touch| writes[touch.write].1);
     for touches in touches.chunk_by_mut(|a, b| a.place == b.place) {
+        leisure::pause();
         let first_row = batch.len();
         touches.sort_unstable_by_key(|touch| (family(touch), touch.write));
         // Two ids almost never share a place, so this nearly always finds them sorted.

@@ -18,6 +18,7 @@ mod fold;
 pub mod fuzz;
 mod history;
 mod layout;
+mod leisure;
 mod machine;
 mod ration;
 mod replica;

@@ -13,6 +13,7 @@ use wire::message::read::Read;
 use wire::{Io, Moment, Peer};
 
 use crate::engine::{Pass, Result};
+use crate::leisure;
 use crate::replica::Written;
 use crate::survey::Paged;
 
@@ -64,9 +65,9 @@ impl Workers {
                 let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
                 let work = move || {
                     if lane != Lane::Read as usize {
-                        give_way();
+                        leisure::give_way();
                     }
-                    let next = || jobs.lock().ok()?.recv().ok();
+                    let next = || leisure::idle(|| jobs.lock().ok()?.recv().ok());
                     while next().is_some_and(|(era, job)| report.send((era, job())).is_ok()) {
                         wake();
                     }
@@ -177,10 +178,4 @@ impl Drop for Watch {
             self.chill.until.store((self.chill.origin.elapsed() + LINGERS).as_micros() as u64, Relaxed);
         }
     }
-}
-
-/// Lets threads that serve requests run before this one, but not so much that it starves.
-pub fn give_way() {
-    // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
-    unsafe { libc::nice(5) };
 }

@@ -7,7 +7,6 @@
 //! past a threshold only raises the alarm; the collector runs, and the limit is judged, at the next
 //! poll, where the engine is in a steady state.
 
-use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ffi::c_void;
 use std::ptr;
@@ -137,7 +136,7 @@ impl Heap {
     }
 
     /// # Safety
-    /// `block` is null, or was allocated with `with_header(size)`.
+    /// `block` is null, or from `malloc` with room for a `Block` and `size` bytes.
     unsafe fn link(&self, block: *mut Block, size: usize) -> *mut c_void {
         if block.is_null() {
             return ptr::null_mut();
@@ -168,22 +167,13 @@ impl Heap {
             block
         }
     }
-
-    /// # Safety
-    /// As for `unlink`.
-    unsafe fn free(&self, memory: *mut c_void) {
-        unsafe {
-            let block = self.unlink(memory);
-            alloc::dealloc(block.cast(), with_header((*block).size));
-        }
-    }
 }
 
 impl Drop for Heap {
     fn drop(&mut self) {
         while !self.newest.get().is_null() {
-            // SAFETY: every block on the list came from `link`, and the engine will not run again.
-            unsafe { self.free(self.newest.get().add(1).cast()) };
+            // SAFETY: every block on the list is from `malloc`, and the engine will not run again.
+            unsafe { libc::free(self.unlink(self.newest.get().add(1).cast()).cast()) };
         }
     }
 }
@@ -197,17 +187,15 @@ pub static FUNCTIONS: sys::JSMallocFunctions = sys::JSMallocFunctions {
     js_malloc_usable_size: Some(usable_size),
 };
 
-/// No allocator has the room for a size that is cut short here.
-fn with_header(size: usize) -> Layout {
-    let size = size.min(usize::MAX / 4) + size_of::<Block>();
-    Layout::from_size_align(size, align_of::<Block>()).expect("it is far from overflowing")
+fn with_header(size: usize) -> usize {
+    size.saturating_add(size_of::<Block>())
 }
 
 unsafe extern "C" fn allocate(heap: *mut c_void, size: sys::size_t) -> *mut c_void {
     out_of_engine(|| unsafe {
         let (heap, size) = (&*heap.cast::<Heap>(), size as usize);
         if heap.admit(size) {
-            heap.link(alloc::alloc(with_header(size)).cast(), size)
+            heap.link(libc::malloc(with_header(size)).cast(), size)
         } else {
             ptr::null_mut()
         }
@@ -222,7 +210,7 @@ unsafe extern "C" fn allocate_zeroed(
     out_of_engine(|| unsafe {
         let (heap, size) = (&*heap.cast::<Heap>(), count.saturating_mul(size) as usize);
         if heap.admit(size) {
-            heap.link(alloc::alloc_zeroed(with_header(size)).cast(), size)
+            heap.link(libc::calloc(1, with_header(size)).cast(), size)
         } else {
             ptr::null_mut()
         }
@@ -239,7 +227,7 @@ unsafe extern "C" fn reallocate(heap: *mut c_void, memory: *mut c_void, size: sy
             return ptr::null_mut();
         }
         let old = heap.unlink(memory);
-        let new = alloc::realloc(old.cast(), with_header(old_size), with_header(size).size());
+        let new = libc::realloc(old.cast(), with_header(size));
         if new.is_null() {
             heap.link(old, old_size);
         }
@@ -249,7 +237,7 @@ unsafe extern "C" fn reallocate(heap: *mut c_void, memory: *mut c_void, size: sy
 
 unsafe extern "C" fn free(heap: *mut c_void, memory: *mut c_void) {
     if !memory.is_null() {
-        out_of_engine(|| unsafe { (*heap.cast::<Heap>()).free(memory) });
+        out_of_engine(|| unsafe { libc::free((*heap.cast::<Heap>()).unlink(memory).cast()) });
     }
 }
 

@@ -11,6 +11,7 @@ use std::thread::JoinHandle;
 use std::{fs, io};
 
 use lsm_tree::compaction::Leveled;
+use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
 use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::merge::Merger;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
@@ -19,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::checksums::Checksums;
 use super::{Batch, Bytes, Disk, Engine, Fault, Pass, Result, Row, Rows};
-use crate::workers::give_way;
+use crate::leisure;
 
 const TABLE_BYTES: u64 = 64 << 20;
 /// Commits wait for compaction when a read would have this many new runs to look through.
@@ -77,6 +78,7 @@ impl Disk for Folder {
             // then be read from its file again for every lookup.
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true))
+            .with_compaction_filter_factory(Some(Arc::new(Unhurried)))
             .open()?;
         fs::File::open(&self.0)?.sync_all()?;
         next.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
@@ -113,6 +115,26 @@ fn check_table_list(path: &Path) -> Result<()> {
     if rest.starts_with(&xxh3_128(&list).to_le_bytes()) { Ok(()) } else { Err(damaged()) }
 }
 
+/// Filters nothing. It is the only way into a compaction.
+struct Unhurried;
+
+impl Factory for Unhurried {
+    fn name(&self) -> &str {
+        "unhurried"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(Unhurried)
+    }
+}
+
+impl CompactionFilter for Unhurried {
+    fn filter_item(&mut self, _: ItemAccessor, _: &Context) -> lsm_tree::Result<Verdict> {
+        leisure::pause();
+        Ok(Verdict::Keep)
+    }
+}
+
 struct Tree {
     shared: Arc<Shared>,
     compactor: Option<JoinHandle<()>>,
@@ -144,9 +166,9 @@ impl Shared {
     }
 
     fn compact_until_closed(&self) {
-        give_way();
+        leisure::give_way();
         let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
-        while !self.wait_until(|state| state.wanted || state.closed).closed {
+        while !leisure::idle(|| self.wait_until(|state| state.wanted || state.closed).closed) {
             self.update(|state| state.wanted = false);
             let (before, crowded) =
                 (self.tree.current_version().id(), self.tree.l0_run_count() >= MOST_NEW_RUNS);
@@ -195,6 +217,7 @@ impl Engine for Tree {
 
         let mut ingestion = shared.tree.ingestion()?;
         for (key, value) in batch {
+            leisure::pause();
             match value {
                 Some(value) => ingestion.write(key, value)?,
                 None => ingestion.write_tombstone(key)?,

@@ -51,6 +51,9 @@ pub struct Writer {
     /// The base of the fold under way, and what it makes whole.
     folding: Option<(Time, Spans)>,
     next_fold: Option<Moment>,
+    /// The part of the usual weight that calls for the next fold. It is drawn at random, as stores that
+    /// share the load equally would otherwise all fold at the same moment.
+    heavy_at: f64,
     /// Folds and copies take turns when both are pressing.
     folded_last: bool,
     /// A former replica is let go once the rows pass one of these times, so each calls for a fold.
@@ -71,6 +74,7 @@ impl Writer {
             busy: false,
             folding: None,
             next_fold: None,
+            heavy_at: 1.0,
             folded_last: false,
             awaited: Vec::new(),
             contested: Vec::new(),
@@ -129,6 +133,7 @@ impl Writer {
         }
         if !self.busy && (self.fold(due, &mut chores, workers, now) || due) {
             self.next_fold = Some(later());
+            self.heavy_at = 0.5 + (io.random() % 1000) as f64 / 1000.0;
         }
         if !self.busy {
             self.store_copied(&mut chores, workers);
@@ -143,7 +148,7 @@ impl Writer {
     fn fold(&mut self, due: bool, chores: &mut Chores, workers: &mut Workers, now: Moment) -> bool {
         let Some(history) = &mut chores.history else { return false };
         let (newest, settings) = (&history.newest, &chores.map.settings);
-        let heavy = newest.weight as u64 > settings.store_memory_bytes / 16;
+        let heavy = newest.weight as f64 > (settings.store_memory_bytes / 16) as f64 * self.heavy_at;
         let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.is_complete()).collect();
         let wanted = if heavy { newest.end } else { newest.end - settings.history / SHORT_OF_FRONTIER };
         let base = complete.iter().map(|copy| copy.snapshot).fold(wanted.max(newest.base), Time::max);
