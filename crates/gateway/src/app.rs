@@ -11,6 +11,7 @@ use wire::message::control::Demand;
 use wire::message::invoke::Request;
 
 use crate::backlog::Backlog;
+use crate::patience::Patience;
 use crate::reach::Reach;
 use crate::throttle::Throttle;
 
@@ -23,6 +24,16 @@ pub struct Lane {
     mutation: bool,
     pub throttle: Throttle,
     pub backlog: Backlog,
+    pub patience: Patience,
+}
+
+impl Lane {
+    fn admit(&mut self, now: Moment) -> bool {
+        self.patience.called(now);
+        let patience = self.patience.at(now);
+        (self.throttle.patience, self.backlog.patience) = (patience, patience);
+        self.backlog.admit(now)
+    }
 }
 
 #[derive(Default)]
@@ -45,11 +56,17 @@ impl App {
             self.lanes.iter().position(|lane| lane.function == *function && lane.mutation == mutation);
         let lane = known.unwrap_or_else(|| {
             let (throttle, backlog) = (Throttle::new(mutation, now), Backlog::default());
-            self.lanes.push(Lane { function: function.clone(), mutation, throttle, backlog });
+            self.lanes.push(Lane {
+                function: function.clone(),
+                mutation,
+                throttle,
+                backlog,
+                patience: Patience::default(),
+            });
             self.lanes.len() - 1
         });
         let bytes = self.bytes + request.arguments.len();
-        (bytes <= MAX_BYTES && self.lanes[lane].backlog.admit(now)).then(|| {
+        (bytes <= MAX_BYTES && self.lanes[lane].admit(now)).then(|| {
             self.bytes = bytes;
             lane
         })

@@ -2,8 +2,8 @@
 //!
 //! A refusal costs a client far more than a short wait, so a burst or a hiccup is only queued. A
 //! long queue that has stood for a second and is not shrinking means too much load. The queue is
-//! then kept short by refusing arrivals, which keeps executors busy with requests that are still
-//! wanted.
+//! then kept short by refusing arrivals, which keeps the bottleneck busy with requests that are
+//! still wanted.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +28,8 @@ const MAX_REQUESTS: usize = 10_000;
 
 #[derive(Default)]
 pub struct Backlog {
+    /// Its clients'. Under overload, a call spends only a small part of it here.
+    pub patience: Duration,
     /// With when each arrived.
     queue: VecDeque<(Ticket, Moment)>,
     requests: usize,
@@ -60,7 +62,8 @@ impl Backlog {
             }
             self.sample = (self.requests, now);
         }
-        let excess = now < self.overloaded_until && (length >= TOLERATED || wait >= OVERLOADED_WAIT);
+        let longest_wait = OVERLOADED_WAIT.min(self.patience / 10);
+        let excess = now < self.overloaded_until && (length >= TOLERATED || wait >= longest_wait);
         if excess {
             self.overloaded_until = now + STANDING;
         }
@@ -73,7 +76,7 @@ impl Backlog {
 
     /// Whether a request is left over from before the overload was recognised, and should make way.
     pub fn is_stale(&self, arrived: Moment, now: Moment) -> bool {
-        now < self.overloaded_until && now.since(arrived) > STALE
+        now < self.overloaded_until && now.since(arrived) > STALE.min(self.patience / 2)
     }
 
     /// A client has given up on a request that was still queued.

@@ -38,6 +38,8 @@ const PING_AGAIN: Duration = Duration::from_millis(500);
 /// pings and second attempts would only add to it. This is the most that is allowed for that.
 const MOST_ALLOWANCE: Duration = Duration::from_secs(1);
 const DOUBT_LASTS: Duration = Duration::from_millis(100);
+/// A neighbour that says `Busy` has its own gateway's work. Moving more there would only cost packets.
+const FULL_LASTS: Duration = Duration::from_millis(500);
 const FIRST_REST: Duration = Duration::from_millis(2);
 const LONGEST_REST: Duration = Duration::from_millis(40);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -61,6 +63,7 @@ struct Executor {
     rest: Duration,
     resting_until: Moment,
     doubted_until: Moment,
+    full_until: Moment,
 }
 
 impl Executor {
@@ -143,13 +146,20 @@ impl Executors {
         io: &mut dyn Io,
     ) -> Option<Address> {
         let at_home = self.choose(&reach.home, affinity, avoid, now, io);
+        if at_home.and_then(|home| self.weigh(home, avoid, now, io)).is_some_and(|(_, load)| load <= LOYALTY)
+        {
+            return at_home;
+        }
+        let are_gone = |roster: &Roster| roster.slots.iter().flatten().all(|&it| self.is_gone(it, now));
+        let is_homeless = are_gone(&reach.home);
+        if is_homeless && are_gone(&reach.neighbours) {
+            return self.choose(&reach.all, affinity, avoid, now, io);
+        }
         let start = affinity.map_or_else(|| io.random(), |affinity| Place::of(affinity).0) as u32;
-        let nearby = at_home.into_iter().chain(from_slot(&reach.neighbours, start));
-        self.first_with_room(nearby, avoid, now, io).or_else(|| {
-            let mut nearby = reach.home.slots.iter().chain(&reach.neighbours.slots).flatten();
-            let are_gone = nearby.all(|&address| self.is_gone(address, now));
-            are_gone.then(|| self.choose(&reach.all, affinity, avoid, now, io)).flatten()
-        })
+        let has_spare = |address: &Address| self.known.get(address).is_none_or(|it| now >= it.full_until);
+        let neighbours = from_slot(&reach.neighbours, start).filter(|it| is_homeless || has_spare(it));
+        let nearby: Vec<Address> = at_home.into_iter().chain(neighbours).collect();
+        self.first_with_room(nearby.into_iter(), avoid, now, io)
     }
 
     /// The same, but whatever the affinity, from this slot on.
@@ -265,6 +275,7 @@ impl Executors {
             }
             Word::Busy(id) => {
                 executor.narrowed = WINDOW - ((WINDOW - executor.narrowed) / 2).max(LEAST_WINDOW);
+                executor.full_until = now + FULL_LASTS;
                 executor.rest(now);
                 id
             }

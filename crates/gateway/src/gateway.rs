@@ -98,8 +98,8 @@ impl Gateway {
     }
 
     /// The client has probably gone, so its call is not worth a long wait for an executor.
-    pub fn abandon(&mut self, ticket: Ticket) {
-        self.router.abandon(ticket);
+    pub fn abandon(&mut self, ticket: Ticket, now: Moment) {
+        self.router.abandon(ticket, now);
     }
 
     pub fn next_response(&mut self) -> Option<(Ticket, Response)> {

@@ -16,6 +16,7 @@ mod gateway;
 mod http;
 mod leases;
 mod meter;
+mod patience;
 mod pending;
 mod problem;
 mod reach;

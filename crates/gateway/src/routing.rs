@@ -92,9 +92,10 @@ impl Router {
         self.pending.insert(ticket, pending);
     }
 
-    pub fn abandon(&mut self, ticket: Ticket) {
-        if let Some(pending) = self.pending.get_mut(&ticket) {
+    pub fn abandon(&mut self, ticket: Ticket, now: Moment) {
+        if let Some(pending) = self.pending.get_mut(&ticket).filter(|pending| !pending.abandoned) {
             pending.abandoned = true;
+            lane_of(&mut self.apps, pending).patience.hung_up(now.since(pending.job.arrived), now);
         }
     }
 

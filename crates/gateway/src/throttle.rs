@@ -17,6 +17,8 @@ use wire::Moment;
 /// The mean delay that is too slow. A mutation's includes a disk, which fewer calls would not speed up.
 const SLOW_QUERY: Duration = Duration::from_millis(80);
 const SLOW_MUTATION: Duration = Duration::from_millis(500);
+/// The slowest answers take a few times the mean, and should still find their clients there.
+const TAIL: u32 = 6;
 /// Some functions are slow by nature, so this many times the quickest recent answer is never too slow.
 const TIMES_QUICKEST: u32 = 3;
 const RECENT: Duration = Duration::from_secs(60);
@@ -37,6 +39,8 @@ struct Round {
 
 pub struct Throttle {
     mutation: bool,
+    /// Its clients'.
+    pub patience: Duration,
     limit: usize,
     running: usize,
     round: Round,
@@ -47,7 +51,14 @@ pub struct Throttle {
 impl Throttle {
     pub fn new(mutation: bool, now: Moment) -> Throttle {
         let round = Round { began: now, ..Round::default() };
-        Throttle { mutation, limit: AT_REST, running: 0, round, quickest: ([Duration::MAX; 2], now) }
+        Throttle {
+            mutation,
+            patience: Duration::MAX,
+            limit: AT_REST,
+            running: 0,
+            round,
+            quickest: ([Duration::MAX; 2], now),
+        }
     }
 
     pub fn has_room(&mut self, now: Moment) -> bool {
@@ -79,7 +90,7 @@ impl Throttle {
     fn too_slow(&self) -> Duration {
         let ([before, lately], _) = self.quickest;
         let usual = if self.mutation { SLOW_MUTATION } else { SLOW_QUERY };
-        usual.max(before.min(lately).saturating_mul(TIMES_QUICKEST))
+        usual.min(self.patience / TAIL).max(before.min(lately).saturating_mul(TIMES_QUICKEST))
     }
 
     fn review(&mut self, now: Moment) {

@@ -132,7 +132,7 @@ impl Server {
         let connection = self.connections.remove(slot);
         self.held_bytes -= connection.held_bytes();
         if let Some(ticket) = connection.ticket() {
-            self.gateway.abandon(ticket);
+            self.gateway.abandon(ticket, net::now());
         }
     }
 
@@ -150,7 +150,7 @@ impl Server {
         self.held_bytes += connection.held_bytes();
         match connection.ticket() {
             _ if result.is_err() => self.close(slot),
-            Some(ticket) if connection.has_ended() => self.gateway.abandon(ticket),
+            Some(ticket) if connection.has_ended() => self.gateway.abandon(ticket, net::now()),
             _ if connection.can_resume() => self.resumable.push(slot),
             _ => {}
         }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use wire::Routing;
 use wire::map::{Node, Role};
-use wire::message::invoke::Refusal;
+use wire::message::invoke::{Invoke, Refusal};
+use wire::{Message, Routing};
 
 use crate::rig::{MILLISECOND, Rig};
 use crate::stand_ins::Executor;
@@ -74,4 +74,22 @@ fn the_last_executor_that_can_serve_is_found() {
         rig.run(5000);
         rig.slowest(calls);
     }
+}
+
+#[test]
+fn neighbours_that_are_full_too_are_seldom_asked() {
+    let mut rig = rig();
+    for executor in rig.executors[..OTHERS].iter().copied() {
+        rig.world.drive(executor, |it: &mut Executor, _| it.refusal = Some(Refusal::Busy));
+    }
+    let asked = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = asked.clone();
+    let others = rig.executors[..OTHERS].to_vec();
+    rig.world.set_filter(move |envelope| {
+        let is_busy = matches!(envelope.message, Message::Invoke(Invoke::Reply { reply: Err(_), .. }));
+        count.update(|count| count + usize::from(is_busy && others.contains(&envelope.from)));
+        world::Fate::Deliver
+    });
+    rig.offer(15, 3000);
+    assert!(asked.get() < 450, "{} of 45,000", asked.get());
 }

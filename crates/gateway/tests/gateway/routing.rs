@@ -163,7 +163,7 @@ fn a_short_queue_that_clients_give_up_in_is_overload_too() {
         rig.send(call("echo", None));
         rig.run(3);
         if let Some(old) = number.checked_sub(200) {
-            rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.abandon(old as u64));
+            rig.world.drive(rig.gateway, |gateway: &mut Gateway, io| gateway.abandon(old as u64, io.now()));
         }
     }
     let in_time =

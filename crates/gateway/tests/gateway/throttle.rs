@@ -1,5 +1,6 @@
 //! Bottlenecks that no executor reports, and waits that are no bottleneck at all.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hence_gateway::{Call, Gateway};
@@ -58,8 +59,27 @@ fn queries_whose_clients_have_gone_make_way() {
     let gone: Vec<_> = (0..200).map(|_| rig.send(stuck) as u64).collect();
     rig.run(200);
     let wanted = rig.send(call("echo", None));
-    rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gone.iter().for_each(|&it| gateway.abandon(it)));
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, io| {
+        gone.iter().for_each(|&it| gateway.abandon(it, io.now()))
+    });
     rig.run(120);
     rig.slowest(wanted..wanted + 1);
     assert!(rig.seen(0).len() < 150);
+}
+
+#[test]
+fn queues_shorten_for_clients_that_hang_up_soon() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    let mut offered = VecDeque::new();
+    for _ in 0..5000 {
+        offered.push_back(rig.offer(10, 1));
+        if offered.len() > 160 {
+            let gone = offered.pop_front().into_iter().flatten();
+            rig.world.drive(rig.gateway, |gateway: &mut Gateway, io| {
+                gone.for_each(|ticket| gateway.abandon(ticket as u64, io.now()))
+            });
+        }
+    }
+    let served: Vec<_> = rig.calls[30_000..].iter().filter(|sent| sent.status == Some(200)).collect();
+    assert!(served.len() > 9500 && served.iter().all(|sent| sent.took < 80 * MILLISECOND));
 }
