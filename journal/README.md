@@ -14,6 +14,8 @@ Begin with the first two.
 |---|---|
 | [ledger-recovery](ledger-recovery.md) | How a ledger changes its members |
 | [moves-without-a-seal](moves-without-a-seal.md) | Moving a ledger while the registry is down |
+| [taking-a-seal-back](taking-a-seal-back.md) | Going on after a false suspicion, without the registry |
+| [failover-times](failover-times.md) | etcd's elections, cut-off leaders and disks that lag |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |

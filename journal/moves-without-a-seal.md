@@ -25,12 +25,11 @@ time the old leader stops: what is left is one round trip between two members.
 A broken connection is now made again and the batch resent. Backups take a batch twice without harm, and their answer says
 what they hold. Three losses in a row mean a dead process, which on a refused connection is known at once.
 
-## What is still open
+## What this left open
 
 A member that is *suspected* is still replaced by sealing, as it cannot be asked to hand anything over. If the registry
-answers the question that comes before the seal, stops before the swap, and the suspect was alive after all, that ledger
-waits for the registry. For a suspected backup the same handover would close this (reasoned, not built). For a suspected
-leader we know no way short of a vote among the members, kept on disk.
+stopped just then, the ledger waited for it, and for a suspected leader we knew no way short of a vote kept on disk.
+There was one: see [taking-a-seal-back.md](taking-a-seal-back.md).
 
 ## Evidence
 
@@ -58,4 +57,4 @@ the worst. Seven rounds give no 99th percentile.
 In six of the 20 losses of a zone that we looked into, no write at all was answered for 1.0 to 1.3 s. In the one that we traced, the members sealed
 a second late, which is to say that the registry took that long to answer them. The likely cause, not confirmed, is an election
 in etcd, whose timeout we leave at its default of a second. The 2,366 ms came ten seconds into a freeze, with no seal near it,
-while moves that took 53 ms at the median were taking 344 to 608.
+while moves that took 53 ms at the median were taking 344 to 608. [failover-times.md](failover-times.md) goes on from here.

@@ -46,6 +46,7 @@ against a budget of 1 s at the median. That was good enough not to pay for the f
 
 **What three does not handle.** A disk that is a little slow (under 15 ms), or slow only now and then, is never
 replaced, and every write and the frontier feel it: the second and fifth rows. On a fleet whose disks stall like
-that, four members with a leader that syncs off its own thread would be the thing to build.
+that, four members with a leader that syncs off its own thread would be the thing to build. (Since then, a disk that
+is the only one to do so [is left](failover-times.md#a-disk-that-is-a-little-slow).)
 
 **Wrong guess.** We expected the recovery rule to be the price of four. It was three lines. The price is CPU.

@@ -85,7 +85,6 @@ fn disks_alone_show_that_a_proposal_was_overtaken() {
     for place in 0..3 {
         let mut script = Script::new(6, Tuning::default());
         suspect_wrongly(&mut script, place);
-        // No request follows the one that was in flight, so only the blank entry can show it.
         let stamp = script.write(0);
         script.wait(millis(1));
         let hosts = script.hosts.clone();
@@ -97,6 +96,35 @@ fn disks_alone_show_that_a_proposal_was_overtaken() {
         script.expect_receipt(0, stamp);
         assert_eq!((script.replay().keys, script.audit()), (vec![0], Vec::new()));
     }
+}
+
+#[test]
+fn an_entry_that_only_the_leader_had_is_not_cut_once_it_has_been_saved() {
+    let mut script = Script::new(6, Tuning::default());
+    let [leader, second, third] = script.members();
+    let [frozen, backups @ ..] = [leader, second, third].map(|node| script.host(node));
+    script.hold_proposals();
+    script.world.cut_one_way(&[frozen], &backups);
+    let attempt = script.attempt(0);
+    script.submit(leader, attempt);
+    script.wait(millis(5));
+    script.world.pause(frozen);
+    backups.into_iter().for_each(|backup| script.world.break_connections(frozen, backup));
+    script.world.heal();
+    script.wait(seconds(1));
+    script.world.resume(frozen);
+    let stamp = script.write(0);
+
+    // The leader's own proposals have the entry. The backups' first ones do not.
+    script.world.set_filter(move |envelope| match envelope.message {
+        Message::Control(Control::Propose(_)) if envelope.from == frozen.address(1) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    script.await_next_epoch();
+    let end = script.epoch().ends[0];
+    assert!(end.last < stamp.time() && stamp.time() <= end.reserved, "{end:?} would not cut {stamp:?}");
+    script.expect_receipt(0, stamp);
+    assert_eq!((script.replay().keys, script.audit()), (vec![0], Vec::new()));
 }
 
 #[test]
