@@ -63,3 +63,28 @@ so an executor that has lately given up on two relays can still spend 3.75 s on 
 One of those seeds, 1083571, showed something else. A slow leader went on closing time for the
 controllers while its records queued for the stores. Floors then rose above what any store had, and reads failed where
 they could have been stale. [Publishing in passes](publishing-in-passes.md) fixed that.
+
+## Later: storage swamped by its own retries
+
+Seed 1083571 has since been [fixed](publishing-in-passes.md). And the collapse came back in a form small enough to study:
+twelve machines, cold caches, 5,000 requests/s, of which **25** were answered. Executors missed 3.6 keys for each
+request offered, and relays were asked for 28.6. Storage was 100% busy with reads that nobody waited for any more.
+
+Three things multiplied, and each now has a bound:
+
+| Loop | Now |
+|---|---|
+| A relay whose turns had grown long sent no tick, so it seemed dead, and its reads were sent to others too | An answer counts as a sign of life |
+| A read that a store refused came back after 5 ms, with all its keys | It waits for as long as it has taken so far |
+| When all stores were slow, every get was hedged to all three | A hedge costs eight answers. A store that is quite silent is exempt |
+
+And nothing told a gateway. Executors were idle, so they took every request. One now says `Busy` while four of its
+reads have waited 75 ms and its answers are slow too. We first designed a window of reads for each hub, with a queue behind it,
+and dropped it unbuilt: a queue there would hold a light app's reads behind a heavy one's.
+
+The same start then answered every request, with p99 at 1.1 s in the first seconds and under 100 ms after 20. That is not a
+clean comparison, as the data had fewer old posts and routing was local. Gateways now also
+[throttle by delay](routing-and-overload.md), whatever the bottleneck.
+
+Trusting ticks had a hole of its own, as we think: a relay that can send but not hear ticks on, and in one of eight
+trials of that fault reads waited 1.5 s. When a read is overdue, ticks now stop counting until the relay has answered something.
