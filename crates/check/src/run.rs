@@ -30,6 +30,9 @@ pub struct Run {
     /// How often to go through the faults, each time in a new order
     #[arg(long, default_value_t = 1)]
     rounds: usize,
+    /// Take only this share of the faults, such as 2/4, so that runs with one seed can go side by side
+    #[arg(long, value_parser = share, default_value = "1/1")]
+    share: (usize, usize),
     /// Keep the history, logs and disks even if the check passes
     #[arg(long)]
     keep: bool,
@@ -103,5 +106,13 @@ fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'sta
         rng.shuffle(&mut kinds);
         kinds
     };
-    (0..options.rounds).flat_map(round).collect()
+    let (mine, shares) = options.share;
+    (0..options.rounds).flat_map(round).skip(mine - 1).step_by(shares).collect()
+}
+
+fn share(text: &str) -> Result<(usize, usize)> {
+    let (mine, shares) = text.split_once('/').context("write it as 2/4")?;
+    let (mine, shares) = (mine.parse()?, shares.parse()?);
+    ensure!((1..=shares).contains(&mine), "the first share is 1/{shares}, and the last {shares}/{shares}");
+    Ok((mine, shares))
 }

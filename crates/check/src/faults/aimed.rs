@@ -8,6 +8,7 @@ use rustix::process::Signal;
 
 use super::cluster::{MACHINES, Role::*};
 use super::hardware::Condition;
+use super::harms::back_up_these;
 use super::machines::HUNG;
 use super::status::Ledger;
 use super::{Nemesis, disks};
@@ -136,6 +137,19 @@ pub fn wipe_members_behind_newcomer(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.pause(0.5..1.5);
     nemesis.kill(&members[1..]);
     members[1..].iter().try_for_each(|&member| disks::wipe(&nemesis.cluster.nodes[member].folder))
+}
+
+/// Two members come back on old disks, and agree with each other. Only the third, who is frozen, knows better.
+pub fn outvote_with_old_disks(nemesis: &mut Nemesis) -> Result<()> {
+    let mut members = nemesis.any_ledger()?.members();
+    nemesis.rng.shuffle(&mut members);
+    back_up_these(nemesis, &members[1..])?;
+    nemesis.signal(&members[..1], Signal::STOP);
+    nemesis.kill(&members[1..]);
+    members[1..].iter().try_for_each(|&member| disks::restore(&nemesis.cluster.nodes[member].folder))?;
+    nemesis.cluster.start_the_dead()?;
+    nemesis.hold();
+    Ok(())
 }
 
 /// A gateway that is cut off serves until its lease ends, so barriers and their retries must outwait it.

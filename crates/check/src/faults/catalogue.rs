@@ -1,6 +1,7 @@
 //! The faults, and what is promised during and after each.
 
 use anyhow::Result;
+use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::aimed::*;
@@ -140,7 +141,8 @@ pub const KINDS: &[Kind] = &[
         .timed_as(Bound::MemberFailed),
     fault("hang a ledger's backup's disk", |nemesis| on_backup(nemesis, hang_disk))
         .timed_as(Bound::MemberFailed),
-    fault("fail a disk", fail_disk),
+    fault("fail a member's disk", |nemesis| fail_disk(nemesis, Errno::IO)),
+    fault("fill a member's disk", |nemesis| fail_disk(nemesis, Errno::NOSPC)),
     fault("hang all disks but two", hang_all_disks_but_two).may_stop_service().short(),
     fault("hang all disks but a zone's", |nemesis| move_storage(nemesis, hang_all_disks_but_a_zones))
         .may_stop_service()
@@ -164,6 +166,7 @@ pub const KINDS: &[Kind] = &[
         .needs_namespaces()
         .may_stop_service()
         .loses_disks(),
+    fault("outvote a member with old disks", outvote_with_old_disks).may_stop_service().loses_disks(),
     fault("strand gateways under barriers", |nemesis| strand_gateway(nemesis, |_| Ok(()))).needs_namespaces(),
     fault("strand gateways, reset controllers", |nemesis| strand_gateway(nemesis, restart_controllers))
         .needs_namespaces()

@@ -15,7 +15,7 @@
 #include <time.h>
 #include <unistd.h>
 
-struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, fails, lists_writes; };
+struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes; };
 // A write is followed by the bytes that it replaced. A sync covers the first `offset` bytes of the list.
 struct entry { uint64_t is_sync, inode, offset, old_size, replaced; };
 
@@ -79,7 +79,7 @@ static int sync_by(long call, int file) {
     off_t covered = lseek(list, 0, SEEK_END);
     if (controls->sync_us) usleep(controls->sync_us);
     while (controls->hangs) usleep(2000);
-    if (controls->fails) return errno = EIO, -1;
+    if (controls->sync_error) return errno = controls->sync_error, -1;
     int result = syscall(call, file);
     if (controls->lists_writes && !result && !fstat(file, &status)) add((struct entry){1, status.st_ino, covered, 0, 0}, NULL);
     return result;

@@ -24,8 +24,8 @@ pub struct Condition {
     pub write_us_per_kib: i64,
     /// No sync returns.
     pub hangs: bool,
-    /// Every sync returns an error.
-    pub fails: bool,
+    /// Every sync returns this error, unless it is 0.
+    pub sync_error: i32,
     /// Writes from now on can be undone by [`Hardware::lose_unsynced_writes`].
     pub lists_writes: bool,
 }
@@ -36,7 +36,7 @@ impl Condition {
         sync_us: 0,
         write_us_per_kib: 0,
         hangs: false,
-        fails: false,
+        sync_error: 0,
         lists_writes: false,
     };
 }
@@ -83,9 +83,10 @@ impl Hardware {
     }
 
     pub fn set(&self, condition: Condition) -> Result<()> {
-        let Condition { clock_ahead_s, sync_us, write_us_per_kib, hangs, fails, lists_writes } = condition;
+        let Condition { clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes } =
+            condition;
         let words =
-            [clock_ahead_s, sync_us, write_us_per_kib, hangs.into(), fails.into(), lists_writes.into()];
+            [clock_ahead_s, sync_us, write_us_per_kib, hangs.into(), sync_error.into(), lists_writes.into()];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;
         Ok(file.write_all_at(words.map(i64::to_ne_bytes).as_flattened(), 0)?)

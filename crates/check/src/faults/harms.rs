@@ -153,7 +153,12 @@ pub fn restore_old_disks(nemesis: &mut Nemesis) -> Result<()> {
 /// Copies some storage nodes' disks, and lets the copies grow old.
 fn back_up(nemesis: &mut Nemesis, count: usize) -> Result<Vec<usize>> {
     let victims = nemesis.any(count, Storage);
-    for &victim in &victims {
+    back_up_these(nemesis, &victims)?;
+    Ok(victims)
+}
+
+pub fn back_up_these(nemesis: &mut Nemesis, victims: &[usize]) -> Result<()> {
+    for &victim in victims {
         nemesis.signal(&[victim], Signal::STOP);
         // A signal is not quite instant, and a write in progress still ends.
         nemesis.pause(0.02..0.05);
@@ -161,7 +166,7 @@ fn back_up(nemesis: &mut Nemesis, count: usize) -> Result<Vec<usize>> {
         nemesis.signal(&[victim], Signal::CONT);
     }
     nemesis.hold();
-    Ok(victims)
+    Ok(())
 }
 
 pub fn wipe_disks(nemesis: &mut Nemesis) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::io::Errno;
 
 use super::Nemesis;
 use super::cluster::{Role::*, ZONES};
@@ -29,16 +30,16 @@ fn spoil_disk(nemesis: &mut Nemesis, node: usize, condition: Condition) -> Resul
     Ok(())
 }
 
-pub fn fail_disk(nemesis: &mut Nemesis) -> Result<()> {
+pub fn fail_disk(nemesis: &mut Nemesis, error: Errno) -> Result<()> {
     let victim = nemesis.any_ledger()?.members()[nemesis.rng.usize(..3)];
     nemesis.cluster.nodes[victim].may_stop = true;
-    spoil_disk(nemesis, victim, Condition { fails: true, ..Condition::SOUND })?;
+    spoil_disk(nemesis, victim, Condition { sync_error: error.raw_os_error(), ..Condition::SOUND })?;
     let deadline = Instant::now() + NOTICE;
     while nemesis.cluster.nodes[victim].is_running() {
         ensure!(Instant::now() < deadline, "the node went on with a disk that fails");
         nemesis.pause(0.1..0.2);
     }
-    nemesis.cluster.nodes[victim].require_last_words("Input/output error")
+    nemesis.cluster.nodes[victim].require_last_words(&error.to_string())
 }
 
 /// Two disks are not enough, even those of a leader and its backup.
