@@ -40,6 +40,8 @@ Begin with the first two.
 | [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
 | [overload-on-a-fleet](overload-on-a-fleet.md) | Timeouts that fed an overload on 200 machines |
 | [hubs](hubs.md) | Making a machine, not a process, the unit that the network sees |
+| [throttling-by-delay](throttling-by-delay.md) | Two collapses that outlasted their cause, and what ended them |
+| [local-routing](local-routing.md) | Gateways × executors, removed |
 | [a-quiet-fleet](a-quiet-fleet.md) | What controllers hear from 200 machines, and not replacing a lost zone |
 | [scaling-by-cpu-time](scaling-by-cpu-time.md) | How many executors to run |
 | [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
