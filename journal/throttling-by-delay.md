@@ -68,6 +68,22 @@ one core, offered 9,000 and then 12,000 requests/s. Three runs each, in turns:
 We did not simply aim lower always. Where delay comes from the network and not from load, too low an aim cuts the limit
 to its floor, and refuses requests on an idle cluster.
 
+## A third of the machines lost
+
+This is the fleet's fault in small, at `4e2b496`, which also has changes to the path of misses. Three machines served
+11,000 requests/s, and one was frozen for 16 s.
+
+| | Served a second | p99 of the reads that were served |
+|---|---|---|
+| Before | All | 36 to 62 ms |
+| First 4 s | 6,918 to 8,050 | 553 ms to 1.2 s |
+| Until the thaw | 7,759 to 9,232 | 228 to 303 ms |
+| The 2 s of the thaw | 9,510 | 295 ms |
+| After | All | 25 to 75 ms |
+
+There were 3,870 retries in 440,000 requests. The witness app got no 429 or 503. Some of its calls took as long as the
+freeze; we take those to have been sent to the frozen gateway, but did not check.
+
 ## What did not break
 
 The yardstick at 5,000 requests/s, with an executor and three storage nodes frozen and one of each killed, had no
