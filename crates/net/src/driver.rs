@@ -101,6 +101,11 @@ impl Driver {
         self.pace.period = period;
     }
 
+    /// Lets that period grow with the work.
+    pub fn pace_up_to(&mut self, longest: Duration) {
+        self.pace.longest = longest;
+    }
+
     pub fn waker(&self) -> Waker {
         self.waker.clone()
     }
@@ -146,7 +151,7 @@ impl Driver {
     ) -> io::Result<Moment> {
         let Driver { poller, listener, links, scratch, events, messages, .. } = self;
         let rested = listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now()));
-        if let Some(next) = self.pace.next_turn() {
+        if let Some(next) = self.pace.next_turn(machine.is_in_a_hurry()) {
             std::thread::sleep(next.min(deadline).since(now()));
         }
         std::thread::sleep(deadline.min(machine.can_sleep_until()).since(now()));

@@ -4,6 +4,8 @@
 //! A machine with several things to do in each `period` therefore naps between turns, as a network
 //! card holds back interrupts. A quiet machine never naps, nor does one whose turns fill the period.
 //!
+//! The more work there is, the longer a nap may be, up to a limit: a full machine needs the saving most.
+//!
 //! Naps are cheap only if work arrives regardless. A few clients that each wait for an answer would
 //! simply be slowed down. So each cycle begins with a window without naps, and they stop for the
 //! rest of the cycle as soon as a window brings clearly less work than that one did.
@@ -21,6 +23,8 @@ const CLEARLY_LESS: f64 = 0.75;
 #[derive(Default)]
 pub struct Pace {
     pub period: Duration,
+    /// What the period may grow to.
+    pub longest: Duration,
     window: u32,
     window_began: Moment,
     /// Messages and other events in this window.
@@ -46,8 +50,9 @@ impl Pace {
     }
 
     /// The next turn begins no sooner than this, unless the machine has a deadline.
-    pub fn next_turn(&self) -> Option<Moment> {
-        self.napping.then(|| self.last_turn + self.period)
+    pub fn next_turn(&self, in_a_hurry: bool) -> Option<Moment> {
+        let longest = if in_a_hurry { self.period } else { self.longest.max(self.period) };
+        self.napping.then(|| self.last_turn + self.period.mul_f64(self.unpaced / WORTHWHILE).min(longest))
     }
 }
 
@@ -60,12 +65,27 @@ mod tests {
         let mut pace = Pace { period: Duration::from_micros(500), ..Pace::default() };
         let (mut now, mut napped) = (Moment(0), Duration::ZERO);
         while now < Moment(10_000_000) {
-            let gap = pace.next_turn().map_or(soonest, |next| next.since(now).max(soonest));
+            let gap = pace.next_turn(false).map_or(soonest, |next| next.since(now).max(soonest));
             napped += if gap > soonest { gap } else { Duration::ZERO };
             now = now + gap;
             pace.note_turn(now, work(gap));
         }
         napped.as_secs_f64() / 10.0
+    }
+
+    #[test]
+    fn naps_grow_with_the_work_unless_the_machine_is_in_a_hurry() {
+        let nap = |unpaced, in_a_hurry| {
+            let (period, longest) = (Duration::from_millis(1), Duration::from_millis(2));
+            Pace { period, longest, unpaced, napping: true, ..Pace::default() }
+                .next_turn(in_a_hurry)
+                .unwrap()
+                .0
+        };
+        assert_eq!(
+            [nap(2.0, false), nap(3.0, false), nap(9.0, false), nap(9.0, true)],
+            [1000, 1500, 2000, 1000]
+        );
     }
 
     #[test]

@@ -24,6 +24,10 @@ const ORPHAN_LIFE: Duration = Duration::from_secs(2);
 /// Huge pages make a busy executor quicker, but double the size of an idle one, of which a machine
 /// may have thousands. So an executor earns them by running this many calls.
 const CALLS_BEFORE_HUGE_PAGES: u64 = 2000;
+/// An executor wakes to the coldest caches of any role, and gains the most from a full turn.
+const LONGEST_PACE: Duration = Duration::from_millis(2);
+/// A chain of calls would pay for a long nap at every hop. This is how long one is remembered.
+const CHAINS_LINGER: Duration = Duration::from_secs(1);
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input gives a line or closes. Agents do this; so could another scheduler.
@@ -59,6 +63,7 @@ impl Executor {
         let config = executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(Some(SLICE)) };
         let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
         driver.pace(super::PACE);
+        driver.pace_up_to(LONGEST_PACE);
         tell_agent("ready");
         Ok(driver.run(&mut machine)?)
     }
@@ -107,11 +112,18 @@ struct UntilDismissed {
     dismissed: Arc<AtomicBool>,
     waker: Waker,
     calls: u64,
+    chained_until: Moment,
 }
 
 impl UntilDismissed {
     fn new(executor: executor::Executor, waker: Waker) -> UntilDismissed {
-        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0 };
+        let machine = UntilDismissed {
+            executor,
+            dismissed: Arc::default(),
+            waker: waker.clone(),
+            calls: 0,
+            chained_until: Moment(0),
+        };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
             if std::io::stdin().read_line(&mut String::new()).unwrap_or(0) == 0 {
@@ -135,6 +147,9 @@ impl Machine for UntilDismissed {
                 huge_pages::use_for_code();
             }
         }
+        if let Message::Invoke(Invoke::Call(_) | Invoke::Return { .. }) = message {
+            self.chained_until = io.now() + CHAINS_LINGER;
+        }
         self.executor.receive(from, message, io);
     }
 
@@ -151,5 +166,9 @@ impl Machine for UntilDismissed {
             }
         }
         next
+    }
+
+    fn is_in_a_hurry(&self) -> bool {
+        net::now() < self.chained_until
     }
 }

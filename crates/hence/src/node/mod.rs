@@ -29,6 +29,7 @@ use crate::watch;
 /// How long the roles on a read's path nap between turns when they are woken often. It buys an eighth
 /// of the cluster's CPU at middling load, for a few milliseconds.
 const PACE: Duration = Duration::from_millis(1);
+const LONGEST_GATEWAY_PACE: Duration = Duration::from_micros(1500);
 
 pub struct Config {
     pub node: Node,
@@ -105,6 +106,9 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     for (role, mut driver) in drivers {
         let is_on_reads_path = matches!(role, Role::Gateway | Role::Hub | Role::Relay | Role::Store);
         driver.pace(config.pace.unwrap_or(if is_on_reads_path { PACE } else { Duration::ZERO }));
+        if role == Role::Gateway && config.pace.is_none() {
+            driver.pace_up_to(LONGEST_GATEWAY_PACE);
+        }
         let identity = identity.clone();
         let dir = Path::new(&config.node.dir).join(role_name(role));
         let run: Run = match role {
