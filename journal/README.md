@@ -58,6 +58,7 @@ Begin with the first two.
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
+| [second-readings](second-readings.md) | Reprieves and the engine's short cuts, checked by another |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 

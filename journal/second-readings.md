@@ -1,0 +1,33 @@
+# Second readings of two risky changes
+
+Both were read by someone who had not written them, looking for a wrong answer. Neither had one.
+
+## Taking a seal back
+
+The seeded test of reprieves let held proposals land in their order, so the first always won. But the argument
+must hold for any of them. Two tests were added in which proposals go on a shelf: a seeded one that lands any of them
+at any moment, and a script that lands each at every step between the plea and the blank entry. To see what each
+test is worth, five rules were taken out in turn. The figures are seeds that failed, of 240.
+
+| Taken out | First proposal lands | Any lands |
+|---|---|---|
+| A backup unseals only on terms that cover its own | 7 | 0 |
+| Newcomers become guests | 27 | 2 |
+| Nothing is marked saved until the blank entry is | 0 | 2 |
+| The blank entry waits for a higher reservation | 0 | 0 |
+| A restarted member's seal is for good | 0 | 0 |
+
+The new seeded test was expected to be the stronger, and is mostly the weaker. It stays for the third row. Only
+scripts catch the last two. Without the fourth rule the logs do part, but in these scripts nothing wrong is saved:
+the new epoch's first batch is never acknowledged, and it is recovered again. So the script counts epochs.
+
+One slip was found by reading: a leader with unsaved entries below its epoch's start began by publishing that start
+to followers of the time alone. No wrong answer seemed to follow from it, and it is fixed.
+
+## Short cuts in QuickJS
+
+The engine with the short cuts of e7a309a and the stock one were each built with QuickJS's own runner, and given
+test262 (80,855 cases). Their lists of failures were the same, 40 each. The totals were the same again with
+assertions and AddressSanitizer on. Nine folders (promises, async functions, `slice`, weak references) also ran with
+a collection at every allocation, and tripped no assertion. This was done once, by hand, and not for later changes to the short cuts.
+The engine's `ENABLE_DUMPS` must be off for it: the short cut that frees a string leaves it on a debugging list.
