@@ -59,7 +59,9 @@ impl Cluster {
                 answered = self.ask_all(&listed)?;
             }
         }
-        answered.sort_by_key(|(_, status)| std::cmp::Reverse(status.map.version));
+        // One that was cut off a moment ago may have the map already, and still think most nodes down.
+        let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();
+        answered.sort_by_cached_key(|(_, status)| std::cmp::Reverse((status.map.version, heard(status))));
         let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
         self.remember_controllers(&newest.map);
         Ok(answered)

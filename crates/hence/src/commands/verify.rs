@@ -8,11 +8,15 @@ use crate::cluster::Cluster;
 use crate::terminal::{print, spinner};
 
 pub fn run(cluster: &Cluster) -> Result<()> {
-    let spinner = spinner("Comparing the stores");
-    let findings = cluster.run(store::Verify::new(cluster.status()?), |machine| machine.outcome())?;
-    let (map, mut problems) = (cluster.status()?.map, findings.problems);
-    spinner.set_message("Comparing the ledgers");
-    problems.extend(cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome())?);
+    let (spinner, status) = (spinner("Comparing the stores and the ledgers"), cluster.status()?);
+    let map = status.map.clone();
+    // At the same time, so that the verdict is about one moment however long the stores take.
+    let (findings, audit) = std::thread::scope(|scope| {
+        let audit = scope.spawn(|| cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()));
+        (cluster.run(store::Verify::new(status), |it| it.outcome()), audit.join().expect("a panic aborts"))
+    });
+    let (findings, audit) = (findings?, audit?);
+    let problems = [findings.problems, audit].concat();
     drop(spinner);
     problems.iter().for_each(print);
     ensure!(

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use causal::Time;
 use wire::map::{Map, NodeId, Range, Role};
 use wire::message::admin::Status;
-use wire::message::control::Detail;
 use wire::message::survey::{Content, Purpose};
 use wire::{Io, Machine, Message, Moment, Peer};
 
@@ -173,6 +172,8 @@ fn spread(map: &Map, nodes: &[NodeId]) -> bool {
     BTreeSet::from_iter(nodes).len() >= COPIES && zones.len() >= 2
 }
 
+/// Whether members are whole is for the ledgers' own audit, which asks them. What they last told a
+/// controller is out of date after every move.
 fn ledger_problems(status: &Status) -> Vec<String> {
     let mut problems = Vec::new();
     for (ledger, epoch) in (0..).zip(&status.map.ledgers) {
@@ -180,21 +181,11 @@ fn ledger_problems(status: &Status) -> Vec<String> {
         if !spread(&status.map, &members) {
             problems.push(format!("ledger {ledger}: it lacks three members in two failure domains"));
         }
-        for node in members {
-            let role =
-                status.roles.iter().find(|role| (role.node, role.role) == (node, Role::Ledger) && role.up);
-            let problem = match role.map(|role| &role.report.detail) {
-                Some(Detail::Ledger(reports))
-                    if reports
-                        .iter()
-                        .any(|its| (its.ledger, its.epoch) == (ledger, epoch.number) && its.whole) =>
-                {
-                    continue;
-                }
-                Some(_) => "has no whole copy",
-                None => "is down",
-            };
-            problems.push(format!("ledger {ledger}: {} {problem}", name(&status.map, node)));
+        let is_up = |node| {
+            status.roles.iter().any(|role| (role.node, role.role, role.up) == (node, Role::Ledger, true))
+        };
+        for node in members.into_iter().filter(|&node| !is_up(node)) {
+            problems.push(format!("ledger {ledger}: {} is down", name(&status.map, node)));
         }
     }
     problems
