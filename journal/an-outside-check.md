@@ -34,7 +34,7 @@ Three smaller choices:
 
 ## Does it catch anything?
 
-`judge/tests.rs` has hand-made bad histories for every checker. Real builds, each without one rule of the
+`judge/tests.rs` has hand-made bad histories for every checker. At first, real builds, each without one rule of the
 design, got one run of half a minute to three minutes with seed 1 and a few faults chosen to suit:
 
 | Rule left out | Faults | Verdict |
@@ -53,8 +53,40 @@ design, got one run of half a minute to three minutes with seed 1 and a few faul
 
 Rules 6, 15 and 17 were not tried; 8, 13 and 14 had no switch then.
 
-The rules that it missed presumably need a second failure within milliseconds of the first, or a lost sync.
-Real processes seldom get there in a minute. They are the simulator's job.
+We supposed that the rest needed a second failure within milliseconds of the first, and left them to the simulator.
+That was wrong. When 6, 8, 13, 14, 15 and 17 were tried with `--short`, it caught 13, 14 and 15, and missed the others.
+
+## Taking aim
+
+The promises were listed afresh from the requirements and the documents, before the check or `docs/guarantees.md`
+was read, and still without the platform's code. That list had some twenty things that no fault test on real processes
+looked at. Closing those, and catching the missing rules, took four tools:
+
+- **Knowing where to hit.** `hence status` names each ledger's members. Its word is used to aim, never to judge.
+- **A disk and a clock to tamper with.** A library of under 100 lines is preloaded into each node. Device-mapper, loop
+  devices and FUSE were passed over without a trial: they need real root or a daemon, and none moves a clock. A hung
+  sync holds a window of milliseconds open for as long as one likes. It also tests "three disks by the time of the
+  200" directly: hang all disks but two, and no write begun after that may be acknowledged.
+- **Moods.** A writer waits for its answer, so a stall silences the clients just when it matters. A fault can now ask
+  for a lull, or for replays, races or glances that do not wait.
+- **Errands**, for what the rooms' clients never do. Each is one attempt to add 1 to a counter of its own, so the
+  audit shows whether its status was true.
+
+| Rule | What did not show it | What did, and why |
+|---|---|---|
+| 2 | Cuts under load: a record in flight stops the old leader from closing, by rule 1 | A lull first. The idle leader goes on closing, and the store beside it passes the new leader's records |
+| 3 | Cutting a leader from its peers, with duplicates 200 ms apart; hanging its disks; racing two requests for a key. No duplicate was answered early | Slowing its syncs to 150 ms before the cut. We infer that it judges nothing while a batch is out, so an attempt and its duplicate must share the batch that is lost |
+| 4 | Wipes and restarts: a survivor leads, and has the receipts | Killing all three members in turn, with the others' disks crawling and old keys pouring in |
+| 5 | Freezing etcd and then the leader: the logs showed that nobody seals while the registry is silent | Hanging the newcomer's disk until the backups have sealed, and only then freezing etcd. The leader wakes with its incoming connections stalled, so it is not told |
+| 6 | Wiping two disks at random | Cutting off one member, and wiping the other two while the newcomer crawls |
+| 7 | Two old disks at random, which caught it once and later missed | Two members of one ledger on old disks, and the third frozen |
+| 8 | Any fault shorter than a request's 30 s | Freezing all storage for longer |
+| 17 | Killing controllers, or cutting off a gateway | Both at once, under barriers, with reads so small that a cut-off executor can answer them |
+
+All 17 are now caught: [`docs/guarantees.md`](../docs/guarantees.md#on-a-broken-build) has the runs. The aim is
+not sure. On a host at a load average of 90, the first and shorter tries missed rules 4 (2 rounds), 5 (4 rounds, four
+ledgers), 6 (2 rounds, four ledgers), 12 (executors' deaths alone) and 17 (1 round). So one pass through the faults is
+likely, not certain, to notice such a bug, and it is worth repeating the aimed ones.
 
 ## Runs on the real build
 
@@ -99,6 +131,9 @@ inference. The limit was left as it is, and neither run was repeated.
 
 ## What it got wrong at first
 
+- On separate machines it verified only at the end, and excused any wait while a fault lasted.
+- A node on a full file system ran on for the 14 s that the fault lasted, so "stops and says why" was never
+  tested. Now a ledger member's syncs fail as well, and it must stop with the reason as its last line.
 - It timed convergence to the *start* of the `verify` that passed. A `verify` that waits for the replicas
   would have passed any limit. It is now timed to the end, which is what exposed (a).
 - Sets and maps had six elements, so nothing that is stored or cached in pieces was tested.
