@@ -131,6 +131,9 @@ inference. The limit was left as it is, and neither run was repeated.
 
 ## What it got wrong at first
 
+- It could give up half way and still pass. After an outage of 33 s it took a client's backoff for a cluster that had
+  not recovered, skipped the remaining faults, and found nothing wrong in what it had. It now counts that wait from the
+  healing, as the judge does, and a run that is cut short fails.
 - On separate machines it verified only at the end, and excused any wait while a fault lasted.
 - A node on a full file system ran on for the 14 s that the fault lasted, so "stops and says why" was never
   tested. Now a ledger member's syncs fail as well, and it must stop with the reason as its last line.

@@ -157,7 +157,7 @@ pub fn outvote_with_old_disks(nemesis: &mut Nemesis) -> Result<()> {
 pub fn strand_gateway(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
     nemesis.clients.set_mood(Mood::Watching);
     for machine in nemesis.machines_with(usize::MAX, Gateway) {
-        nemesis.wait_for_service();
+        nemesis.wait_for_service(0);
         nemesis.pause(1.5..2.0);
         nemesis.cut_off(&[machine], 100, 100)?;
         meanwhile(nemesis)?;

@@ -82,9 +82,10 @@ impl<'a> Nemesis<'a> {
         }
         let whole = self.verify(kind.whole_within);
         // Without this, one fault's outage would be put down to the next.
-        self.wait_for_service();
+        self.wait_for_service(healed);
         self.pause(1.0..2.0);
-        if !whole || self.clients.longest_wait() > Duration::from_micros(LONGEST_STALL) {
+        if !whole || self.waited_since(healed) > Duration::from_micros(LONGEST_STALL) {
+            self.recording.add(&Event::Mishap(format!("the run was cut short after `{}`", kind.name)));
             eprintln!(
                 "The cluster has not recovered.\n{}",
                 self.cluster.hence(&["status"]).unwrap_or_default()
@@ -136,16 +137,22 @@ impl<'a> Nemesis<'a> {
     fn hold(&mut self) {
         self.pause(2.0..4.0);
         if self.service == Service::All {
-            self.wait_for_service();
+            self.wait_for_service(0);
         }
     }
 
     /// Returns once no client is stuck, or one has been for so long that the judge will object.
-    fn wait_for_service(&self) {
-        let stuck = Duration::from_secs(1)..Duration::from_micros(LONGEST_STALL + SECOND);
-        while stuck.contains(&self.clients.longest_wait()) {
+    fn wait_for_service(&self, owed_since: Micros) {
+        let too_long = Duration::from_micros(LONGEST_STALL + SECOND);
+        while self.clients.longest_wait() >= Duration::from_secs(1)
+            && self.waited_since(owed_since) < too_long
+        {
             sleep(Duration::from_millis(50));
         }
+    }
+
+    fn waited_since(&self, then: Micros) -> Duration {
+        self.clients.longest_wait().min(self.recording.since(then))
     }
 
     /// A cluster that is holding requests up must say what it is waiting for.
