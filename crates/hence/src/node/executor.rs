@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use net::{Driver, Listener, Waker};
 use wire::message::invoke::Invoke;
+use wire::message::watch::Watch;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::huge_pages;
@@ -26,8 +27,9 @@ const ORPHAN_LIFE: Duration = Duration::from_secs(2);
 const CALLS_BEFORE_HUGE_PAGES: u64 = 2000;
 /// An executor wakes to the coldest caches of any role, and gains the most from a full turn.
 const LONGEST_PACE: Duration = Duration::from_millis(2);
-/// A chain of calls would pay for a long nap at every hop. This is how long one is remembered.
-const CHAINS_LINGER: Duration = Duration::from_secs(1);
+/// A request pays for a nap at every trip that it makes, so naps stay short after a call between executors,
+/// and while there is a miss for every two requests. This is how many requests that is remembered for.
+const MOST_HURRY: u32 = 1000;
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input gives a line or closes. Agents do this; so could another scheduler.
@@ -112,18 +114,13 @@ struct UntilDismissed {
     dismissed: Arc<AtomicBool>,
     waker: Waker,
     calls: u64,
-    chained_until: Moment,
+    hurry: u32,
 }
 
 impl UntilDismissed {
     fn new(executor: executor::Executor, waker: Waker) -> UntilDismissed {
-        let machine = UntilDismissed {
-            executor,
-            dismissed: Arc::default(),
-            waker: waker.clone(),
-            calls: 0,
-            chained_until: Moment(0),
-        };
+        let machine =
+            UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0, hurry: 0 };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
             if std::io::stdin().read_line(&mut String::new()).unwrap_or(0) == 0 {
@@ -147,9 +144,12 @@ impl Machine for UntilDismissed {
                 huge_pages::use_for_code();
             }
         }
-        if let Message::Invoke(Invoke::Call(_) | Invoke::Return { .. }) = message {
-            self.chained_until = io.now() + CHAINS_LINGER;
-        }
+        self.hurry = match message {
+            Message::Invoke(Invoke::Call(_) | Invoke::Return { .. }) => MOST_HURRY,
+            Message::Watch(Watch::Filled { .. }) => MOST_HURRY.min(self.hurry + 2),
+            Message::Invoke(Invoke::Request(_)) => self.hurry.saturating_sub(1),
+            _ => self.hurry,
+        };
         self.executor.receive(from, message, io);
     }
 
@@ -169,6 +169,6 @@ impl Machine for UntilDismissed {
     }
 
     fn is_in_a_hurry(&self) -> bool {
-        net::now() < self.chained_until
+        self.hurry > MOST_HURRY / 10
     }
 }
