@@ -368,7 +368,7 @@ fn replicas_that_agree_too_late() {
 fn a_slow_comparison_counts_from_its_start() {
     let late = &["convergence"][..];
     for (began, failure, expected) in
-        [(11, None, &NONE[..]), (13, None, late), (1, None, late), (11, Some(""), late)]
+        [(9, None, &NONE[..]), (10, None, late), (1, None, late), (9, Some(""), late)]
     {
         let broken = broken_by(|story| {
             story.history.add_faults("0 2 a cut").unwrap();

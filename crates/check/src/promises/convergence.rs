@@ -2,12 +2,14 @@
 //! miss a write once both the write and the last fault are ten seconds old.
 //!
 //! On one machine the run that passes must end in time. On many it may take longer than the limit just to
-//! read the data, and as it compares one snapshot it is enough that it began in time.
+//! read the data, and as it compares one snapshot it is enough that it began in time, less its own patience.
 
-use crate::history::{Micros, SECOND};
+use crate::history::{Comparison, Micros, SECOND};
 use crate::judge::{Findings, Graph};
 
 const ALLOWED: Micros = 10 * SECOND;
+/// How long `hence verify` itself waits for a ledger's members to be whole.
+const PATIENCE: Micros = 3 * SECOND;
 
 pub fn check(graph: &Graph, findings: &mut Findings) {
     for verification in &graph.history.verifications {
@@ -29,7 +31,12 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
         let is_overtaken =
             faults.iter().any(|other| other.began <= fault.healed && other.healed > fault.healed);
         let agreed = graph.history.agreement_after(fault).map(|run| run.began);
-        findings.require(is_overtaken || agreed.is_some_and(|began| began <= deadline), || {
+        let is_proof = |run: &Comparison| {
+            run.failure.is_none()
+                && run.began >= fault.healed
+                && run.ended.min(run.began + PATIENCE) <= deadline
+        };
+        findings.require(is_overtaken || graph.history.comparisons.iter().any(is_proof), || {
             let after = |time: Micros| (time - fault.healed) as f64 / 1e6;
             let in_time = graph.history.comparisons.iter().filter(|run| (fault.healed..=deadline).contains(&run.began));
             format!(
