@@ -34,7 +34,7 @@ Three smaller choices:
 
 ## Does it catch anything?
 
-`judge/tests.rs` has hand-made bad histories for every checker. At first, real builds, each without one rule of the
+`judge/tests` has hand-made bad histories for every checker. At first, real builds, each without one rule of the
 design, got one run of half a minute to three minutes with seed 1 and a few faults chosen to suit:
 
 | Rule left out | Faults | Verdict |

@@ -62,6 +62,6 @@ as dear as in the loop.
 
 ## The price
 
-The fast paths read QuickJS's private structures (`quickjs/layout.rs`), so its version is pinned exactly. Property
+The fast paths read QuickJS's private structures (`quickjs/layout`), so its version is pinned exactly. Property
 tests compare our JSON with the engine's, and stored arrays with ordinary frozen ones. What is left is flat:
 the interpreter and QuickJS's allocator are each roughly a fifth. Going further means patching QuickJS or replacing it.

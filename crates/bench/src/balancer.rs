@@ -22,7 +22,8 @@ const WEIGH_EVERY: Duration = Duration::from_secs(1);
 const GAIN: f64 = 0.15;
 const CLOSE_ENOUGH: f64 = 0.08;
 const ROOMY: f64 = 30.0;
-const WEIGHTS: (f64, f64) = (0.3, 3.0);
+const LIGHTEST: f64 = 0.3;
+const HEAVIEST: f64 = 3.0;
 
 struct Standing {
     weight: Cell<f64>,
@@ -99,7 +100,7 @@ impl Balancer {
         for (gateway, load) in loads {
             let room = mean - load.ln();
             if room.abs() > CLOSE_ENOUGH {
-                gateway.weight.update(|weight| (weight * (room * GAIN).exp()).clamp(WEIGHTS.0, WEIGHTS.1));
+                gateway.weight.update(|weight| (weight * (room * GAIN).exp()).clamp(LIGHTEST, HEAVIEST));
             }
         }
     }

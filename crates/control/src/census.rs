@@ -13,7 +13,7 @@ use wire::{Moment, Peer};
 use crate::placement::{Sighting, Stores};
 
 /// A role that has missed this many heartbeats is down.
-const MISSED: u32 = 4;
+pub const MISSED: u32 = 4;
 /// Wall clocks this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(60);
 /// How long a new controller waits for most wall clocks to agree, if it has not heard them all.
@@ -35,25 +35,32 @@ pub struct Census {
     attendees: BTreeMap<(Role, NodeId), Attendee>,
     /// When this controller started or woke from a pause. It cannot tell who was silent before.
     listening_since: Moment,
-    /// The time between the heartbeats of numerous roles, and of storage and relays.
-    periods: (Duration, Duration),
+    periods: Periods,
 }
 
-fn periods(map: &Map) -> (Duration, Duration) {
-    (map.heartbeat(Role::Gateway), map.heartbeat(Role::Store))
+/// The times between heartbeats, which are dear to work out from a large map.
+struct Periods {
+    numerous: Duration,
+    storage_and_relays: Duration,
+}
+
+impl Periods {
+    fn of(map: &Map) -> Periods {
+        Periods { numerous: map.heartbeat(Role::Gateway), storage_and_relays: map.heartbeat(Role::Store) }
+    }
 }
 
 impl Census {
     pub fn new(map: &Map, now: Moment) -> Census {
-        Census { attendees: BTreeMap::new(), listening_since: now, periods: periods(map) }
+        Census { attendees: BTreeMap::new(), listening_since: now, periods: Periods::of(map) }
     }
 
     /// How long a role may go unheard.
     fn silence(&self, role: Role) -> Duration {
         let period = match role {
             Role::Controller => HEARTBEAT,
-            _ if role.is_numerous() => self.periods.0,
-            _ => self.periods.1,
+            _ if role.is_numerous() => self.periods.numerous,
+            _ => self.periods.storage_and_relays,
         };
         MISSED * period
     }
@@ -79,7 +86,7 @@ impl Census {
     }
 
     pub fn adopt(&mut self, map: &Map) {
-        self.periods = periods(map);
+        self.periods = Periods::of(map);
         self.attendees.retain(|&(role, node), _| map.address(node, role).is_some());
     }
 

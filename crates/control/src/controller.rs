@@ -135,10 +135,9 @@ impl Machine for Controller {
             (Message::Invoke(message), Some(office)) => match message {
                 Invoke::AskCode(id) => office.library.ask(from, id, &mut *self.registry, io),
                 Invoke::AskRoster { app } => {
-                    let roster = office.fleet.rosters().find(|roster| roster.app == app);
-                    roster
-                        .into_iter()
-                        .for_each(|roster| io.send(from, Invoke::Roster(roster.clone()).into()));
+                    if let Some(roster) = office.fleet.rosters().find(|roster| roster.app == app) {
+                        io.send(from, Invoke::Roster(roster.clone()).into());
+                    }
                 }
                 Invoke::Code(_, Some(bundle)) => drop(office.library.add(bundle, io)),
                 _ => {}

@@ -198,11 +198,11 @@ impl Office {
 
     fn keep_fleet(&mut self, io: &mut dyn Io) {
         let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
-        for news in self.fleet.poll(&self.map, self.leads(now), io) {
+        for message in self.fleet.poll(&self.map, self.leads(now), io) {
             for gateway in self.census.attendees() {
                 let Heartbeat { role, guide, .. } = gateway.heartbeat;
                 if let (Role::Gateway, true, Some(peer)) = (role, guide == own_address, gateway.peer) {
-                    io.send(peer, news.clone().into());
+                    io.send(peer, message.clone().into());
                 }
             }
         }

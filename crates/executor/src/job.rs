@@ -195,7 +195,7 @@ impl Work {
         self.last_id
     }
 
-    /// They go before calls that have not begun. Otherwise a request would wait through the whole queue
+    /// Makes calls ready to go on. They go before calls that have not begun. Otherwise a request would wait through the whole queue
     /// again for each of its trips, and just when the queue is longest: while the cache is cold.
     pub fn resume(&mut self, calls: Vec<CallId>) {
         let begun = self.ready.iter().take_while(|wake| !matches!(wake, Wake::Place(_))).count();

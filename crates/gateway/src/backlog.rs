@@ -28,7 +28,7 @@ const MAX_REQUESTS: usize = 10_000;
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Its clients'. Under overload, a call spends only a small part of it here.
+    /// How long its clients wait. Under overload, a call spends only a small part of it here.
     pub patience: Duration,
     /// With when each arrived.
     queue: VecDeque<(Ticket, Moment)>,

@@ -136,7 +136,7 @@ impl Executors {
         two.into_iter().flatten().min_by_key(|&(_, load)| load).map(|(address, _)| address)
     }
 
-    /// The same, but on this machine or else a neighbour, unless none of those is alive.
+    /// As `choose`, but on this machine or else a neighbour, unless none of those is alive.
     pub fn choose_nearby(
         &mut self,
         reach: &Reach,
@@ -162,7 +162,7 @@ impl Executors {
         self.first_with_room(nearby.into_iter(), avoid, now, io)
     }
 
-    /// The same, but whatever the affinity, from this slot on.
+    /// As `choose`, but whatever the affinity, from this slot on.
     pub fn choose_from(
         &mut self,
         roster: &Roster,

@@ -107,7 +107,7 @@ impl Gateway {
     }
 
     pub fn routes_locally(&self) -> bool {
-        self.uplink.map().is_some_and(|map| map.settings.routing == wire::Routing::Local)
+        self.uplink.map().is_some_and(|map| map.settings.routing == Routing::Local)
     }
 
     /// Why a call would not be started now, if it would not.

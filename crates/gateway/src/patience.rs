@@ -11,8 +11,9 @@ use wire::Moment;
 const AMPLE: Duration = Duration::from_secs(3);
 /// One that leaves sooner has lost interest, or only closed its half of the connection.
 const LEAST: Duration = Duration::from_millis(150);
-/// A few always leave for reasons of their own. It takes this many, and one in this many calls.
-const TELLING: (u32, u32) = (5, 50);
+/// A few always leave for reasons of their own. It takes this many to tell, and one in so many calls.
+const FEWEST_HANG_UPS: u32 = 5;
+const CALLS_A_HANG_UP: u32 = 50;
 const COUNTED_FOR: Duration = Duration::from_secs(1);
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
@@ -36,7 +37,7 @@ impl Patience {
     pub fn hung_up(&mut self, waited: Duration, now: Moment) {
         if waited >= LEAST {
             (self.hang_ups, self.waited) = (self.hang_ups + 1, self.waited + waited);
-            if self.hang_ups >= TELLING.0.max(self.calls / TELLING.1) {
+            if self.hang_ups >= FEWEST_HANG_UPS.max(self.calls / CALLS_A_HANG_UP) {
                 self.learnt = Some((self.waited / self.hang_ups, now));
             }
         }

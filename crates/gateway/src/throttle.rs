@@ -39,13 +39,14 @@ struct Round {
 
 pub struct Throttle {
     mutation: bool,
-    /// Its clients'.
+    /// How long its clients wait.
     pub patience: Duration,
     limit: usize,
     running: usize,
     round: Round,
-    /// In the last period of `RECENT` and in this one, and when this one began.
-    quickest: ([Duration; 2], Moment),
+    /// In the last period of `RECENT` and in this one.
+    quickest: [Duration; 2],
+    period_began: Moment,
 }
 
 impl Throttle {
@@ -57,7 +58,8 @@ impl Throttle {
             limit: AT_REST,
             running: 0,
             round,
-            quickest: ([Duration::MAX; 2], now),
+            quickest: [Duration::MAX; 2],
+            period_began: now,
         }
     }
 
@@ -80,15 +82,15 @@ impl Throttle {
 
     pub fn answered(&mut self, delay: Duration, now: Moment) {
         (self.round.answers, self.round.delays) = (self.round.answers + 1, self.round.delays + delay);
-        let ([before, lately], since) = self.quickest;
-        self.quickest = match now.since(since) < RECENT {
-            true => ([before, lately.min(delay)], since),
+        let [before, lately] = self.quickest;
+        (self.quickest, self.period_began) = match now.since(self.period_began) < RECENT {
+            true => ([before, lately.min(delay)], self.period_began),
             false => ([lately, delay], now),
         };
     }
 
     fn too_slow(&self) -> Duration {
-        let ([before, lately], _) = self.quickest;
+        let [before, lately] = self.quickest;
         let usual = if self.mutation { SLOW_MUTATION } else { SLOW_QUERY };
         usual.min(self.patience / TAIL).max(before.min(lately).saturating_mul(TIMES_QUICKEST))
     }

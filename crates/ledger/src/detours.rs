@@ -13,7 +13,7 @@ use wire::{Io, Peer};
 use crate::leader::Asker;
 
 /// Beyond this many, the oldest is forgotten. Its executor will try again.
-const MOST: usize = 4096;
+const MOST_PENDING: usize = 4096;
 /// A leader that is this far behind is overloaded or frozen, and gains nothing by more.
 const MOST_BACKLOG: usize = 1 << 20;
 
@@ -36,7 +36,7 @@ impl Detours {
         if io.backlog(leader) > MOST_BACKLOG {
             return asker.tell(Verdict::NotNow, io);
         }
-        if self.pending.len() == MOST {
+        if self.pending.len() == MOST_PENDING {
             self.pending.pop_front();
         }
         self.last_id += 1;

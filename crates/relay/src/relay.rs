@@ -129,6 +129,7 @@ impl Relay {
     /// Passes on what the ledgers have closed. Returns when executors must next hear something.
     fn follow(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
+        // Only a hub has anyone to tell of these.
         self.watchers.unwatched.clear();
         if self.source.follower.trimmed() {
             self.start_over(io);

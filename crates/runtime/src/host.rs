@@ -10,6 +10,7 @@ use crate::Memo;
 /// One run of one function. The host picks these, and uses none for two calls at once.
 pub type CallId = u64;
 
+/// The most keys in one [`Host::read_batch`].
 pub const BATCH: usize = 32;
 
 /// What is asked of each of a read's ids.

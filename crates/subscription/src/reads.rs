@@ -18,8 +18,9 @@ const LATEST_HEDGE: Duration = Duration::from_secs(1);
 const SOON: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const GIVE_UP: Duration = Duration::from_secs(3);
-/// This many reads that have each waited this long, while answers are slow too, make a queue.
-const BACKED_UP: (usize, Duration) = (4, Duration::from_millis(75));
+/// So many reads that have each waited so long, while answers are slow too, make a queue.
+const BACKED_UP_READS: usize = 4;
+const BACKED_UP_WAIT: Duration = Duration::from_millis(75);
 
 struct Read<T> {
     purpose: T,
@@ -97,8 +98,8 @@ impl<T> Reads<T> {
     /// Whether storage has more to do than it can. More requests would only make these wait until
     /// nobody wants them. A few reads that are stuck among many quick ones do not count.
     pub fn is_backed_up(&self, now: Moment) -> bool {
-        let mut overdue = self.reads.values().filter(|read| now.since(read.begun) > BACKED_UP.1);
-        self.round_trip > BACKED_UP.1 / 3 && overdue.nth(BACKED_UP.0 - 1).is_some()
+        let mut overdue = self.reads.values().filter(|read| now.since(read.begun) > BACKED_UP_WAIT);
+        self.round_trip > BACKED_UP_WAIT / 3 && overdue.nth(BACKED_UP_READS - 1).is_some()
     }
 
     pub fn purposes(&mut self) -> impl Iterator<Item = &mut T> {

@@ -25,6 +25,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 use plan::{Offer, Plan};
 use scaler::Scaler;
 
+use crate::census::MISSED;
+
 const ROUND: Duration = Duration::from_millis(250);
 /// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a
 /// large fleet's news is gathered for longer.
@@ -94,7 +96,7 @@ impl Fleet {
 
     /// How long an agent may be silent before its slots go to others.
     fn silence(&self) -> Duration {
-        4 * self.heartbeat + Duration::from_millis(500)
+        MISSED * self.heartbeat + Duration::from_millis(500)
     }
 
     /// The same once its connection has broken: time to dial again, if it is alive.
@@ -256,7 +258,7 @@ impl Fleet {
             let busy = busy.get(name).copied().unwrap_or(0.0);
             let load = scaler::Load { called: self.called.contains(name), busy, serving, cores };
             // A shorter wait than a few of the gateways' reports could end between two of them.
-            let idle = deployed.scale.idle.max(4 * self.heartbeat);
+            let idle = deployed.scale.idle.max(MISSED * self.heartbeat);
             app.scaler.observe(Scale { idle, ..deployed.scale }, load, now);
         }
         self.called.clear();

@@ -198,6 +198,7 @@ impl Join {
         );
         let (Join { address: host, port, .. }, ip) = (&self, resolve(&self.address)?);
         let roles: BTreeSet<Role> = self.roles.iter().flat_map(Duty::roles).copied().collect();
+        // A hub's own turn would be the port of the metrics.
         let offset = |role| if role == Role::Hub { WATCH_PORT + 1 } else { 1 + role as u16 };
         let roles: BTreeMap<_, _> =
             roles.into_iter().map(|role| (role, Address::new(ip, port + offset(role)))).collect();

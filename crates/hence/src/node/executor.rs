@@ -108,7 +108,8 @@ fn tell_agent(line: &str) {
     }
 }
 
-/// An executor that drains once it is dismissed, and then stops its driver.
+/// An executor that drains once it is dismissed, and then stops its driver. It also notes what
+/// the executor is sent, to choose the size of its pages and the length of its naps.
 struct UntilDismissed {
     executor: executor::Executor,
     dismissed: Arc<AtomicBool>,

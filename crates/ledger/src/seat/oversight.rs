@@ -43,10 +43,9 @@ impl Seat {
 
     pub fn describe(&mut self, cx: &Context) -> Description {
         let marks = self.replica.marks();
-        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
         Description {
             epoch: self.epoch.clone().unwrap_or_default(),
-            whole,
+            whole: self.is_whole(cx),
             saved: marks.saved,
             horizon: marks.horizon,
         }
@@ -79,7 +78,10 @@ impl Seat {
                 }));
             }
         }
-        let whole = self.is_at_work() && self.replica.health(cx.files).whole;
-        Some(LedgerReport { ledger, epoch: self.replica.log.epoch, closed, whole })
+        Some(LedgerReport { ledger, epoch: self.replica.log.epoch, closed, whole: self.is_whole(cx) })
+    }
+
+    fn is_whole(&mut self, cx: &Context) -> bool {
+        self.is_at_work() && self.replica.health(cx.files).whole
     }
 }

@@ -49,7 +49,7 @@ pub trait Engine: Send + Sync {
     /// Frees what can be freed cheaply in `from..to`, which may then hold any rows that it ever did.
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()>;
 
-    /// This alone never waits.
+    /// Begins a scrub. Unlike the other methods, it never waits for the disk.
     fn pass(&self) -> Box<dyn Pass>;
 }
 

@@ -1,0 +1,150 @@
+//! Reading objects, arrays and strings in place, with no copy made and no code run.
+
+use std::slice;
+
+use rquickjs_sys as sys;
+
+use super::{
+    CLASS_ARRAY, CLASS_OBJECT, FAST_ARRAY, INDEX_ATOM, Mould, Object, Property, Shape, StringHeader,
+    references,
+};
+use crate::quickjs::Ref;
+
+pub enum Characters<'a> {
+    Latin1(&'a [u8]),
+    Utf16(&'a [u16]),
+}
+
+/// The own properties of an object.
+#[derive(Clone, Copy)]
+pub struct Fields<'a> {
+    shape: *mut Shape,
+    properties: &'a [Property],
+    slots: *mut sys::JSValue,
+}
+
+impl<'a> Fields<'a> {
+    /// Not pinned, so good only for comparing with those that are.
+    pub fn mould(self) -> Mould {
+        Mould(self.shape)
+    }
+
+    /// `None` if only this object may have its shape.
+    pub fn pin(self) -> Option<Mould> {
+        // SAFETY: the object keeps its shape alive. A shared shape is copied before it is changed.
+        unsafe {
+            ((*self.shape).flags & 1 == 1).then(|| {
+                *references(self.shape.cast()) += 1;
+                Mould(self.shape)
+            })
+        }
+    }
+
+    pub fn len(self) -> usize {
+        self.properties.len()
+    }
+
+    /// The key of a property that is a plain, enumerable value.
+    pub fn key(self, index: usize) -> Option<sys::JSAtom> {
+        let property = self.properties[index];
+        let enumerable = (property.flags >> 26) & sys::JS_PROP_ENUMERABLE != 0;
+        (enumerable && self.value(index).is_some()).then_some(property.atom)
+    }
+
+    /// `None` for an accessor or a deleted property.
+    #[inline]
+    pub fn value(self, index: usize) -> Option<Ref<'a>> {
+        let property = self.properties[index];
+        let plain = property.atom != 0 && (property.flags >> 26) & sys::JS_PROP_TMASK == 0;
+        // SAFETY: there is a slot for each property, and a plain one holds a value.
+        plain.then(|| unsafe { Ref::new(*self.slots.add(index)) })
+    }
+}
+
+impl<'a> Ref<'a> {
+    #[inline]
+    pub(super) fn object(self) -> Option<*mut Object> {
+        // SAFETY: the tag says which part of the union is set.
+        (self.raw().tag == sys::JS_TAG_OBJECT.into()).then(|| unsafe { self.raw().u.ptr.cast() })
+    }
+
+    #[inline]
+    pub(in crate::quickjs) fn own_fields(self) -> Option<Fields<'a>> {
+        // SAFETY: the object is alive, and so is its shape.
+        self.object().map(|object| unsafe {
+            let shape = (*object).shape;
+            let properties = shape.add(1).cast::<u32>().add((*shape).table_mask as usize + 1);
+            let properties = slice::from_raw_parts(properties.cast(), (*shape).count as usize);
+            Fields { shape, properties, slots: (*object).slots }
+        })
+    }
+
+    #[inline]
+    pub(in crate::quickjs) fn has_prototype(self, prototype: Ref) -> bool {
+        // SAFETY: the object is alive, and so is its shape.
+        self.object().is_some_and(|object| unsafe { (*(*object).shape).prototype == prototype.raw().u.ptr })
+    }
+
+    #[inline]
+    fn is_instance(self, class: u16, prototype: Ref) -> bool {
+        // SAFETY: the object is alive.
+        self.object().is_some_and(|object| unsafe { (*object).class == class })
+            && self.has_prototype(prototype)
+    }
+
+    /// Of an ordinary object with this prototype.
+    #[inline]
+    pub(in crate::quickjs) fn fields(self, prototype: Ref) -> Option<Fields<'a>> {
+        self.own_fields().filter(|_| self.is_instance(CLASS_OBJECT, prototype))
+    }
+
+    /// Of an array that is stored as one, and has no holes.
+    #[inline]
+    pub fn elements(self) -> Option<&'a [Ref<'a>]> {
+        // SAFETY: the object is alive. An array's first slot is its length.
+        unsafe {
+            let array =
+                self.object().filter(|it| (**it).class == CLASS_ARRAY && (**it).flags & FAST_ARRAY != 0)?;
+            let whole = Ref::new(*(*array).slots).as_number() == Some((*array).length.into());
+            whole.then(|| Ref::slice((*array).elements, (*array).length as usize))
+        }
+    }
+
+    /// Of an array with this prototype, no holes and no other properties. A frozen one keeps its
+    /// elements as properties, after its length.
+    #[inline]
+    pub(in crate::quickjs) fn plain_elements(self, prototype: Ref) -> Option<&'a [Ref<'a>]> {
+        let fields = self.own_fields().filter(|_| self.is_instance(CLASS_ARRAY, prototype))?;
+        if let Some(elements) = self.elements() {
+            return (fields.len() == 1).then_some(elements);
+        }
+        let length = fields.len() - 1;
+        let in_order = (0..length).all(|index| fields.key(index + 1) == Some(index as u32 | INDEX_ATOM));
+        let whole = fields.value(0)?.as_number() == Some(length as f64);
+        // SAFETY: each of these slots was just seen to hold a value.
+        (in_order && whole).then(|| unsafe { Ref::slice(fields.slots.add(1), length) })
+    }
+
+    pub(super) fn for_each_child(self, visit: impl FnMut(Ref)) {
+        let Some(fields) = self.own_fields() else { return };
+        let values = (0..fields.len()).filter_map(|index| fields.value(index));
+        values.chain(self.elements().unwrap_or_default().iter().copied()).for_each(visit);
+    }
+
+    /// Of a string that holds its own characters, in one piece.
+    #[inline]
+    pub fn characters(self) -> Option<Characters<'a>> {
+        if self.raw().tag != sys::JS_TAG_STRING.into() {
+            return None;
+        }
+        // SAFETY: the string is alive, and does not change while there is a reference to it.
+        unsafe {
+            let header = self.raw().u.ptr.cast::<StringHeader>();
+            let (length, wide) = (((*header).length & !(1 << 31)) as usize, (*header).length >> 31 == 1);
+            ((*header).kind >> 28 & 3 == 0).then(|| match wide {
+                true => Characters::Utf16(slice::from_raw_parts(header.add(1).cast(), length)),
+                false => Characters::Latin1(slice::from_raw_parts(header.add(1).cast(), length)),
+            })
+        }
+    }
+}
