@@ -129,6 +129,33 @@ remains, and `docs/guarantees.md` says so; the new fault may still find it.
 the same seconds, as the host's load went from about 30 to over 80. So we take it for the host, but that is an
 inference. The limit was left as it is, and neither run was repeated.
 
+### With the aimed faults
+
+Optimized builds, two rooms, and two or three clusters at once on four cores of a busy host. "Fleet" is
+`--colocated --hubs --executors 9` with local routing. None gave a wrong answer.
+
+| Commit | Seed, faults | Writes | Verdict |
+|---|---|--:|---|
+| 834412c | 101, all, keys that last 90 s | 47,724 | Pass |
+| 834412c | 102, all, fleet, small | 60,379 | **Fail** (e) |
+| 834412c | 103, etcd restored from an old copy three times | 5,921 | Pass (f) |
+| 834412c | 7, the faults that caught rules 5, 6 and 7, on the whole build | 6,113 | Pass |
+| 7e7399c | 104, fleet | 64,324 | Pass, but cut short: 59 faults of 76 (see below) |
+| 210f4d6 | 105, all 76, fleet, keys that last 90 s | 90,209 | Pass |
+| feb07ab | 106, twelve of the aimed and hardware faults four times, one ledger | 41,570 | Pass |
+| feb07ab | 107, faults of a ledger's members and of executors, seven times | 50,649 | Pass (g) |
+
+**(e) Verify passed 12.2 s after a loss of power everywhere.** The host's load was near 100, and nodes took up to 3.8 s
+just to start, so we take it for the host; that is an inference. With small stores `verify` itself took 5 to 10 s
+after many faults of that run. The limit was left as it is.
+
+**(f)** A first try hung in `hence ledger recover`, which did not return if the ledger had recovered meanwhile. Fixed.
+
+**(g) Against the limits on time**, at a load average of about 30. Over 42 failures of a member, the longest write
+took 497 ms at the median (limit 1,000) and 2,020 ms at p99, which here is the worst (limit 1,500: **missed**). With frozen executors
+reads' p99 was 152 ms (limit 250). With executors killed it was 63 ms for reads and 132 ms for writes (limits 20 and 50: **missed**),
+but the longest read and write with no fault took 183 and 259 ms, so those two need a quiet machine.
+
 ## What it got wrong at first
 
 - It could give up half way and still pass. After an outage of 33 s it took a client's backoff for a cluster that had
