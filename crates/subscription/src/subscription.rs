@@ -28,6 +28,9 @@ const LAGGING: Duration = Duration::from_millis(500);
 /// If the next relay is slow too, the cause is load, and every move adds to it. So all these waits
 /// grow with each relay that is given up on, until one has lasted for `SETTLED`.
 const MOST_PATIENCE: u32 = 16;
+/// A busy relay still says something. One that says nothing at all also keeps back the news of a
+/// ledger's next leader, and writes must not wait long for that.
+const MOST_PATIENCE_WITH_SILENCE: u32 = 4;
 const SETTLED: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -290,7 +293,8 @@ impl Subscription {
             State::Off(_) => Moment::NEVER,
             State::Subscribing => self.heard + self.patiently(SUBSCRIBING.max(self.longest_silence())),
             State::On => {
-                let silent = self.heard + self.patiently(self.longest_silence());
+                let silence = self.longest_silence();
+                let silent = self.heard + self.patiently(silence).min(silence * MOST_PATIENCE_WITH_SILENCE);
                 // A hub that lags will leave its own relay, given the time.
                 let lag = self.patiently(LAGGING * if self.is_with_hub() { 2 } else { 1 });
                 silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + lag))
