@@ -155,7 +155,7 @@ impl Replica {
     pub fn health(&mut self, files: &Files) -> Health {
         Health {
             whole: self.gap().is_none() && !self.is_writing_a_copy(files),
-            sync: files.syncs.quickest(),
+            sync: files.syncs.expected(),
             stalls: files.slowest.best(),
         }
     }

@@ -120,7 +120,7 @@ impl Seat {
             // While it is still copying, a sync in the same place is enough to time the disk.
             self.replica
                 .extend(if before.health.whole { saved } else { self.replica.tail(before.last) }, cx)?;
-            let health = Health { sync: cx.files.syncs.quickest(), ..before.health };
+            let health = Health { sync: cx.files.syncs.expected(), ..before.health };
             cx.reply(leader, Step::Standing(Standing { health, ..before }));
         }
         Ok(())

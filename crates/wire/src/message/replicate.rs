@@ -199,7 +199,7 @@ impl Horizon {
 pub struct Health {
     /// It holds every record and receipt above the horizon.
     pub whole: bool,
-    /// The quickest of its last few syncs.
+    /// How long its next sync is likely to take.
     pub sync: Duration,
     pub stalls: Stalls,
 }
