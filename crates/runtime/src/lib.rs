@@ -6,6 +6,8 @@
 //! memory are billed, and why one call's `ctx` is of no use in another.
 //!
 //! The runtime has no state of its own worth keeping. Values, writes and callees are the [`Host`]'s.
+//!
+//! The QuickJS here is not quite the stock one: `build.rs` compiles it with some short cuts.
 
 mod api;
 mod engine;

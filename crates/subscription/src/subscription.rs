@@ -53,15 +53,17 @@ pub struct Subscription {
     /// The first is the one in use.
     relays: Vec<Address>,
     home: Option<Address>,
-    /// When home was last left or asked how it is, and whether it has said that it keeps up.
-    probed: (Moment, bool),
+    /// When home was last left, or asked how it is.
+    probed: Moment,
+    home_keeps_up: bool,
     state: State,
     directory: Option<Arc<Directory>>,
     /// Whether the cache has a frontier.
     fed: bool,
     heard: Moment,
-    /// When the relay was last asked to show that it can hear, and whether it has yet to.
-    challenged: (Moment, bool),
+    /// When the relay was last asked to show that it can hear.
+    challenged: Moment,
+    may_be_deaf: bool,
     /// The frontier, and when it got there.
     advanced: (Time, Moment),
     last_busy: Moment,
@@ -77,13 +79,15 @@ impl Subscription {
     pub fn new(relays: Vec<Address>) -> Subscription {
         Subscription {
             home: relays.first().copied(),
-            probed: (Moment(0), false),
+            probed: Moment(0),
+            home_keeps_up: false,
             relays,
             state: State::Off(Moment(0)),
             directory: None,
             fed: false,
             heard: Moment(0),
-            challenged: (Moment(0), false),
+            challenged: Moment(0),
+            may_be_deaf: false,
             advanced: (Time::ZERO, Moment(0)),
             last_busy: Moment(0),
             lagging_since: None,
@@ -153,14 +157,14 @@ impl Subscription {
     ) -> Option<Fed> {
         if let Watch::Reached(frontier) = message {
             let keeps_up = frontier + self.settings.tick * 2 >= cache.frontier();
-            self.probed.1 = keeps_up && !self.is_home() && Some(from) == self.home.map(Peer::At);
+            self.home_keeps_up = keeps_up && !self.is_home() && Some(from) == self.home.map(Peer::At);
             self.hear(from, now);
             return None;
         }
         if !self.feeds_from(from) {
             return None;
         }
-        if !self.challenged.1 {
+        if !self.may_be_deaf {
             self.heard = now;
         }
         let fed = match message {
@@ -194,17 +198,19 @@ impl Subscription {
     /// A relay whose network has failed one way ticks on, and answers nothing. So when a read is
     /// overdue, ticks do not count until the relay has answered something.
     pub(crate) fn challenge(&mut self, io: &mut dyn Io) {
-        let (now, (last, unmet)) = (io.now(), self.challenged);
-        let is_due = self.state == State::On && !unmet && now.since(last) >= self.longest_silence();
+        let now = io.now();
+        let is_due = self.state == State::On
+            && !self.may_be_deaf
+            && now.since(self.challenged) >= self.longest_silence();
         if let Some(relay) = self.relay(0).filter(|_| is_due) {
-            (self.challenged, self.heard) = ((now, true), now);
+            (self.challenged, self.may_be_deaf, self.heard) = (now, true, now);
             io.send(relay, Watch::Probe.into());
         }
     }
 
     pub(crate) fn hear(&mut self, from: Peer, now: Moment) {
         if self.state == State::On && self.feeds_from(from) {
-            (self.heard, self.challenged.1) = (now, false);
+            (self.heard, self.may_be_deaf) = (now, false);
         }
     }
 
@@ -230,7 +236,7 @@ impl Subscription {
 
     fn move_on(&mut self, when: Moment) {
         self.relays.rotate_left(1);
-        (self.state, self.probed) = (State::Off(when), (when, false));
+        (self.state, self.probed, self.home_keeps_up) = (State::Off(when), when, false);
     }
 
     /// Returns whether it is to leave the relay in use for home.
@@ -238,13 +244,13 @@ impl Subscription {
         let Some(home) = self.home.filter(|_| self.state == State::On && !self.is_home()) else {
             return false;
         };
-        let (now, (asked, keeps_up)) = (io.now(), self.probed);
+        let (now, keeps_up) = (io.now(), self.home_keeps_up);
         if keeps_up {
             self.relays.retain(|&relay| relay != home);
             self.relays.insert(0, home);
-            (self.state, self.probed) = (State::Off(now), (now, false));
-        } else if now.since(asked) >= self.longest_wait() * self.patience {
-            self.probed.0 = now;
+            (self.state, self.probed, self.home_keeps_up) = (State::Off(now), now, false);
+        } else if now.since(self.probed) >= self.longest_wait() * self.patience {
+            self.probed = now;
             io.send(Peer::At(home), Watch::Probe.into());
         }
         keeps_up
@@ -276,7 +282,7 @@ impl Subscription {
             tags.extend(cache.tags());
             io.send(relay, Watch::Subscribe { after, tags }.into());
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
-            self.challenged.1 = false;
+            self.may_be_deaf = false;
             return None;
         } else {
             (self.patience, self.gave_up) = ((4 * self.patience).min(MOST_PATIENCE), now);
