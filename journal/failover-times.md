@@ -30,6 +30,21 @@ up to 1.3 s when a zone takes a gateway with it, for its lease to run out.
 
 `scripts/scenario failover` times single members' faults; the figures are in [guarantees.md](../docs/guarantees.md#a-ledgers-member-fails).
 
+## Patience, twice
+
+The scenario spaces its faults out. The outside check does not: `--seed 2 --rooms 2 --rounds 7 --only "a ledger's,wake" -- --ledgers 2` mixes 42 faults
+of single members with 21 false suspicions, so everyone has grown patient. It missed the limit twice. The longest write in each of the 42, in ms:
+
+| Build | Median | Worst | Why |
+|---|--:|--:|---|
+| `bf9274e` | 431 | **2,464** | The ledger had a new epoch in 0.5 s. But an executor that had left two relays in 30 s bore with a frozen one for 16 × 150 ms, which is when the waits ended |
+| `2f40a87`: at most 4 × 150 ms of total silence | 446 | **2,437** | A leader whose syncs took 600 ms was not suspected, we think as its backups had grown to wait up to 1 s. It began to move only after 3.7 s, as it took five slow syncs |
+| `3e54ca4`: two syncs over 150 ms are enough | 427 | 784 | |
+
+The runs used those changes on slightly older commits. The second case came once in seven such faults, so one clean run does not show that it is cured: a
+move still takes several of the slow leader's turns. A false suspicion together with a second fault, as in "wake a deposed leader", still costs 1.3 to 1.9 s
+at the median and 3.9 s at worst. We did not trace those. In the last run, leaders pleaded for a [reprieve](taking-a-seal-back.md) 20 times.
+
 ## A leader that executors cannot reach
 
 Its backups hear it, so it stayed leader, and those executors' writes failed for as long as the cut lasted.

@@ -22,7 +22,7 @@ Each timeout was right for one failed node among healthy ones, and wrong when al
 
 A silence is now judged against its neighbours (`2679fbb`). A gateway adds four times the usual silence to its
 limits. An executor does not hedge for a second while its relay still ticks. Each relay that it gives up on makes it
-four times as patient, up to sixteen, until one has lasted 30 s.
+four times as patient, up to sixteen, until one has lasted 30 s. (With total silence, [now only four](failover-times.md#patience-twice).)
 
 The next run rose to 30,000 requests/s with none unanswered, and each relay held 95 to 153 executors. It is not a
 clean comparison: it also rose more gently, and its tick went from 40 to 100 ms at 20,000 requests/s.
