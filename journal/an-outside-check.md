@@ -144,6 +144,7 @@ Optimized builds, two rooms, and two or three clusters at once on four cores of 
 | 210f4d6 | 105, all 76, fleet, keys that last 90 s | 90,209 | Pass |
 | feb07ab | 106, twelve of the aimed and hardware faults four times, one ledger | 41,570 | Pass |
 | feb07ab | 107, faults of a ledger's members and of executors, seven times | 50,649 | Pass (g) |
+| 1164c3a | 108, hubs, small | 74,401 | **Fail** (h), after 63 faults of 76 |
 
 **(e) Verify passed 12.2 s after a loss of power everywhere.** The host's load was near 100, and nodes took up to 3.8 s
 just to start, so we take it for the host; that is an inference. With small stores `verify` itself took 5 to 10 s
@@ -155,6 +156,10 @@ after many faults of that run. The limit was left as it is.
 took 497 ms at the median (limit 1,000) and 2,020 ms at p99, which here is the worst (limit 1,500: **missed**). With frozen executors
 reads' p99 was 152 ms (limit 250). With executors killed it was 63 ms for reads and 132 ms for writes (limits 20 and 50: **missed**),
 but the longest read and write with no fault took 183 and 259 ms, so those two need a quiet machine.
+
+**(h) Stores refused a restored map for good.** After etcd was restored from a copy a few seconds old, five stores waited for
+"a map that has ranges, and is no older than its disk", and `hence status` named no command. Requests were answered, and
+rightly, but ranges stayed short of their three copies until the run ended. We guess that ranges had changed since the copy.
 
 ## What it got wrong at first
 
