@@ -159,7 +159,14 @@ but the longest read and write with no fault took 183 and 259 ms, so those two n
 
 **(h) Stores refused a restored map for good.** After etcd was restored from a copy a few seconds old, five stores waited for
 "a map that has ranges, and is no older than its disk", and `hence status` named no command. Requests were answered, and
-rightly, but ranges stayed short of their three copies until the run ended. We guess that ranges had changed since the copy.
+rightly, but ranges stayed short of their three copies until the run ended. Ranges had changed since the copy, we guessed.
+
+Reading for the cause found worse. Any change raises the map's version, so a restored map could creep past the stores' disks
+unnoticed. A store would then delete the ranges that it had taken since the copy, while the stores that the map named had
+deleted theirs long before. A script in which every range has left all three of its stores failed in both ways. Now a store
+keeps such **strays** until every range is whole where the map says, a store that finds no source asks all the others, and
+controllers raise the version when a disk is ahead of it. What is still not mended is a range whose halves have gone to
+different stores: its rows are kept, but no one store can give it whole.
 
 ## What it got wrong at first
 

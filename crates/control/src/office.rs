@@ -12,7 +12,7 @@ use follow::Follower;
 use registry::Registry;
 use wire::map::{Map, NodeId, Role};
 use wire::message::admin::Status;
-use wire::message::control::{Control, Heartbeat, Pulse, Report};
+use wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use wire::message::invoke::Invoke;
 use wire::{Io, Moment, Peer};
 
@@ -194,6 +194,15 @@ impl Office {
         }
         let mut draft = Map::clone(&self.map);
         placement::improve(&mut draft, &self.census.stores(&self.map, now)).then_some(draft)
+    }
+
+    /// The map as it is, if a store awaits a later version. Either this one is behind, and the swap will
+    /// lose, or the registry has been restored from an old copy, and its version has to catch up.
+    pub fn raise_version(&self, now: Moment) -> Option<Map> {
+        let mut details = self.census.present(Role::Store, now).map(|store| &store.heartbeat.report.detail);
+        let is_awaited =
+            details.any(|detail| matches!(*detail, Detail::AwaitsMap(version) if version > self.map.version));
+        (is_awaited && self.leads(now)).then(|| Map::clone(&self.map))
     }
 
     fn keep_fleet(&mut self, io: &mut dyn Io) {

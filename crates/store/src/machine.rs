@@ -4,12 +4,13 @@ use std::sync::Arc;
 use causal::Time;
 use follow::{Identity, Uplink};
 use wire::map::Role;
-use wire::message::control::Report;
+use wire::message::control::{Detail, Report};
 use wire::message::read::{Read, Unable};
 use wire::message::survey::Survey;
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::engine::{Disk, Engine, Fault, Folder, MemoryDisk, Result};
+use crate::layout::Manifest;
 use crate::replica::Replica;
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
@@ -28,6 +29,8 @@ pub struct Store {
     replica: Option<Replica>,
     /// A map has come that the replica has not been opened with.
     may_open: bool,
+    /// The version of the map that the disk was last written under, as of then.
+    disk_version: u64,
     server: Server,
     surveys: Surveys,
     scrub: Scrub,
@@ -53,6 +56,7 @@ impl Store {
             engine: None,
             replica: None,
             may_open: false,
+            disk_version: 0,
             server: Server::default(),
             surveys: Surveys::default(),
             scrub: Scrub::default(),
@@ -96,6 +100,7 @@ impl Store {
             Some(engine) => engine,
             None => self.engine.insert(self.disk.open(map.settings.store_memory_bytes / 4)?),
         };
+        self.disk_version = Manifest::load(&*engine.rows())?.map_or(0, |manifest| manifest.map_version);
         self.replica = Replica::open(self.uplink.node(), map, engine.clone())?;
         Ok(())
     }
@@ -127,7 +132,7 @@ impl Store {
         let Some(replica) = &mut self.replica else { return Ok(next) };
         replica.advance(now);
         let next = next.min(self.server.poll(replica, &mut self.workers, io)?);
-        Ok(next.min(replica.poll(&self.uplink.pulse().down, &mut self.workers, io)))
+        Ok(next.min(replica.poll(self.uplink.pulse(), &mut self.workers, io)))
     }
 
     /// Carries on as a store with an empty disk.
@@ -188,6 +193,7 @@ impl Machine for Store {
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
             if self.replica.is_none() {
                 report.waiting_for.push("a map that has ranges, and is no older than its disk".into());
+                report.detail = Detail::AwaitsMap(self.disk_version);
             }
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
             report.gauges.push(("keys_read".into(), self.server.keys_read as f64));

@@ -23,6 +23,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// Sources may be a little behind, so a snapshot is tried for this long before a newer one is.
 const SNAPSHOT_TRIED: Duration = Duration::from_millis(500);
+/// After this many refusals every other question goes to any store at all, in case one has a stray copy.
+const REFUSALS: u32 = 6;
 
 /// All the rows that there are to be in `from..to`.
 pub struct Stretch {
@@ -41,6 +43,7 @@ pub struct Copy {
     /// When to ask a source, or to give up on the one that was asked.
     due: Moment,
     transfer: Option<Transfer>,
+    asked: u32,
 }
 
 struct Transfer {
@@ -65,6 +68,7 @@ impl Copy {
             begun: now,
             due: now,
             transfer: None,
+            asked: 0,
         }
     }
 
@@ -147,12 +151,16 @@ impl Copy {
     }
 
     fn ask(&mut self, map: &Map, shunned: impl Fn(NodeId) -> bool, io: &mut dyn Io) {
-        let holders = map
-            .range_of(self.span.first)
-            .into_iter()
-            .flat_map(|range| range.replicas.iter().chain(&range.leaving));
+        self.asked += 1;
+        let range = map.range_of(self.span.first);
+        let holders: Vec<NodeId> = if self.asked > REFUSALS && self.asked % 2 == 1 {
+            map.with_role(Role::Store).map(|(node, _)| node).collect()
+        } else {
+            range.iter().flat_map(|range| range.replicas.iter().chain(&range.leaving)).copied().collect()
+        };
         // Who is down is only a hint, so those come last and not never.
-        let source = holders.copied().min_by_key(|&node| io.random() % 100 + 90 * u64::from(shunned(node)));
+        let source =
+            holders.into_iter().min_by_key(|&node| io.random() % 100 + 90 * u64::from(shunned(node)));
         let Some(address) = source.and_then(|node| map.address(node, Role::Store)) else {
             self.due = io.now() + RETRY;
             return;

@@ -19,7 +19,7 @@ use follow::{Advance, Follower};
 use lattice::Place;
 use load::Load;
 use wire::map::{Map, NodeId, Range};
-use wire::message::control::{Detail, RangeReport, Report};
+use wire::message::control::{Detail, Pulse, RangeReport, Report};
 use wire::message::publish::Publish;
 use wire::message::survey::Survey;
 use wire::{Io, Moment, Peer};
@@ -42,6 +42,9 @@ pub struct Replica {
     /// The spans in which the map gives this store any part, and those that it must have.
     held: Spans,
     needed: Spans,
+    /// What was on the disk though the map gives it to others. If the registry has been restored from an
+    /// old copy, this may be all there is. So it is held too, until every range is whole where the map says.
+    strays: Spans,
     /// Follows all that is held.
     follower: Option<Follower>,
     /// `None` while the follower has no time to start from.
@@ -72,11 +75,14 @@ impl Replica {
             None if map.ranges.is_empty() => return Ok(None),
             None => (Time::ZERO, spans(map, |range| range.replicas.contains(&node))),
         };
+        let given = spans(map, |range| range.involves(node));
+        let strays = whole.intersection(&given.complement());
         let mut replica = Replica {
             node,
             map: map.clone(),
             held: Spans::default(),
             needed: Spans::default(),
+            strays: strays.clone(),
             follower: None,
             history: Some(History::new(rows, base, whole)),
             copies: Vec::new(),
@@ -86,7 +92,7 @@ impl Replica {
             advanced: None,
             stranded: None,
         };
-        replica.hold(spans(map, |range| range.involves(node)));
+        replica.hold(given.union(&strays));
         replica.adopt(map.clone());
         Ok(Some(replica))
     }
@@ -110,7 +116,7 @@ impl Replica {
     }
 
     pub fn adopt(&mut self, map: Arc<Map>) {
-        let held = spans(&map, |range| range.involves(self.node));
+        let held = spans(&map, |range| range.involves(self.node)).union(&self.strays);
         self.needed = spans(&map, |range| range.needs(self.node));
         self.load.track(map.ranges.iter().filter(|range| range.involves(self.node)).map(|range| range.span));
         self.copies.retain(|copy| self.needed.covers(copy.span));
@@ -203,7 +209,12 @@ impl Replica {
         self.writer.written(written, self.history.as_mut(), now);
     }
 
-    pub fn poll(&mut self, down: &[NodeId], workers: &mut Workers, io: &mut dyn Io) -> Moment {
+    pub fn poll(&mut self, pulse: &Pulse, workers: &mut Workers, io: &mut dyn Io) -> Moment {
+        // Ledgers may trim only while every replica of every range is whole.
+        if !self.strays.is_empty() && pulse.trim > Time::ZERO {
+            self.strays = Spans::default();
+            self.adopt(self.map.clone());
+        }
         let (now, memory) = (io.now(), self.memory());
         self.plan_copies(now);
         let missing = self
@@ -223,7 +234,7 @@ impl Replica {
             io,
         );
         for copy in &mut self.copies {
-            let shunned = |node| node == self.node || down.contains(&node);
+            let shunned = |node| node == self.node || pulse.down.contains(&node);
             next = next.min(copy.poll(&self.map, shunned, stretch_bytes, io));
         }
         if let Some(history) = &mut self.history {

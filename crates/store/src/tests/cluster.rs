@@ -82,6 +82,7 @@ pub struct Cluster {
     pub stores: Vec<(Host, MemoryDisk)>,
     registry: registry::Memory,
     controller: Address,
+    controller_host: Host,
     ledger: Address,
     probe: Address,
     asked: Vec<(Time, Want, bool)>,
@@ -123,6 +124,7 @@ impl Cluster {
             stores: hosts[..stores].iter().map(|&host| (host, MemoryDisk::default())).collect(),
             registry: registry::Memory::new(map),
             controller,
+            controller_host: hosts[stores],
             ledger,
             probe: world.add_probe("probe"),
             asked: Vec::new(),
@@ -154,6 +156,17 @@ impl Cluster {
         let (host, disk) = self.stores[store].clone();
         let machine = Store::simulated(self.identity(store), disk);
         self.world.start(host, host.address(1), machine);
+    }
+
+    /// Restarts the controller and every store, with a registry that has gone back to `map`.
+    pub fn restore_registry(&mut self, map: Map) {
+        let host = self.controller_host;
+        self.world.kill(host);
+        self.stores.iter().for_each(|&(host, _)| self.world.kill(host));
+        self.registry = registry::Memory::new(map);
+        let machine = control::Controller::new(self.identity(self.stores.len()), self.registry.client());
+        self.world.start(host, self.controller, machine);
+        (0..self.stores.len()).for_each(|store| self.start(store));
     }
 
     pub fn map(&self) -> Map {

@@ -97,6 +97,26 @@ fn six_stores_become_twenty_four_and_six_again_and_every_read_is_answered() {
     assert_eq!(cluster.problems(), NONE);
 }
 
+/// Every range has left all three stores that the old map names. Other changes may have raised the old
+/// map's version past the disks' before the stores see it.
+#[test]
+fn a_registry_restored_from_an_old_copy_loses_no_range() {
+    for raised_by in [1000, 0] {
+        let mut cluster = Cluster::new(6, 3, 6);
+        let mut old = cluster.map();
+        (3..6).for_each(|store| cluster.drain(store, false));
+        (0..3).for_each(|store| cluster.drain(store, true));
+        cluster.run(seconds(12));
+        assert!(cluster.stores[..3].iter().all(|(_, disk)| disk.bytes() < 100), "only manifests are left");
+
+        old.version += raised_by;
+        cluster.restore_registry(old);
+        cluster.run(seconds(12));
+        assert_eq!((cluster.run(seconds(1)), cluster.problems()), (0, Vec::new()));
+        assert!(cluster.stores[3..].iter().all(|(_, disk)| disk.bytes() < 100), "strays go in the end");
+    }
+}
+
 /// In each round at most two disks are harmed, and any number of stores are disturbed.
 #[test]
 fn random_faults_lose_nothing() {

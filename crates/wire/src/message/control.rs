@@ -74,6 +74,8 @@ pub enum Detail {
     None,
     Ledger(Vec<LedgerReport>),
     Store(Vec<RangeReport>),
+    /// A store does nothing under a map whose version is below this.
+    AwaitsMap(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
