@@ -35,6 +35,8 @@ Begin with the first two.
 | [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
 | [gateway-cpu](gateway-cpu.md) | A target that was missed |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
+| [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
+| [what-limits-the-rate](what-limits-the-rate.md) | Folds, and not kills; and longer naps |
 | [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
 | [retry-storm](retry-storm.md) | Retries that multiplied with depth |
 | [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
