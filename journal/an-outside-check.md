@@ -163,9 +163,9 @@ rightly, but ranges stayed short of their three copies until the run ended. Rang
 
 Reading for the cause found worse. Any change raises the map's version, so a restored map could creep past the stores' disks
 unnoticed. A store would then delete the ranges that it had taken since the copy, while the stores that the map named had
-deleted theirs long before. A script in which every range has left all three of its stores failed in both ways. Now a store
+deleted theirs long before. In a script in which every range had left all three of its stores, **the only copies were gone within a second**. Now a store
 keeps such **strays** until every range is whole where the map says, a store that finds no source asks all the others, and
-controllers raise the version when a disk is ahead of it. What is still not mended is a range whose halves have gone to
+controllers raise the version when a disk is ahead of it. The first fix looked for strays only when a store started, and a second reader lost the data again with stores that had kept running. What is still not mended is a range whose halves have gone to
 different stores: its rows are kept, but no one store can give it whole.
 
 ## What it got wrong at first

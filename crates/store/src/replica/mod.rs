@@ -116,7 +116,12 @@ impl Replica {
     }
 
     pub fn adopt(&mut self, map: Arc<Map>) {
-        let held = spans(&map, |range| range.involves(self.node)).union(&self.strays);
+        let given = spans(&map, |range| range.involves(self.node));
+        // A replica that is replaced stays on as `leaving` for a while. If it did not, the map may be a restored one.
+        let served =
+            spans(&self.map, |range| range.replicas.contains(&self.node)).intersection(&self.whole());
+        self.strays = self.strays.union(&served.intersection(&given.complement()));
+        let held = given.union(&self.strays);
         self.needed = spans(&map, |range| range.needs(self.node));
         self.load.track(map.ranges.iter().filter(|range| range.involves(self.node)).map(|range| range.span));
         self.copies.retain(|copy| self.needed.covers(copy.span));

@@ -158,15 +158,15 @@ impl Cluster {
         self.world.start(host, host.address(1), machine);
     }
 
-    /// Restarts the controller and every store, with a registry that has gone back to `map`.
-    pub fn restore_registry(&mut self, map: Map) {
+    /// Restarts the controller and the first `stores`, with a registry that has gone back to `map`.
+    pub fn restore_registry(&mut self, map: Map, stores: usize) {
         let host = self.controller_host;
         self.world.kill(host);
-        self.stores.iter().for_each(|&(host, _)| self.world.kill(host));
+        self.stores[..stores].iter().for_each(|&(host, _)| self.world.kill(host));
         self.registry = registry::Memory::new(map);
         let machine = control::Controller::new(self.identity(self.stores.len()), self.registry.client());
         self.world.start(host, self.controller, machine);
-        (0..self.stores.len()).for_each(|store| self.start(store));
+        (0..stores).for_each(|store| self.start(store));
     }
 
     pub fn map(&self) -> Map {

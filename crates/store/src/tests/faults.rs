@@ -98,10 +98,10 @@ fn six_stores_become_twenty_four_and_six_again_and_every_read_is_answered() {
 }
 
 /// Every range has left all three stores that the old map names. Other changes may have raised the old
-/// map's version past the disks' before the stores see it.
+/// map's version past the disks' before the stores see it, and not every store may have been restarted.
 #[test]
 fn a_registry_restored_from_an_old_copy_loses_no_range() {
-    for raised_by in [1000, 0] {
+    for (raised_by, restarted) in [(1000, 6), (0, 6), (1000, 0), (0, 3)] {
         let mut cluster = Cluster::new(6, 3, 6);
         let mut old = cluster.map();
         (3..6).for_each(|store| cluster.drain(store, false));
@@ -110,7 +110,7 @@ fn a_registry_restored_from_an_old_copy_loses_no_range() {
         assert!(cluster.stores[..3].iter().all(|(_, disk)| disk.bytes() < 100), "only manifests are left");
 
         old.version += raised_by;
-        cluster.restore_registry(old);
+        cluster.restore_registry(old, restarted);
         cluster.run(seconds(12));
         assert_eq!((cluster.run(seconds(1)), cluster.problems()), (0, Vec::new()));
         assert!(cluster.stores[3..].iter().all(|(_, disk)| disk.bytes() < 100), "strays go in the end");
