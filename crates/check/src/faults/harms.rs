@@ -103,6 +103,7 @@ pub fn restore_old_registry(nemesis: &mut Nemesis) -> Result<()> {
     on_leader(nemesis, kill_node)?;
     kill_everything(nemesis)?;
     etcd.iter().try_for_each(|&member| disks::restore(&nemesis.cluster.nodes[member].folder))?;
+    let restarted = nemesis.recording.now();
     nemesis.cluster.start_the_dead()?;
     for _ in 0..20 {
         nemesis.pause(0.5..1.0);
@@ -113,7 +114,8 @@ pub fn restore_old_registry(nemesis: &mut Nemesis) -> Result<()> {
             // The ledger may have recovered meanwhile. All that counts is that service resumes.
             let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover", ledger]);
         }
-        if nemesis.clients.longest_wait() < Duration::from_secs(1) {
+        // In the outage's first second nobody has waited long, though nobody has been served.
+        if nemesis.clients.longest_wait() < nemesis.recording.since(restarted).min(Duration::from_secs(1)) {
             break;
         }
     }
