@@ -113,6 +113,13 @@ fn a_registry_restored_from_an_old_copy_loses_no_range() {
         cluster.restore_registry(old, restarted);
         cluster.run(seconds(12));
         assert_eq!((cluster.run(seconds(1)), cluster.problems()), (0, Vec::new()));
+
+        // A store that still runs on a later map does not take the restored one. Operators are told to restart all.
+        for store in (restarted..6).filter(|_| raised_by == 0) {
+            cluster.world.kill(cluster.stores[store].0);
+            cluster.start(store);
+            assert_eq!(cluster.run(seconds(2)), 0);
+        }
         assert!(cluster.stores[3..].iter().all(|(_, disk)| disk.bytes() < 100), "strays go in the end");
     }
 }
