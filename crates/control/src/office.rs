@@ -115,9 +115,14 @@ impl Office {
             pulse.wall = pulse.wall + now.since(self.pulse_taken);
         }
         io.send(from, Control::Pulse(pulse).into());
-        if role == Role::Gateway && guide == own_address && before.is_none_or(|before| before.guide != guide)
-        {
+        if role != Role::Gateway || guide != own_address {
+            return;
+        }
+        if before.is_none_or(|before| before.guide != guide) {
             self.fleet.rosters().for_each(|roster| io.send(from, Invoke::Roster(roster.clone()).into()));
+        } else {
+            let versions = self.fleet.rosters().map(|roster| (roster.app.clone(), roster.version));
+            io.send(from, Invoke::RosterVersions(versions.collect()).into());
         }
     }
 

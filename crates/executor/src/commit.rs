@@ -12,7 +12,7 @@ use lattice::{Origin, Record, Write};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use wire::message::span::Activity;
-use wire::{Io, Moment, Peer};
+use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::job::{JobId, RootKind, Stage};
 use crate::{Executor, claim};
@@ -22,6 +22,12 @@ const SOON: Duration = Duration::from_millis(10);
 const UNANSWERED: Duration = Duration::from_secs(1);
 /// By then it is likelier that this executor is cut off than that the ledger is down.
 const GIVE_UP: Duration = Duration::from_secs(4);
+/// A detour that has worked is taken at once for this long. A guarded mutation that waited for the
+/// leader before every attempt would lose each time to those that can reach it.
+const DETOUR_STANDS: Duration = Duration::from_secs(2);
+
+/// By leader, the backup through which it was last reached, and until when to go that way.
+pub type Detours = Table<Address, (Address, Moment)>;
 
 impl Executor {
     pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
@@ -68,7 +74,10 @@ impl Executor {
         }
         let mut after_the_silent = members.iter().skip_while(|&&member| Some(member) != *sent_to).skip(1);
         let attempt = attempt.clone();
-        let (to, message) = match after_the_silent.next().filter(|_| same_leader) {
+        self.detours.retain(|_, (_, until)| now < *until);
+        let known =
+            self.detours.get(&first).map(|(backup, _)| backup).filter(|backup| members.contains(backup));
+        let (to, message) = match if same_leader { after_the_silent.next() } else { known } {
             Some(&backup) => (backup, Append::Detour { id, ledger, attempt }),
             None => (first, Append::Submit { id, ledger, attempt }),
         };
@@ -86,9 +95,15 @@ impl Executor {
         }
     }
 
-    pub(crate) fn judged(&mut self, id: JobId, verdict: Verdict, io: &mut dyn Io) {
+    pub(crate) fn judged(&mut self, from: Peer, id: JobId, verdict: Verdict, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing { attempt, sent_to, again, .. } = &mut job.stage else { return };
+        let Stage::Committing { attempt, leader, sent_to, again } = &mut job.stage else { return };
+        if let (Some(leader), Peer::At(member)) = (*leader, from)
+            && member != leader
+            && !matches!(verdict, Verdict::NotNow)
+        {
+            self.detours.entry(leader).or_insert((member, io.now() + DETOUR_STANDS));
+        }
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }

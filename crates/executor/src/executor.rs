@@ -8,6 +8,7 @@ use wire::message::invoke::{Invoke, Refusal};
 use wire::message::watch::Watch;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
+use crate::commit::Detours;
 use crate::job::{Job, JobId, Stage, Work};
 use crate::load::Load;
 use crate::memory::Memory;
@@ -45,6 +46,7 @@ pub struct Executor {
     pub(crate) subscription: Subscription,
     pub(crate) references: References,
     pub(crate) misses: Misses,
+    pub(crate) detours: Detours,
     pub(crate) remote: Remote,
     pub(crate) load: Load,
     pub(crate) memory: Memory,
@@ -62,6 +64,7 @@ impl Executor {
             subscription: Subscription::new(config.relays),
             references: References::default(),
             misses: Misses::default(),
+            detours: Detours::default(),
             load: Load::default(),
             memory: Memory::new(config.limits),
             remote: Remote::new(config.address, config.slow_lane),
@@ -126,7 +129,7 @@ impl Executor {
             Invoke::Code(code, bundle) => self.programs.load(code, bundle, &mut self.work),
             Invoke::AskRoster { .. } => self.remote.share_roster(from, io),
             Invoke::Roster(roster) if roster.app == self.app => self.remote.learn(roster, &mut self.work),
-            Invoke::Roster(_) | Invoke::Revision(_) | Invoke::Reply { .. } => {}
+            Invoke::Roster(_) | Invoke::Revision(_) | Invoke::RosterVersions(_) | Invoke::Reply { .. } => {}
         }
     }
 
@@ -161,7 +164,7 @@ impl Machine for Executor {
                     cache.limits = cache::Limits { bytes, unread_changes, probation: false };
                 }
             }
-            Message::Append(Append::Verdict { id, verdict }) => self.judged(id, verdict, io),
+            Message::Append(Append::Verdict { id, verdict }) => self.judged(from, id, verdict, io),
             Message::Append(Append::Fetched(stamp, record)) => self.references.fetched(stamp, record),
             _ => {}
         }

@@ -271,6 +271,10 @@ impl Machine for Gateway {
                     None => io.send(from, Invoke::AskRoster { app: revision.app.clone() }.into()),
                 }
             }
+            (_, Message::Invoke(Invoke::RosterVersions(mut versions))) => {
+                versions.retain(|(app, version)| self.router.roster(app).version != *version);
+                versions.into_iter().for_each(|(app, _)| io.send(from, Invoke::AskRoster { app }.into()));
+            }
             (Peer::At(controller), Message::Control(Control::Grant { council, asked, floor, cleared })) => {
                 self.leases.grant(controller, council, asked, floor, cleared, io.now());
             }

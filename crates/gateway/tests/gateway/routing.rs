@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hence_gateway::{Call, Gateway};
-use wire::message::invoke::Refusal;
+use wire::message::invoke::{Invoke, Refusal};
+use wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{Controller, Executor};
@@ -208,4 +209,17 @@ fn an_app_scaled_to_nothing_refuses_even_those_that_were_held() {
     rig.run(300);
     rig.offer(1, 1);
     assert!(rig.calls.iter().all(|sent| sent.status == Some(503)));
+}
+
+#[test]
+fn a_roster_that_is_not_the_guides_is_asked_for_again() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let guide = rig.world.add_probe("guide");
+    for (version, asks) in [(1, 0), (2, 1)] {
+        rig.world.send(guide, Peer::At(rig.gateway), Invoke::RosterVersions(vec![("app".into(), version)]));
+        rig.run(10);
+        let is_asking =
+            |(_, message): &(_, Message)| matches!(message, Message::Invoke(Invoke::AskRoster { .. }));
+        assert_eq!(rig.world.received(guide).into_iter().filter(is_asking).count(), asks);
+    }
 }

@@ -42,6 +42,9 @@ pub enum Invoke {
     Roster(Arc<Roster>),
     /// From a controller. A gateway that does not hold the roster that it revises asks for the whole.
     Revision(Arc<Revision>),
+    /// Each app's, from a gateway's guide with every pulse. A gateway that has missed a change, or has
+    /// taken a late one from its last guide, would otherwise keep a wrong roster until the next.
+    RosterVersions(Vec<(Text, u64)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
