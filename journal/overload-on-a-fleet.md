@@ -49,7 +49,7 @@ the stretch while any follower waits (`67d44aa`). Its gain was not measured.
 - That the slow leader was a slow machine. The machine that was slowest at 50 was among the idlest at 200.
 - That bytes to relays limited loading at 50 machines. Going from 3 relays to 8 only took it from 20 to 18 MB/s.
 - That this would be enough. With a domain cut off at 70% of the highest load, p99 stayed in seconds for over a minute
-  after the healing, and the check of progress failed. That is still open. We would try, in order: sharing a
+  after the healing, and the check of progress failed. We planned to try, in order: sharing a
   machine's CPU by app and not by process; not replacing a lost domain's executors when the rest are full, as
   each new one starts cold ([since done](a-quiet-fleet.md)); and no ticks for an executor with nothing to do.
 
@@ -88,3 +88,6 @@ clean comparison, as the data had fewer old posts and routing was local. Gateway
 
 Trusting ticks had a hole of its own, as we think: a relay that can send but not hear ticks on, and in one of eight
 trials of that fault reads waited 1.5 s. When a read is overdue, ticks now stop counting until the relay has answered something.
+
+With all of that, and [hubs](hubs.md), the run on 200 machines was repeated at three and a half times the load. The cut now
+cost 45 s of refusals, a third of the requests at first and soon a few percent, and the second app's longest wait was 2.9 s.

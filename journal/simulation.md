@@ -71,3 +71,9 @@ unnoticed, and so did one added later. The explanations are reasoned.
 | Rule 2, stamping within the reservation | The batch carries a reservation above its own stamps |
 | Rule 9, trimming by the slowest replica (2,500 seeds) | **A real gap.** A lagging replica copies from the one ahead. It takes losing that one as well, at that moment |
 | Rule 8, refusing an old remove (5,500 seeds) | **A real gap.** It takes a remove that is held up for longer than history, and saw just one of two concurrent inserts |
+
+## A roster that was never sent again
+
+Two seeds in 200,000 left a gateway with a dead roster for good. Everything else that controllers say is said again and again, so a lost
+message costs only time. Rosters were the exception: a controller sent them on seeing that a gateway had just chosen it. A gateway that
+went to another controller and came back, without the first seeing it go, got nothing. A gateway's guide now names each roster's version with every pulse.
