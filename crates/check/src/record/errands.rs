@@ -24,6 +24,8 @@ const CONNECTIONS: usize = 300;
 const TICKETS_A_REQUEST: usize = 500;
 /// A baton that is held up is dropped, and the next one tried.
 const LAP_LIFE: Duration = Duration::from_secs(1);
+/// A gateway's machine may be gone for good, and must not use up the audit's time.
+const COUNT_LIFE: Duration = Duration::from_secs(2);
 
 pub struct Errands {
     name: String,
@@ -230,9 +232,8 @@ impl Errands {
         let arguments = json!(ids).to_string();
         let began = Instant::now();
         while began.elapsed() < GIVE_UP {
-            let response =
-                send(door, Request { function: "punches", arguments: &arguments, ..Request::default() })
-                    .await;
+            let request = Request { function: "punches", arguments: &arguments, ..Request::default() };
+            let response = timeout(COUNT_LIFE, send(door, request)).await.ok().flatten();
             match response.and_then(|response| serde_json::from_slice(response.body()).ok()) {
                 None => sleep(Duration::from_millis(500)).await,
                 counts => return counts,
