@@ -132,6 +132,7 @@ impl Recovery {
                 return self.next_survey;
             }
             self.survey(pledges, cx);
+            self.ask_for_a_longer_tail(mine.last, cx);
         }
 
         let grace = self.begins + if self.epoch.number == 0 { FOUNDING_GRACE } else { GRACE };
@@ -200,6 +201,19 @@ impl Recovery {
                     self.awaited.insert(node);
                 }
             }
+        }
+    }
+
+    /// After an operator's command the longest log that is left goes on. That may be on a node that
+    /// a lost member had picked as a newcomer, which has no recovery of its own.
+    fn ask_for_a_longer_tail(&self, last: Time, cx: &mut Context) {
+        let is_member = |node| self.epoch.members.iter().any(|member| member.node == node);
+        let is_due = !self.sure && self.forced.is_some_and(|forced| cx.now().since(forced) >= LAST_CALL);
+        let longest = self.answers.iter().max_by_key(|(node, it)| (it.standing.last, is_member(**node)));
+        if let Some((&node, _)) =
+            longest.filter(|(node, _)| is_due && is_member(cx.me.node) && !is_member(**node))
+        {
+            cx.send(node, Step::AskTail { epoch: self.epoch.number, after: last });
         }
     }
 

@@ -29,6 +29,7 @@ impl Seat {
             | Step::CatchUp(Batch { epoch, .. })
             | Step::Tail(Batch { epoch, .. })
             | Step::Handover(Batch { epoch, .. })
+            | Step::AskTail { epoch, .. }
             | Step::Enlist { epoch, .. }
             | Step::Resume { epoch, .. }
             | Step::Terms { epoch, .. }
@@ -79,6 +80,10 @@ impl Seat {
                 self.replica.extend(tail, cx)?;
                 cx.reply(peer, Step::Standing(self.standing(cx)));
             }
+            Step::AskTail { after, .. } if self.standing(cx).sealed => {
+                cx.reply(peer, Step::Tail(self.replica.tail(after)));
+            }
+            Step::AskTail { .. } => {}
             Step::Standing(standing) => self.hear_standing(node, standing, cx),
             Step::Ask(part, gap) => {
                 let piece = self.replica.piece(part, gap, cx)?;

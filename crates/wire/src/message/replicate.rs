@@ -72,6 +72,11 @@ pub enum Step {
     },
     /// The end of a sealed epoch's log, for a member of the next. Answered with a `Standing`.
     Tail(Batch),
+    /// Asks a sealed node for a `Tail`.
+    AskTail {
+        epoch: u64,
+        after: Time,
+    },
     Standing(Standing),
 
     /// Asks any node for the newest part of a gap in the sender's history.
