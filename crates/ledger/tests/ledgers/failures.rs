@@ -82,6 +82,26 @@ fn an_operator_may_go_on_without_a_member_that_never_returns() {
 }
 
 #[test]
+fn an_operator_may_go_on_though_a_newcomer_has_the_longest_log() {
+    let mut script = Script::new(5, Tuning::default());
+    let stamp = script.write(1);
+    let [first, second, third] = script.members();
+    script.registry.borrow_mut().shelf = Some(Vec::new());
+    script.hold(move |to, _| to == third);
+    let unsaved = script.attempt(2);
+    script.submit(first, unsaved);
+    script.wait(seconds(1));
+    [first, second].into_iter().for_each(|node| script.destroy(node));
+    script.kill(third);
+    script.release();
+    script.registry.borrow_mut().shelf = None;
+    script.start(third);
+    script.wait(seconds(2));
+    script.recover();
+    script.expect_receipt(1, stamp);
+}
+
+#[test]
 fn an_operator_may_go_on_without_any_of_the_members() {
     let mut script = Script::new(6, Tuning::default());
     let lost = script.write(1);
