@@ -30,11 +30,7 @@ fn writes_go_on_while_a_move_is_in_doubt_and_outlive_it() {
         script.release();
         script.await_next_epoch();
         assert!(script.epoch().ends[0] == End::OPEN && !script.members().contains(&old[place]));
-        script.registry.borrow_mut().down = true;
-        script.write(20);
-        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
-        assert_eq!(script.replay().keys, Vec::from_iter(0..=20));
-        assert_eq!((script.epoch().number, script.audit()), (2, Vec::new()));
+        script.expect_second_epoch_to_carry_on(stamps);
     }
 }
 

@@ -54,11 +54,7 @@ fn writes_go_on_if_the_registry_stops_just_after_a_false_suspicion() {
 
         script.registry.borrow_mut().down = false;
         land(&mut script, stamps[19]);
-        script.registry.borrow_mut().down = true;
-        script.write(20);
-        (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
-        assert_eq!(script.replay().keys, Vec::from_iter(0..=20));
-        assert_eq!((script.epoch().number, script.audit()), (2, Vec::new()));
+        script.expect_second_epoch_to_carry_on(stamps);
     }
 }
 

@@ -155,6 +155,17 @@ impl Script {
     }
 
     /// Follows the leader from the very start.
+    /// Keys from zero were saved with these stamps. All must still be there, and one more write must
+    /// succeed with no registry and no further epoch.
+    pub fn expect_second_epoch_to_carry_on(&mut self, stamps: Vec<Stamp>) {
+        let next = stamps.len() as u64;
+        self.registry.borrow_mut().down = true;
+        self.write(next);
+        (0..).zip(stamps).for_each(|(key, stamp)| self.expect_receipt(key, stamp));
+        assert_eq!(self.replay().keys, Vec::from_iter(0..=next));
+        assert_eq!((self.epoch().number, self.audit()), (2, Vec::new()));
+    }
+
     pub fn follow(&mut self, spans: Vec<Span>) {
         self.tell(
             self.members()[0],
