@@ -73,3 +73,13 @@ in one sync out of 20 to 1,000, none was picked in 7,700 windows.
 | One in 50 takes 50 ms more | 4.2, 55.8 | 3.8, 53.0 | 1 |
 
 The p99s show little, as they include the time before the move, which is at least 15 s at this rate, and the machine's own noise.
+
+## Two stalls that the long simulation found later
+
+One seed in 200,000 each.
+
+- We had thought that a detour need remember nothing, as it only makes a write a second late. But a guarded mutation that is
+  a second late is behind again each time, and in seed 1148543 one never got through. A detour that has worked now stands for 2 s (`62da729`).
+- `hence ledger recover` goes on from the longest log that is left, and we had assumed that this would be a member's. In seed 1001934 it was on a
+  newcomer, and nobody went on. Ignoring the newcomer could have lost saved writes, and letting it recover too would have added proposers
+  (both reasoned). So the member fetches its tail (`493e477`).
