@@ -148,7 +148,8 @@ Optimized builds, two rooms, and two or three clusters at once on four cores of 
 
 **(e) Verify passed 12.2 s after a loss of power everywhere.** The host's load was near 100, and nodes took up to 3.8 s
 just to start, so we take it for the host; that is an inference. With small stores `verify` itself took 5 to 10 s
-after many faults of that run. The limit was left as it is.
+after many faults of that run. The limit was left as it is. `4c0e89e` then kept a small store's pages large, to make `verify` quicker
+there. Seed 102 was not run again, but seed 108, with the same small stores and every fault, passes at `493e477`.
 
 **(f)** A first try hung in `hence ledger recover`, which did not return if the ledger had recovered meanwhile. Fixed.
 

@@ -154,7 +154,6 @@ impl Script {
         assert!(matches!(&verdict, Verdict::Earlier { token, .. } if token.contains(stamp)), "{verdict:?}");
     }
 
-    /// Follows the leader from the very start.
     /// Keys from zero were saved with these stamps. All must still be there, and one more write must
     /// succeed with no registry and no further epoch.
     pub fn expect_second_epoch_to_carry_on(&mut self, stamps: Vec<Stamp>) {
@@ -166,6 +165,7 @@ impl Script {
         assert_eq!((self.epoch().number, self.audit()), (2, Vec::new()));
     }
 
+    /// Follows the leader from the very start.
     pub fn follow(&mut self, spans: Vec<Span>) {
         self.tell(
             self.members()[0],
