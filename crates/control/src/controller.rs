@@ -102,7 +102,8 @@ impl Controller {
             let draft = (self.keeper.draft(&office.map, now))
                 .or_else(|| office.desk.draft(&office.map, office.leases.council_may_change(now), io))
                 .or_else(|| office.raise_version(now))
-                .or_else(|| office.place_ranges(now));
+                .or_else(|| office.place_ranges(now))
+                .or_else(|| office.expire_retired(now));
             if let Some(draft) = draft {
                 return self.keeper.swap(draft, registry, now);
             }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lattice::Text;
 use wire::Settings;
-use wire::map::{App, CodeId, Epoch, Manifest, Map, Node, NodeId, Role, Scale};
+use wire::map::{App, CodeId, Epoch, Manifest, Map, Node, NodeId, Retired, Role, Scale};
 use wire::message::admin::Edit;
 use wire::message::invoke::Bundle;
 
-const EARLIER_DEPLOYS: usize = 5;
+use crate::deploys;
+
 const MOST_KEYS: usize = 1000;
 const MOST_EXECUTORS: u32 = 100_000;
 const FIRST_SCALE: Scale = Scale { min: 0, max: 3000, idle: Duration::from_secs(60) };
@@ -46,9 +46,16 @@ pub fn join(map: &mut Map, node: &Node) -> Result<(), String> {
 
 /// Changes all but the version. After an error, `map` is to be thrown away.
 pub fn apply(edit: &Edit, map: &mut Map) -> Result<(), String> {
+    let version = map.version;
     match edit {
-        Edit::Deploy { app, bundle, manifest } => deploy(map, app, code_id(bundle), manifest),
-        Edit::Rollback { app, from } => roll_back(app_named(map, app)?, *from),
+        Edit::Deploy { app, bundle, manifest, allow_loss } => {
+            let code = code_id(bundle);
+            let app = map.apps.entry(app.clone()).or_insert_with(|| new_app(code, manifest));
+            deploys::deploy(app, code, manifest, allow_loss, version)
+        }
+        Edit::Rollback { app, from, allow_loss } => {
+            deploys::roll_back(app_named(map, app)?, *from, allow_loss, version)
+        }
         Edit::AddKey { app, key } => {
             let keys = &mut app_named(map, app)?.keys;
             if keys.iter().all(|held| held.hash != key.hash) {
@@ -93,40 +100,15 @@ fn node_numbered(map: &mut Map, id: NodeId) -> Result<&mut Node, String> {
     map.nodes.get_mut(&id).ok_or_else(|| format!("there is no node {id}: `hence status` lists them"))
 }
 
-fn deploy(map: &mut Map, name: &Text, code: CodeId, manifest: &Manifest) -> Result<(), String> {
-    let app = map.apps.entry(name.clone()).or_insert_with(|| App {
+fn new_app(code: CodeId, manifest: &Manifest) -> App {
+    App {
         code,
         manifest: manifest.clone(),
         earlier: Vec::new(),
+        retired: Retired::default(),
         keys: Vec::new(),
         scale: FIRST_SCALE,
-    });
-    if app.code != code {
-        let replaced = switch(app, code, manifest.clone())?;
-        app.earlier.push(replaced);
-        app.earlier.drain(..app.earlier.len().saturating_sub(EARLIER_DEPLOYS));
     }
-    Ok(())
-}
-
-fn roll_back(app: &mut App, from: CodeId) -> Result<(), String> {
-    if app.code == from {
-        let (code, manifest) = app.earlier.pop().ok_or("there is no earlier deploy to go back to")?;
-        switch(app, code, manifest)?;
-    }
-    Ok(())
-}
-
-/// A guard chooses the ledger that holds a request's receipt. If it changed, a retry would look in
-/// another ledger, and be applied a second time.
-fn switch(app: &mut App, code: CodeId, manifest: Manifest) -> Result<(CodeId, Manifest), String> {
-    for (name, function) in &manifest.functions {
-        require(
-            app.manifest.functions.get(name).is_none_or(|deployed| deployed.guard == function.guard),
-            format!("this would change the guard of {name}: give the function a new name instead"),
-        )?;
-    }
-    Ok((std::mem::replace(&mut app.code, code), std::mem::replace(&mut app.manifest, manifest)))
 }
 
 fn settle(map: &mut Map, settings: &Settings) -> Result<(), String> {

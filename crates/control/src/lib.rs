@@ -8,6 +8,7 @@
 mod agent;
 mod census;
 mod controller;
+mod deploys;
 mod desk;
 mod edits;
 mod fleet;

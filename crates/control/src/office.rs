@@ -17,6 +17,7 @@ use wire::message::invoke::Invoke;
 use wire::{Io, Moment, Peer};
 
 use crate::census::Census;
+use crate::deploys::Retirements;
 use crate::desk::Desk;
 use crate::fleet::Fleet;
 use crate::leases::Leases;
@@ -44,6 +45,7 @@ pub struct Office {
     pub leases: Leases,
     pub library: Library,
     pub desk: Desk,
+    retirements: Retirements,
     pub fleet: Fleet,
     chores_due: Moment,
     placement_due: bool,
@@ -51,6 +53,8 @@ pub struct Office {
 
 impl Office {
     pub fn new(node: NodeId, map: Arc<Map>, io: &mut dyn Io) -> Office {
+        let mut retirements = Retirements::default();
+        retirements.adopt(&map, io.now());
         Office {
             node,
             council_since: map.version,
@@ -63,6 +67,7 @@ impl Office {
             leases: Leases::new(&map, io),
             library: Library::default(),
             desk: Desk::default(),
+            retirements,
             fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
             placement_due: false,
@@ -77,6 +82,7 @@ impl Office {
         self.news = self.news.after(&self.map, &map);
         self.census.adopt(&map);
         self.fleet.adopt(&map);
+        self.retirements.adopt(&map, io.now());
         self.map = map;
     }
 
@@ -190,6 +196,11 @@ impl Office {
         // With the registry down, a majority that leaves this one out can vouch for its map.
         let vouching = versions.iter().filter(|version| (1..=map.version).contains(version)).count();
         self.knows_council |= vouching >= self.majority();
+    }
+
+    /// The map without the retired mutations that can no longer be retried, if there are any.
+    pub fn expire_retired(&self, now: Moment) -> Option<Map> {
+        self.retirements.expire(&self.map, now)
     }
 
     /// The map with ranges better placed, if this controller leads and they can be.

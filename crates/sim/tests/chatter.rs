@@ -100,7 +100,12 @@ impl Fleet {
         let mut fleet = Fleet { world, hosts, started: Arc::default() };
         fleet.start_roles(&map);
         let bundle = Arc::new(Bundle::of(""));
-        fleet.edit(Edit::Deploy { app: "app".into(), bundle, manifest: Manifest::default() });
+        fleet.edit(Edit::Deploy {
+            app: "app".into(),
+            bundle,
+            manifest: Manifest::default(),
+            allow_loss: Vec::new(),
+        });
         fleet.edit(Edit::Scale { app: "app".into(), min: Some(EXECUTORS), max: Some(EXECUTORS), idle: None });
         fleet
     }

@@ -1,7 +1,7 @@
 //! The cluster map: the one document in the registry. It changes only on a failure, on scaling or
 //! by an operator's command, and is never consulted on a request's path except from memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use causal::{LedgerId, Time};
 use lattice::{Kind, Place, Span, Text};
@@ -205,15 +205,42 @@ pub struct App {
     pub manifest: Manifest,
     /// Earlier deploys, the newest last.
     pub earlier: Vec<(CodeId, Manifest)>,
+    pub retired: Retired,
     pub keys: Vec<AppKey>,
     pub scale: Scale,
+}
+
+/// What earlier code declared and the current code does not. Later code must agree with it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retired {
+    /// Each is kept until no request to it can be retried.
+    pub mutations: BTreeMap<Text, RetiredMutation>,
+    /// These are kept for good, as their data is.
+    pub families: BTreeMap<Text, Declaration>,
+}
+
+/// A mutation that is no longer exported, but whose receipts may still be asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RetiredMutation {
+    /// The name of the argument that it guarded on.
+    pub guard: Option<Text>,
+    /// The last version of the map in which it was exported.
+    pub version: u64,
 }
 
 /// What a bundle exports and declares.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub functions: BTreeMap<Text, Function>,
-    pub families: BTreeMap<Text, Kind>,
+    pub families: BTreeMap<Text, Declaration>,
+}
+
+/// How a bundle declares a family.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub kind: Kind,
+    /// For a feed, each `keep` that it is declared with, where `u64::MAX` keeps everything.
+    pub keeps: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

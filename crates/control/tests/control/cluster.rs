@@ -26,7 +26,7 @@ pub fn node(name: &str, roles: &[(Role, Address)]) -> Node {
 }
 
 pub fn deploy(code: &str, manifest: Manifest) -> Edit {
-    Edit::Deploy { app: "app".into(), bundle: Arc::new(Bundle::of(code)), manifest }
+    Edit::Deploy { app: "app".into(), bundle: Arc::new(Bundle::of(code)), manifest, allow_loss: Vec::new() }
 }
 
 /// Three controllers (nodes 1 to 3), three agents (4 to 6), a ledger (7) and two gateways.

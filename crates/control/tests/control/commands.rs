@@ -37,7 +37,8 @@ fn a_guard_cannot_change_and_a_repeated_rollback_goes_back_once() {
     }
     assert!(matches!(cluster.edit(0, deploy("four", guarded_on("user"))), Err(Declined::Invalid(_))));
     for controller in 0..2 {
-        let rollback = Edit::Rollback { app: "app".into(), from: code_id(&Bundle::of("three")) };
+        let rollback =
+            Edit::Rollback { app: "app".into(), from: code_id(&Bundle::of("three")), allow_loss: Vec::new() };
         assert_eq!(cluster.edit(controller, rollback).unwrap().apps["app"].code, code_id(&Bundle::of("two")));
     }
 }

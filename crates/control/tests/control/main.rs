@@ -2,6 +2,7 @@
 
 mod cluster;
 mod commands;
+mod deploys;
 mod fleet;
 mod leases;
 mod stand_ins;

@@ -31,6 +31,7 @@ pub fn map(controllers: &[Address]) -> Map {
             ..Manifest::default()
         },
         earlier: Vec::new(),
+        retired: Default::default(),
         keys: vec![AppKey {
             label: name.into(),
             hash: blake3::hash(name.as_bytes()).into(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use lattice::Text;
 use wire::map::CodeId;
 use wire::message::admin::Edit;
 
@@ -15,11 +16,28 @@ use crate::terminal::{print, spinner, table};
 #[derive(clap::Args)]
 pub struct Deploy {
     folder: PathBuf,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+/// The losses that a deploy or a rollback may cause.
+#[derive(clap::Args)]
+struct Consent {
+    /// Goes ahead though this family changes its kind, which hides its data, or is a feed that will
+    /// keep less, which destroys entries. May be repeated
+    #[arg(long, value_name = "FAMILY")]
+    allow_loss: Vec<String>,
+}
+
+impl Consent {
+    fn families(self) -> Vec<Text> {
+        self.allow_loss.into_iter().map(Text::from).collect()
+    }
 }
 
 impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        deploy(cluster, &self.folder).map(print)
+        deploy(cluster, &self.folder, self.consent.families()).map(print)
     }
 }
 
@@ -37,12 +55,17 @@ pub fn app_in(folder: &Path) -> Result<String> {
 }
 
 /// Says what was deployed.
-pub fn deploy(cluster: &Cluster, folder: &Path) -> Result<String> {
+pub fn deploy(cluster: &Cluster, folder: &Path, allow_loss: Vec<Text>) -> Result<String> {
     let app = app_in(folder)?;
     let _spinner = spinner(format!("Deploying {app}"));
     let (bundle, manifest) = bundler::bundle(folder)?;
     let functions = manifest.functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
-    let map = cluster.edit(Edit::Deploy { app: app.as_str().into(), bundle: Arc::new(bundle), manifest })?;
+    let map = cluster.edit(Edit::Deploy {
+        app: app.as_str().into(),
+        bundle: Arc::new(bundle),
+        manifest,
+        allow_loss,
+    })?;
     Ok(format!("Deployed {app} {}: {functions}", short(app_named(&map, &app)?.code)))
 }
 
@@ -54,12 +77,18 @@ pub fn short(code: CodeId) -> String {
 #[derive(clap::Args)]
 pub struct Rollback {
     app: String,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 impl Rollback {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let from = app_named(&cluster.status()?.map, &self.app)?.code;
-        let map = cluster.edit(Edit::Rollback { app: self.app.as_str().into(), from })?;
+        let map = cluster.edit(Edit::Rollback {
+            app: self.app.as_str().into(),
+            from,
+            allow_loss: self.consent.families(),
+        })?;
         print(format!(
             "{} went back from {} to {}",
             self.app,

@@ -70,8 +70,10 @@ impl Dev {
             let sources = Some(sources(&self.folder, &cluster.dir));
             if sources != deployed {
                 deployed = sources;
+                // A save is no consent to lose data: the edit may be half made, and the cluster a real one.
                 print(
-                    deploy(cluster, &self.folder).unwrap_or_else(|error| format!("Not deployed: {error:#}")),
+                    deploy(cluster, &self.folder, Vec::new())
+                        .unwrap_or_else(|error| format!("Not deployed: {error:#}")),
                 );
             }
             tail.more(cluster).iter().for_each(print);

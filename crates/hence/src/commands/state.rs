@@ -44,12 +44,12 @@ impl State {
         let Some(name) = family else {
             return Ok(families
                 .iter()
-                .map(|(name, kind)| (name.as_str(), format!("{kind:?}").to_lowercase()))
+                .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()))
                 .collect());
         };
-        let kind = families.get(name.as_str());
+        let kind = families.get(name.as_str()).map(|family| family.kind);
         let kind =
-            *kind.with_context(|| format!("there is no family {name}; `hence state {app}` lists them"))?;
+            kind.with_context(|| format!("there is no family {name}; `hence state {app}` lists them"))?;
         let family = Family::new(&app, &name, kind);
         let failed = |why: String| anyhow!("{why}; see `hence status`");
 

@@ -6,6 +6,7 @@
 
 mod bad_input;
 mod calls;
+mod deploys;
 mod developing;
 mod families;
 mod harness;

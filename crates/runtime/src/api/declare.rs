@@ -2,7 +2,7 @@
 
 use lattice::{Family, Kind, Text};
 use wire::Table;
-use wire::map::{Function, Manifest};
+use wire::map::{Declaration, Function, Manifest};
 
 use super::{Native, read, write};
 use crate::engine::Engine;
@@ -68,9 +68,13 @@ impl Declarations {
 
     pub fn manifest(&self) -> Manifest {
         let function = |(name, token): (&Text, &usize)| (name.clone(), self.functions[*token].traits.clone());
+        let family = |(name, &kind): (&Text, &Kind)| {
+            let feeds = self.families.keys().filter(|(other, _)| kind == Kind::Feed && other == name);
+            (name.clone(), Declaration { kind, keeps: feeds.map(|&(_, keep)| keep).collect() })
+        };
         Manifest {
             functions: self.exported.iter().map(function).collect(),
-            families: self.kinds.iter().map(|(name, kind)| (name.clone(), *kind)).collect(),
+            families: self.kinds.iter().map(family).collect(),
         }
     }
 }

@@ -30,7 +30,7 @@ impl Cluster {
         let bundle = Arc::new(workload::bundle(self.deploys));
         let load = || runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
         let manifest = MANIFEST.get_or_init(load).clone();
-        self.edit(Edit::Deploy { app: APP.into(), bundle, manifest })
+        self.edit(Edit::Deploy { app: APP.into(), bundle, manifest, allow_loss: Vec::new() })
     }
 
     /// From a minimum of zero, the last executor goes within a pause between requests.

@@ -38,11 +38,15 @@ pub enum Edit {
         app: Text,
         bundle: Arc<Bundle>,
         manifest: Manifest,
+        /// The families that may change their kind or keep less.
+        allow_loss: Vec<Text>,
     },
     /// Goes back one deploy, if the app still runs `from`.
     Rollback {
         app: Text,
         from: CodeId,
+        /// The families that may change their kind or keep less.
+        allow_loss: Vec<Text>,
     },
     AddKey {
         app: Text,

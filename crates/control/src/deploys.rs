@@ -1,0 +1,146 @@
+//! What a deploy or a rollback does to an app, and which are refused.
+//!
+//! New code meets what all earlier code left behind, so it is compared with the last declaration
+//! of each name, however many deploys ago that was. The comparison is part of the map's
+//! compare-and-swap, so of two racing deploys the second is compared with the first.
+//!
+//! - Rule 24: a mutation keeps its guard for as long as it may be retried. The guard is part of the
+//!   name of a receipt and chooses its ledger, so a retry under another guard would be applied again.
+//! - Rule 25: a family keeps its kind, and a feed keeps as much, unless the command names it. The
+//!   kind is part of every key, and each append drops the entries beyond its `keep`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lattice::Text;
+use wire::Moment;
+use wire::map::{App, CodeId, Declaration, Manifest, Map, RetiredMutation};
+
+const MAX_EARLIER_DEPLOYS: usize = 5;
+
+/// Makes `code` the app's current deploy. `version` is that of the map which is being edited.
+pub fn deploy(
+    app: &mut App,
+    code: CodeId,
+    manifest: &Manifest,
+    allow_loss: &[Text],
+    version: u64,
+) -> Result<(), String> {
+    if app.code != code {
+        let replaced = switch(app, code, manifest.clone(), allow_loss, version)?;
+        app.earlier.push(replaced);
+        app.earlier.drain(..app.earlier.len().saturating_sub(MAX_EARLIER_DEPLOYS));
+    }
+    Ok(())
+}
+
+/// Goes back one deploy, if the app still runs `from`.
+pub fn roll_back(app: &mut App, from: CodeId, allow_loss: &[Text], version: u64) -> Result<(), String> {
+    if app.code == from {
+        let (code, manifest) = app.earlier.pop().ok_or("there is no earlier deploy to go back to")?;
+        switch(app, code, manifest, allow_loss, version)?;
+    }
+    Ok(())
+}
+
+/// Returns the deploy that was replaced.
+fn switch(
+    app: &mut App,
+    code: CodeId,
+    manifest: Manifest,
+    allow_loss: &[Text],
+    version: u64,
+) -> Result<(CodeId, Manifest), String> {
+    // Everything is retired, and then what the new code declares is brought back.
+    let retired = &mut app.retired;
+    for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {
+        retired.mutations.insert(name.clone(), RetiredMutation { guard: function.guard.clone(), version });
+    }
+    retired.families.extend(app.manifest.families.clone());
+
+    for (name, function) in &manifest.functions {
+        let Some(before) = retired.mutations.remove(name) else { continue };
+        let change = if !function.mutation {
+            format!("make the mutation {name} a query, so a retry would not get its first outcome")
+        } else if function.guard != before.guard {
+            let describe =
+                |guard: &Option<Text>| guard.as_ref().map_or("none".into(), |it| format!("`{it}`"));
+            let (from, to) = (describe(&before.guard), describe(&function.guard));
+            format!("change the guard of {name} from {from} to {to}, so a retry could be applied twice")
+        } else {
+            continue;
+        };
+        return Err(format!(
+            "this would {change}: give the function a new name, for new requests only. \
+             The old name is free once no deploy has had it for twice --receipt-life-s"
+        ));
+    }
+
+    let (mut losses, mut flags) = (Vec::new(), String::new());
+    for (name, family) in &manifest.families {
+        let lost = retired.families.remove(name).and_then(|before| loss(name, &before, family));
+        if let Some(lost) = lost.filter(|_| !allow_loss.contains(name)) {
+            losses.push(lost);
+            flags += &format!(" --allow-loss {name}");
+        }
+    }
+    if !losses.is_empty() {
+        return Err(format!(
+            "this would {}. Use a new name for the family, or go ahead by giving `hence deploy` or \
+             `hence rollback`{flags}",
+            losses.join("; and ")
+        ));
+    }
+    Ok((std::mem::replace(&mut app.code, code), std::mem::replace(&mut app.manifest, manifest)))
+}
+
+/// What a family would lose by being declared as `after`.
+fn loss(name: &str, before: &Declaration, after: &Declaration) -> Option<String> {
+    if before.kind != after.kind {
+        let [from, to] = [before.kind, after.kind].map(|kind| format!("{kind:?}").to_lowercase());
+        return Some(format!(
+            "change {name} from a {from} to a {to}, which hides all its data until it is a {from} again"
+        ));
+    }
+    // With several declarations of one feed there is no telling which ids each is used for.
+    let most = *before.keeps.last()?;
+    let keep = after.keeps.difference(&before.keeps).chain(after.keeps.last()).min()?;
+    let from = if most == u64::MAX { "everything".into() } else { most.to_string() };
+    (*keep < most).then(|| {
+        format!(
+            "lower what {name} keeps from {from} to {keep}, which destroys older entries that no \
+             rollback can bring back"
+        )
+    })
+}
+
+/// Frees the names of retired mutations once no request to them can be retried.
+///
+/// The wait is timed on this controller's monotonic clock, from when it first saw the retirement.
+/// A wrong wall clock therefore cannot shorten it, and a restart only makes it longer.
+#[derive(Default)]
+pub struct Retirements {
+    /// By [`RetiredMutation::version`].
+    first_seen: BTreeMap<u64, Moment>,
+}
+
+impl Retirements {
+    /// Notes the retirements in a new map.
+    pub fn adopt(&mut self, map: &Map, now: Moment) {
+        let retired = map.apps.values().flat_map(|app| app.retired.mutations.values());
+        let versions: BTreeSet<u64> = retired.map(|mutation| mutation.version).collect();
+        let first_seen = |version| (version, self.first_seen.get(&version).copied().unwrap_or(now));
+        self.first_seen = versions.into_iter().map(first_seen).collect();
+    }
+
+    /// The map without the retired mutations whose time is up, if there are any.
+    pub fn expire(&self, map: &Map, now: Moment) -> Option<Map> {
+        // A key may be dated half a life ahead, and a request may begin just before the retirement.
+        let wait = map.settings.receipt_life * 2 + map.settings.request_limit;
+        let is_over = |seen: &Moment| now.since(*seen) > wait;
+        let mut draft = self.first_seen.values().any(is_over).then(|| map.clone())?;
+        for app in draft.apps.values_mut() {
+            app.retired.mutations.retain(|_, it| !self.first_seen.get(&it.version).is_some_and(is_over));
+        }
+        Some(draft)
+    }
+}
