@@ -166,8 +166,8 @@ Reading for the cause found worse. Any change raises the map's version, so a res
 unnoticed. A store would then delete the ranges that it had taken since the copy, while the stores that the map named had
 deleted theirs long before. In a script in which every range had left all three of its stores, **the only copies were gone within a second**. Now a store
 keeps such **strays** until every range is whole where the map says, a store that finds no source asks all the others, and
-controllers raise the version when a disk is ahead of it. The first fix looked for strays only when a store started, and a second reader lost the data again with stores that had kept running. What is still not mended is a range whose halves have gone to
-different stores: its rows are kept, but no one store can give it whole.
+controllers raise the version when a disk is ahead of it. The first fix looked for strays only when a store started, and a second reader lost the data again with stores that had kept running. That left a range whose halves have gone to
+different stores: its rows were kept, but no one store could give it whole. [It was mended later](a-restored-map.md).
 
 ## What it got wrong at first
 

@@ -49,6 +49,8 @@ pub struct Office {
     pub fleet: Fleet,
     chores_due: Moment,
     placement_due: bool,
+    /// A store already had the version that this controller last swapped in, so what it has is another map.
+    version_reused: bool,
 }
 
 impl Office {
@@ -71,6 +73,7 @@ impl Office {
             fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
             placement_due: false,
+            version_reused: false,
             map,
         }
     }
@@ -89,6 +92,10 @@ impl Office {
     /// Sends a map that this controller has just swapped in. A newcomer is no hurry: when hundreds
     /// join together, the others hear of many at a time, with their next heartbeat.
     pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
+        self.version_reused = self
+            .census
+            .present(Role::Store, io.now())
+            .any(|store| store.heartbeat.map_version >= map.version);
         let newcomer = map.nodes.len() > self.map.nodes.len() && map.council() == self.map.council();
         let for_gateways = self.news.after(&self.map, map).of_serving == map.version;
         for attendee in self.census.attendees() {
@@ -212,12 +219,16 @@ impl Office {
         placement::improve(&mut draft, &self.census.stores(&self.map, now)).then_some(draft)
     }
 
-    /// The map as it is, if a store awaits a later version. Either this one is behind, and the swap will
+    /// The map as it is, if a store has or awaits a later version. Either this one is behind, and the swap will
     /// lose, or the registry has been restored from an old copy, and its version has to catch up.
     pub fn raise_version(&self, now: Moment) -> Option<Map> {
-        let mut details = self.census.present(Role::Store, now).map(|store| &store.heartbeat.report.detail);
+        let version_of = |store: &Heartbeat| match store.report.detail {
+            Detail::AwaitsMap(version) => version.max(store.map_version),
+            _ => store.map_version,
+        };
+        let mut stores = self.census.present(Role::Store, now);
         let is_awaited =
-            details.any(|detail| matches!(*detail, Detail::AwaitsMap(version) if version > self.map.version));
+            self.version_reused || stores.any(|store| version_of(&store.heartbeat) > self.map.version);
         (is_awaited && self.leads(now)).then(|| Map::clone(&self.map))
     }
 

@@ -14,6 +14,7 @@ mod moves;
 mod shape;
 mod sightings;
 mod spares;
+mod strays;
 #[cfg(test)]
 mod tests;
 
@@ -48,6 +49,7 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
         ranges = shape::found(&seen);
     } else {
         ranges.iter_mut().for_each(|range| moves::settle(range, &seen));
+        strays::reclaim(&mut ranges, &seen);
         // Moves are chosen by size and load, which are not known of new halves until they report.
         if !shape::split(&mut ranges, &seen) {
             moves::begin(&mut ranges, &seen);

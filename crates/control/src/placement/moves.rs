@@ -43,7 +43,7 @@ pub fn begin(ranges: &mut [Range], seen: &Sightings) {
     for (index, range) in ranges.iter_mut().enumerate() {
         repairing |= range.replicas.iter().any(|&node| seen.gone(node));
         // With nothing to copy from, a move would only put the last copies at risk.
-        if range.replicas.iter().any(|&node| seen.durable(node, range).is_some()) {
+        if range.replicas.iter().chain(&range.leaving).any(|&node| seen.durable(node, range).is_some()) {
             planner.repair(range, index);
         }
     }
@@ -52,12 +52,13 @@ pub fn begin(ranges: &mut [Range], seen: &Sightings) {
     }
 }
 
-fn swapped(replicas: &[NodeId], from: NodeId, to: NodeId) -> Vec<NodeId> {
+/// The replicas, with `to` in the place of `from`.
+pub fn swapped(replicas: &[NodeId], from: NodeId, to: NodeId) -> Vec<NodeId> {
     replicas.iter().map(|&node| if node == from { to } else { node }).collect()
 }
 
 /// The replicas, once the moves under way have finished.
-fn planned(range: &Range) -> Vec<NodeId> {
+pub fn planned(range: &Range) -> Vec<NodeId> {
     range
         .joining
         .iter()

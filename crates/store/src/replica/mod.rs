@@ -45,6 +45,8 @@ pub struct Replica {
     /// What was on the disk though the map gives it to others. If the registry has been restored from an
     /// old copy, this may be all there is. So it is held too, until every range is whole where the map says.
     strays: Spans,
+    /// The frontier when a stray was last found. Only a trim above it shows that the replicas are whole.
+    strays_found: Time,
     /// Follows all that is held.
     follower: Option<Follower>,
     /// `None` while the follower has no time to start from.
@@ -83,6 +85,7 @@ impl Replica {
             held: Spans::default(),
             needed: Spans::default(),
             strays: strays.clone(),
+            strays_found: base,
             follower: None,
             history: Some(History::new(rows, base, whole)),
             copies: Vec::new(),
@@ -118,9 +121,11 @@ impl Replica {
     pub fn adopt(&mut self, map: Arc<Map>) {
         let given = spans(&map, |range| range.involves(self.node));
         // A replica that is replaced stays on as `leaving` for a while. If it did not, the map may be a restored one.
-        let served =
-            spans(&self.map, |range| range.replicas.contains(&self.node)).intersection(&self.whole());
-        self.strays = self.strays.union(&served.intersection(&given.complement()));
+        let dropped = self.needed.intersection(&self.whole()).intersection(&given.complement());
+        if let Some(history) = self.history.as_ref().filter(|_| !dropped.is_empty()) {
+            self.strays = self.strays.union(&dropped);
+            self.strays_found = history.frontier();
+        }
         let held = given.union(&self.strays);
         self.needed = spans(&map, |range| range.needs(self.node));
         self.load.track(map.ranges.iter().filter(|range| range.involves(self.node)).map(|range| range.span));
@@ -216,7 +221,7 @@ impl Replica {
 
     pub fn poll(&mut self, pulse: &Pulse, workers: &mut Workers, io: &mut dyn Io) -> Moment {
         // Ledgers may trim only while every replica of every range is whole.
-        if !self.strays.is_empty() && pulse.trim > Time::ZERO {
+        if !self.strays.is_empty() && pulse.trim > self.strays_found {
             self.strays = Spans::default();
             self.adopt(self.map.clone());
         }
@@ -308,7 +313,28 @@ impl Replica {
         let gauges =
             [("disk_bytes", disk_bytes), ("history_bytes", history_bytes), ("ranges", ranges.len() as f64)];
         let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
-        Report { waiting_for, gauges, detail: Detail::Store(ranges) }
+        Report { waiting_for, gauges, detail: Detail::Store(self.with_strays(ranges)) }
+    }
+
+    /// Adds the whole spans that `reports` leave out: strays, and parts of ranges that are wider in the map than
+    /// on this disk. A part takes the place of its range's report, so that the result is in order and disjoint.
+    fn with_strays(&self, mut reports: Vec<RangeReport>) -> Vec<RangeReport> {
+        let Some(History { newest, .. }) = self.history.as_ref().filter(|_| self.advanced.is_some()) else {
+            return reports;
+        };
+        let listed: Spans = reports.iter().filter(|it| it.durable.is_some()).map(|it| it.span).collect();
+        let unlisted = newest.whole.intersection(&listed.complement());
+        let elsewhere = unlisted.complement();
+        reports.retain(|report| elsewhere.covers(report.span));
+        let durable = Some(newest.base);
+        reports.extend(unlisted.iter().map(|span| RangeReport {
+            span,
+            durable,
+            bytes: 0,
+            operations_per_second: 0,
+        }));
+        reports.sort_by_key(|report| report.span);
+        reports
     }
 }
 

@@ -158,6 +158,17 @@ impl Cluster {
         self.world.start(host, host.address(1), machine);
     }
 
+    /// Starts a store that the map does not list, under the number that it is given on joining.
+    pub fn join(&mut self, store: usize, node: Node) {
+        let command = Box::new(Command::Edit(Edit::Join(node.clone())));
+        self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: store as u64, command });
+        self.listen(Duration::from_millis(200));
+        let (node, _) = self.map().nodes.into_iter().find(|(_, listed)| *listed == node).expect("it joins");
+        let (host, disk) = self.stores[store].clone();
+        let machine = Store::simulated(Identity { node, ..self.identity(store) }, disk);
+        self.world.start(host, host.address(1), machine);
+    }
+
     /// Restarts the controller and the first `stores`, with a registry that has gone back to `map`.
     pub fn restore_registry(&mut self, map: Map, stores: usize) {
         let host = self.controller_host;

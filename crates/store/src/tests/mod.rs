@@ -5,3 +5,4 @@ mod disk;
 mod faults;
 mod model;
 mod reads;
+mod restore;
