@@ -1,8 +1,9 @@
 //! A race for each of the design's rules. Each fails if its rule is taken out (`causal::rules`).
 
+use causal::View;
 use hence_ledger::Tuning;
-use lattice::Span;
-use wire::message::append::Verdict;
+use lattice::{Family, Kind, Op, Origin, Span};
+use wire::message::append::{Attempt, Verdict};
 use wire::message::publish::Publish;
 use wire::message::replicate::{Replicate, Step};
 
@@ -140,6 +141,39 @@ fn rule_7_a_member_that_restarted_is_not_believed_alone() {
     script.start(first);
     script.start(second);
     script.expect_receipt(1, stamp);
+}
+
+#[test]
+fn rule_8_a_remove_that_saw_references_on_a_very_old_snapshot_runs_again() {
+    let mut script = Script::new(3, Tuning::default());
+    script.edit(|map| (map.settings.request_limit, map.settings.history) = (seconds(1), seconds(3)));
+    let snapshot = script.write(0).time();
+    let insert = script.write(1);
+    let by_reference = Origin { stamp: insert, view: View::at(snapshot) }.token();
+    let mut key = 1;
+    let mut ask = |script: &mut Script, op: &Op, view: &View| {
+        key += 1;
+        let mut attempt = Attempt { view: view.clone(), ..script.attempt(key) };
+        attempt.writes[0].family = Family::new("app", "members", Kind::Set);
+        attempt.writes[0].op = op.clone();
+        script.ask(attempt)
+    };
+    let remove = Op::Remove("member".into());
+    assert!(matches!(ask(&mut script, &remove, &by_reference), Verdict::Saved(_)), "it is fresh");
+
+    // Stores may now merge the insert with concurrent ones, which this remove has not seen.
+    script.wait(seconds(3));
+    let Verdict::Behind(mut newer) = ask(&mut script, &remove, &by_reference) else {
+        panic!("the stale remove was not sent back")
+    };
+    assert!(newer.snapshot() >= insert.time());
+    assert_eq!(script.replay().keys, [0, 1, 2]);
+
+    newer.join(&View::at(script.wall()));
+    assert!(matches!(ask(&mut script, &remove, &newer), Verdict::Saved(_)), "it has run again");
+    assert!(matches!(ask(&mut script, &remove, &View::at(snapshot)), Verdict::Saved(_)), "no references");
+    let add = Op::Insert("member".into());
+    assert!(matches!(ask(&mut script, &add, &by_reference), Verdict::Saved(_)), "it removes nothing");
 }
 
 #[test]
