@@ -63,6 +63,8 @@ pub struct Leases {
     /// asking, but never hears, delays a barrier by no more than a dead one does.
     aged_floor: Time,
     holders: Table<u64, Holder>,
+    /// The highest time that this process has cleared. It is kept only to check grants against.
+    cleared: Time,
 }
 
 impl Leases {
@@ -79,6 +81,7 @@ impl Leases {
             aging: VecDeque::new(),
             aged_floor: Time::ZERO,
             holders: Table::default(),
+            cleared: Time::ZERO,
         }
     }
 
@@ -136,12 +139,23 @@ impl Leases {
         let forgotten_leases = causal::rules::holds(17) && now < self.started + self.lease;
         let lowest = self.holders.values().map(|holder| holder.floor).fold(self.floor, Time::min);
         let lowest = if causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
-        Some(Control::Grant {
-            council,
-            asked,
-            floor: granted,
-            cleared: if forgotten_leases { Time::ZERO } else { lowest },
-        })
+        let cleared = if forgotten_leases { Time::ZERO } else { lowest };
+        self.check_grant(granted, cleared, now);
+        Some(Control::Grant { council, asked, floor: granted, cleared })
+    }
+
+    /// Stops the controller rather than send a grant that could let a request miss a barrier.
+    fn check_grant(&mut self, floor: Time, cleared: Time, now: Moment) {
+        self.cleared = self.cleared.max(cleared);
+        if causal::rules::holds(15) {
+            assert!(floor >= self.cleared, "rule 15: a grant's floor is below a time that was cleared");
+        }
+        if causal::rules::holds(17) {
+            let has_passed_probe = matches!(self.probe, Probe::Saved(probe) if probe <= floor);
+            assert!(has_passed_probe || !causal::rules::holds(15), "rule 17: a grant is below the probe");
+            let has_waited = now.since(self.started) >= self.lease;
+            assert!(has_waited || cleared == Time::ZERO, "rule 17: cleared while old leases may run");
+        }
     }
 
     pub fn receive(&mut self, message: Append) {
@@ -154,6 +168,8 @@ impl Leases {
     }
 
     pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
+        let outlasts_gateways = self.lease > map.settings.lease || !causal::rules::holds(16);
+        assert!(outlasts_gateways, "rule 16: gateways' leases are longer than this controller waits");
         let now = io.now();
         while let Some((_, frontier)) = self.fresh.pop_front_if(|(ripe, _)| *ripe <= now) {
             self.floor = self.floor.max(frontier);

@@ -187,6 +187,10 @@ impl Gateway {
         now: Moment,
         io: &mut dyn Io,
     ) {
+        if let Ok(Answer { barrier: Some(time), .. }) = result {
+            let is_cleared = time <= self.leases.cleared() || !rules::holds(rules::CAUSALITY);
+            assert!(is_cleared, "rule 14: a barrier is answered before it has been cleared");
+        }
         let took = now.since(job.arrived);
         if let Some((parent, export)) = job.parent.zip(self.export.as_mut()) {
             let (status, spans) = match &mut result {

@@ -40,6 +40,8 @@ pub struct Leases {
     length: Duration,
     shortest_renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
+    /// When a renewal was last sent to any controller. It is kept only to check leases against.
+    last_asked: Moment,
     floor: Time,
     /// The two of these that a majority has granted.
     until: Moment,
@@ -80,6 +82,11 @@ impl Leases {
         granted.cleared = granted.cleared.max(cleared);
         self.until = self.by_majority(|granted| granted.until);
         self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));
+
+        let keeps_to_cleared = self.floor >= self.cleared || !causal::rules::holds(15);
+        assert!(keeps_to_cleared, "rule 15: this gateway's floor is below a time that was cleared");
+        let runs_from_asking = start <= self.last_asked || !causal::rules::holds(16);
+        assert!(runs_from_asking, "rule 16: a lease starts later than it was asked for");
     }
 
     /// The highest value that more than half of the controllers have reached.
@@ -113,6 +120,7 @@ impl Leases {
             let turn_after = |moment: Moment| Moment(moment.0 + period - (moment.0 + phase) % period);
             if granted.asked.is_none_or(|asked| now >= turn_after(asked)) {
                 granted.asked = Some(now);
+                self.last_asked = now;
                 let renew = Control::Renew { holder, council: self.council, asked: now, floor: self.floor };
                 io.send(Peer::At(controller), renew.into());
             }

@@ -82,10 +82,9 @@ impl Machine for Controller {
                 }
             }
             Message::Control(Control::Renew { council, asked, .. }) => {
-                io.send(
-                    from,
-                    Control::Grant { council, asked, floor: self.floor, cleared: self.cleared }.into(),
-                );
+                // No real controller clears a time above the floor that it grants (rule 15).
+                let floor = self.floor.max(self.cleared);
+                io.send(from, Control::Grant { council, asked, floor, cleared: self.cleared }.into());
             }
             Message::Control(Control::Demand(demand)) => self.demands.push(demand),
             Message::Invoke(Invoke::AskCode(code)) => {
