@@ -101,6 +101,9 @@ pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
     if lost > 0 {
         waiting.push(format!("a replica of {lost} ranges that have none up: use `hence node start`"));
     }
+    if seen.drains_suspended {
+        waiting.push("a store to drain to, as too few others are up: start a dead node, or add one".into());
+    }
     if cramped > lost {
         let cramped = cramped - lost;
         waiting.push(format!("a store to take a copy of {cramped} ranges: start a dead node, or add one"));

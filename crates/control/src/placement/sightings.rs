@@ -4,7 +4,7 @@ use causal::Time;
 use wire::map::{Map, NodeId, Range, Role};
 use wire::message::control::RangeReport;
 
-use super::{COPIES, Sighting, Stores};
+use super::{COPIES, LEAST_ZONES, Sighting, Stores};
 
 /// A report older than this may be of a disk that has since been lost.
 const FRESH: Duration = Duration::from_millis(1500);
@@ -15,11 +15,19 @@ pub struct Sightings<'a> {
     stores: &'a Stores<'a>,
     /// Those that are up and may take ranges.
     pub fit: Vec<NodeId>,
+    /// Whether so many stores are gone that three copies in two zones need those that an operator is
+    /// draining. They then take ranges like any other, until enough stores are back.
+    pub drains_suspended: bool,
 }
 
 impl<'a> Sightings<'a> {
     pub fn new(map: &'a Map, stores: &'a Stores<'a>) -> Sightings<'a> {
-        let mut seen = Sightings { map, stores, fit: Vec::new() };
+        let mut seen = Sightings { map, stores, fit: Vec::new(), drains_suspended: false };
+        let stays = |node: &NodeId| map.nodes[node].spare || !map.nodes[node].draining;
+        let (staying, leaving): (Vec<_>, Vec<_>) =
+            seen.all().filter(|&node| !seen.gone(node)).partition(stays);
+        seen.drains_suspended =
+            !leaving.is_empty() && (staying.len() < COPIES || map.zones(&staying) < LEAST_ZONES);
         seen.fit = seen.all().filter(|&node| seen.up(node) && !seen.draining(node)).collect();
         seen
     }
@@ -44,7 +52,7 @@ impl<'a> Sightings<'a> {
     }
 
     pub fn draining(&self, node: NodeId) -> bool {
-        self.map.nodes.get(&node).is_some_and(|node| node.draining)
+        self.map.nodes.get(&node).is_some_and(|node| node.draining && (node.spare || !self.drains_suspended))
     }
 
     /// How many sets of replicas the fit stores make.

@@ -188,6 +188,21 @@ fn a_lost_domain_is_made_up_for_and_used_again() {
 }
 
 #[test]
+fn a_drain_gives_way_to_repair_when_too_few_other_stores_are_left() {
+    let mut model = Model::new(5, 3);
+    model.map.nodes.range_mut(4..).for_each(|(_, node)| node.draining = true);
+    model.settle();
+    model.dead = [(1, model.now), (2, model.now)].into();
+    model.settle();
+    assert_eq!([1, 2, 3, 4, 5].map(|node| model.holds(node).round()), [0.0, 0.0, 1.0, 1.0, 1.0]);
+    assert!(model.with_stores(|map, stores| waiting_for(map, stores))[0].contains("a store to drain to"));
+
+    model.dead.clear();
+    model.settle();
+    assert_eq!(model.holds(4) + model.holds(5), 0.0);
+}
+
+#[test]
 fn trimming_waits_for_every_replica_and_the_newest_map() {
     let mut model = Model::new(6, 3);
     let history = model.map.settings.history;
