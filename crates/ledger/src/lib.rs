@@ -15,6 +15,7 @@
 //!
 //! A sound ledger that only wants other members is not sealed, but handed over: see `leader::plan`.
 //! One that was sealed by mistake, just as the registry stopped, goes on without it: see `reprieve`.
+//! One whose members have all restarted waits for all three, unless it is told not to: see `absence`.
 //!
 //! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
 //! from joining late or from a damaged file, and fills them from whoever has the piece.
@@ -22,6 +23,7 @@
 //! Where to read: `seat` is one node's part in one ledger, and moves between `leader`, `backup`
 //! and `recovery`. `replica` is what it keeps on disk.
 
+mod absence;
 mod audit;
 mod backup;
 mod clock;

@@ -67,6 +67,11 @@ impl LedgerNode {
         }
     }
 
+    /// This process as an epoch would name it. `None` unless it has opened its disk and is running.
+    pub fn member(&self) -> Option<Member> {
+        if let State::Running { me, .. } = self.state { Some(me) } else { None }
+    }
+
     /// After a failed sync nothing is known of what the disk holds, so the node goes no further.
     fn halt(&mut self, error: io::Error, io: &mut dyn Io) {
         self.state = State::Halted;

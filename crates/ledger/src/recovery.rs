@@ -19,6 +19,7 @@ use wire::message::control::Amendment;
 use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
 
+use crate::absence::{self, Absence};
 use crate::context::Context;
 use crate::placement::{self, Trio};
 use crate::replica::Replica;
@@ -57,6 +58,7 @@ pub struct Recovery {
     reserved: Time,
     /// When an operator said to go on regardless.
     forced: Option<Moment>,
+    absence: Absence,
     next_survey: Moment,
     /// How many nodes of each zone are being asked.
     breadth: usize,
@@ -83,6 +85,7 @@ impl Recovery {
             sure: false,
             reserved: epoch.start,
             forced: None,
+            absence: Absence::default(),
             next_survey: begins,
             breadth: 2,
             chosen: None,
@@ -96,6 +99,9 @@ impl Recovery {
     }
 
     pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
+        if standing.epoch > self.epoch.number {
+            self.absence.supersede();
+        }
         if standing.sealed && standing.epoch == self.epoch.number {
             let next_tail = self.answers.get(&node).map_or(now, |earlier| earlier.next_tail);
             self.answers.insert(node, Answer { standing, heard: now, next_tail });
@@ -125,6 +131,7 @@ impl Recovery {
         self.answers.retain(|_, answer| now.since(answer.heard) < lately);
         self.answered(cx.me.node, mine, now);
         self.sure = self.sure || self.holds_all_that_was_saved(mine.last, now);
+        self.sure = self.sure || self.goes_on_from_two(mine.last, cx);
         if now >= self.next_survey {
             self.next_survey = now + now.since(self.begins).clamp(SURVEYS[0], SURVEYS[1]);
             self.proposed = false;
@@ -170,8 +177,7 @@ impl Recovery {
     /// Rule 7. Nothing is saved without all three members, so any one of them has it all, unless it
     /// has stopped since: then its disk may be an old one, and it cannot tell.
     fn holds_all_that_was_saved(&self, last: Time, now: Moment) -> bool {
-        let heard =
-            || self.epoch.members.iter().filter_map(|was| Some((was, self.answers.get(&was.node)?.standing)));
+        let heard = || self.members_heard();
         let never_stopped =
             heard().any(|(was, is)| (is.member.run == was.run || !rules::holds(7)) && is.last <= last);
         // Failing that, the longest of all three is wrong only if all three disks are.
@@ -183,6 +189,40 @@ impl Recovery {
         self.epoch.number == 0 || never_stopped || longest_of_all || longest_left
     }
 
+    /// Each member that is answering: the process that the epoch names, and where its node stands now.
+    fn members_heard(&self) -> impl Iterator<Item = (&Member, Standing)> {
+        self.epoch.members.iter().filter_map(|was| Some((was, self.answers.get(&was.node)?.standing)))
+    }
+
+    fn two_have_their_disks(&self) -> bool {
+        self.members_heard().filter(|(was, is)| absence::has_its_disk(&self.epoch, was, is)).count() >= 2
+    }
+
+    /// When two members will go on without the third, or `None` if as things stand they never will.
+    fn end_of_absence(&self, cx: &Context) -> Option<Moment> {
+        self.absence.ends(cx.map.settings.recover_after).filter(|_| self.two_have_their_disks())
+    }
+
+    /// Rule 22. Times the wait for the third member, and returns whether this log may go on without it.
+    fn goes_on_from_two(&mut self, last: Time, cx: &Context) -> bool {
+        let recover_after = cx.map.settings.recover_after;
+        if !recover_after.is_zero() && self.two_have_their_disks() && self.absence.begin(cx.now()) {
+            self.breadth = usize::MAX;
+        }
+        let goes_on = self.end_of_absence(cx).is_some_and(|end| cx.now() >= end)
+            && self.members_heard().all(|(_, is)| is.last <= last);
+        if goes_on {
+            let (ledger, epoch, absent) = (cx.ledger, self.epoch.number, self.silent_members(cx));
+            tracing::warn!(ledger, epoch, ?absent, ?recover_after, "going on from two restarted members");
+        }
+        goes_on
+    }
+
+    fn silent_members<'a>(&self, cx: &Context<'a>) -> Vec<&'a str> {
+        let silent = self.epoch.members.iter().filter(|member| !self.answers.contains_key(&member.node));
+        silent.map(|it| cx.map.nodes.get(&it.node).map_or("a removed node", |node| &node.name)).collect()
+    }
+
     fn survey(&mut self, pledges: &Pledges, cx: &mut Context) {
         let above =
             (self.epoch.members.contains(&cx.me) && self.forced.is_none()).then_some(pledges.terms.above);
@@ -190,7 +230,8 @@ impl Recovery {
         let unlikely = |node| down.contains(&node) || self.suspects.contains(&node);
         let mut asked: BTreeSet<NodeId> = self.epoch.members.iter().map(|member| member.node).collect();
         asked.extend(self.wish.iter().flatten().chain(self.chosen.iter().flatten()));
-        if self.chosen.is_none() && (self.sure || self.forced.is_some()) {
+        let is_timing = self.end_of_absence(cx).is_some();
+        if self.chosen.is_none() && (self.sure || self.forced.is_some() || is_timing) {
             asked.extend(placement::candidates(cx.map, cx.ledger, self.breadth, unlikely));
             self.breadth = self.breadth.saturating_add(1);
         }
@@ -278,10 +319,14 @@ impl Recovery {
                 self.answers.len()
             ));
         }
-        let silent = self.epoch.members.iter().filter(|member| !self.answers.contains_key(&member.node));
-        let silent: Vec<&str> =
-            silent.map(|it| cx.map.nodes.get(&it.node).map_or("a removed node", |node| &node.name)).collect();
+        let silent = self.silent_members(cx);
         let lacking = if silent.is_empty() { "one of its disks".into() } else { silent.join(" and ") };
+        if let Some(end) = self.end_of_absence(cx) {
+            let seconds = end.since(cx.now()).as_secs();
+            return Some(format!(
+                "ledger {ledger} waits for {lacking}, and will go on from two members in {seconds} s"
+            ));
+        }
         Some(format!(
             "ledger {ledger} cannot be sure of its newest writes without {lacking}; if that is gone for \
              good, `hence ledger recover {ledger}` goes on with what is left"

@@ -19,6 +19,10 @@ pub struct Settings {
     pub suspect_after: Duration,
     /// How long a store may be down before its ranges are copied elsewhere.
     pub repair_after: Duration,
+    /// How long two members of a ledger, when all three have restarted, wait for the third before
+    /// they go on without it. Zero is for ever, which is the only safe choice if disks can roll back.
+    #[serde(default)]
+    pub recover_after: Duration,
     /// How long a storage node rests between one reading of all its files and the next.
     #[serde(default = "ten_minutes")]
     pub scrub_rest: Duration,
@@ -61,6 +65,7 @@ impl Default for Settings {
             lease: Duration::from_secs(1),
             suspect_after: Duration::from_millis(300),
             repair_after: Duration::from_secs(10),
+            recover_after: Duration::ZERO,
             scrub_rest: ten_minutes(),
             cache_bytes: 256 << 20,
             relay_cache_bytes: 1 << 30,

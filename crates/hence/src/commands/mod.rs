@@ -5,6 +5,7 @@ mod bench;
 mod call;
 mod develop;
 mod keys;
+mod ledger;
 mod logs;
 mod machines;
 mod state;
@@ -63,7 +64,7 @@ enum Command {
     Storage(storage::Storage),
     /// Decides what a ledger cannot decide by itself
     #[command(subcommand)]
-    Ledger(storage::Ledger),
+    Ledger(ledger::Ledger),
 
     Init(machines::Init),
     Etcd(machines::Etcd),

@@ -6,6 +6,7 @@ use serde::Serialize;
 use wire::map::Role;
 use wire::message::admin;
 
+use super::ledger;
 use crate::cluster::{Cluster, complaints, obstacle_to_serving};
 use crate::local::{Condition, Local, Slot};
 use crate::node::role_name;
@@ -133,7 +134,11 @@ impl From<&admin::Status> for Report {
                 .collect(),
             nodes,
             serving: obstacle.is_none(),
-            waiting_for: obstacle.into_iter().chain(complaints(status)).collect(),
+            waiting_for: obstacle
+                .into_iter()
+                .chain(complaints(status))
+                .chain(ledger::advice(status))
+                .collect(),
         }
     }
 }

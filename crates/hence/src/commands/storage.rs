@@ -4,11 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use causal::{LedgerId, Time};
-use wire::map::{Map, Role};
-use wire::message::admin::{Edit, Status};
-use wire::message::control::{Detail, LedgerReport};
-use wire::message::oversee::Oversee;
+use wire::message::admin::Edit;
 
 use crate::cluster::{Cluster, node_named};
 use crate::local::{Kind, Local, take_turn};
@@ -77,49 +73,4 @@ fn drain(cluster: &Cluster, names: &[String]) -> Result<()> {
         let copying = || super::verify::ledger_in_need(&status);
         Ok((held > 0).then(|| format!("{held} ranges and ledgers to go")).or_else(copying))
     })
-}
-
-#[derive(clap::Subcommand)]
-pub enum Ledger {
-    /// Restarts a ledger without the members that it is waiting for
-    ///
-    /// Use it only when `hence status` names it and those members are gone for good. Whatever only
-    /// they held is lost.
-    Recover { ledger: u16 },
-}
-
-impl Ledger {
-    pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Ledger::Recover { ledger } = self;
-        let epoch_in = |map: &Map| map.ledgers.get(usize::from(ledger)).map(|epoch| epoch.number);
-        let status = cluster.status()?;
-        let map = &status.map;
-        let epoch =
-            epoch_in(map).with_context(|| format!("there is no ledger {ledger}; see `hence status`"))?;
-        // The order would otherwise stand for a minute, and any failure in that time would be forced.
-        if is_sound(&status, ledger, epoch) {
-            print(format!("Ledger {ledger} is working, and needs no help"));
-            return Ok(());
-        }
-        let mut nodes =
-            map.with_role(Role::Ledger).map(|(_, at)| cluster.connect(at)).collect::<Result<Vec<_>>>()?;
-        wait("Recovering", Duration::from_secs(60), || {
-            for node in &mut nodes {
-                node.send(Oversee::Recover { ledger, epoch });
-                // There is no reply; this lets the message leave.
-                let _ = node.receive(Duration::from_millis(20));
-            }
-            Ok((epoch_in(&cluster.status()?.map) == Some(epoch)).then(|| "it has no new epoch".into()))
-        })
-    }
-}
-
-/// Whether the epoch has a leader at work, and no node asks for the ledger to be recovered.
-fn is_sound(status: &Status, ledger: LedgerId, epoch: u64) -> bool {
-    let mut reports = status.roles.iter().filter(|role| role.up).map(|role| &role.report);
-    let advice = format!("`hence ledger recover {ledger}`");
-    let leads = |its: &LedgerReport| (its.ledger, its.epoch) == (ledger, epoch) && its.closed > Time::ZERO;
-    reports.clone().flat_map(|report| &report.waiting_for).all(|excuse| !excuse.contains(&advice))
-        && reports
-            .any(|report| matches!(&report.detail, Detail::Ledger(ledgers) if ledgers.iter().any(leads)))
 }

@@ -13,5 +13,6 @@ mod harness;
 mod hostile;
 mod machines;
 mod operating;
+mod restarts;
 mod sessions;
 mod watching;

@@ -7,14 +7,14 @@ use serde_json::json;
 use crate::harness::{Client, Cluster, Ports, eventually};
 
 /// Writes to many keys, so that every range and ledger holds something.
-fn add_everywhere(client: &mut Client) {
+pub fn add_everywhere(client: &mut Client) {
     for batch in 0..10 {
         client.write((0..10).map(|index| json!(["counter.add", format!("{batch}{index}"), 1])).collect());
     }
 }
 
 #[track_caller]
-fn assert_everywhere(client: &mut Client, count: u32) {
+pub fn assert_everywhere(client: &mut Client, count: u32) {
     let ids: Vec<_> = (0..100).map(|id| format!("{id:02}")).collect();
     assert_eq!(client.read(json!([["counter.getMany", ids]])), json!([vec![count; 100]]));
 }

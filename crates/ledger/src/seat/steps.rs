@@ -25,6 +25,8 @@ impl Seat {
         match step {
             Step::Epoch(_) => {}
             Step::Clock(time) => cx.hear(time),
+            // This disk has a later epoch than the registry, which the recovery must hear of (rule 22).
+            Step::Seal { .. } if self.epoch.is_none() => cx.reply(peer, Step::Standing(self.standing(cx))),
             Step::Batch(Batch { epoch, .. })
             | Step::CatchUp(Batch { epoch, .. })
             | Step::Tail(Batch { epoch, .. })

@@ -6,6 +6,7 @@ mod cluster;
 mod failures;
 mod moves;
 mod reprieves;
+mod restarts;
 mod rot;
 mod rules;
 mod script;

@@ -1,0 +1,121 @@
+//! Ledgers that cannot go on by themselves: what `hence status` says of them, and `hence ledger recover`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use causal::{LedgerId, Time};
+use wire::map::{Member, Role};
+use wire::message::admin::Status;
+use wire::message::control::{Detail, LedgerReport};
+use wire::message::oversee::Oversee;
+
+use crate::cluster::{Cluster, complaints};
+use crate::terminal::{print, wait};
+
+/// An operator's commands for ledgers.
+#[derive(clap::Subcommand)]
+pub enum Ledger {
+    /// Restarts ledgers without the members that they are waiting for
+    ///
+    /// Use it only when `hence status` advises it and those members are gone for good. Whatever only
+    /// they held is lost.
+    Recover {
+        /// Which ledgers [default: all that `hence status` advises it for]
+        #[arg(value_name = "N")]
+        ledgers: Vec<LedgerId>,
+    },
+}
+
+impl Ledger {
+    /// Returns once each ledger that needed help has a new epoch.
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let Ledger::Recover { mut ledgers } = self;
+        let status = cluster.status()?;
+        if ledgers.is_empty() {
+            ledgers = those_that_ask(&status);
+        }
+        let mut orders = Vec::new();
+        for ledger in ledgers {
+            let exists = usize::from(ledger) < status.map.ledgers.len();
+            ensure!(exists, "there is no ledger {ledger}; see `hence status`");
+            // The order would otherwise stand for a minute, and any failure in that time would be forced.
+            if is_sound(&status, ledger) {
+                print(format!("Ledger {ledger} is working, and needs no help"));
+            } else {
+                orders.push((ledger, epoch_of(&status, ledger)));
+            }
+        }
+        if orders.is_empty() {
+            print("No ledger was recovered, as none is waiting for an operator");
+            return Ok(());
+        }
+
+        let addresses = status.map.with_role(Role::Ledger).map(|(_, address)| address);
+        let mut nodes = addresses.map(|address| cluster.connect(address)).collect::<Result<Vec<_>>>()?;
+        wait("Recovering", Duration::from_secs(60), || {
+            for node in &mut nodes {
+                orders.iter().for_each(|&(ledger, epoch)| node.send(Oversee::Recover { ledger, epoch }));
+                // There is no reply; this lets the messages leave.
+                let _ = node.receive(Duration::from_millis(20));
+            }
+            let status = cluster.status()?;
+            orders
+                .retain(|&(ledger, epoch)| epoch_of(&status, ledger) == epoch && !is_sound(&status, ledger));
+            Ok(orders.first().map(|(ledger, _)| format!("ledger {ledger} has no new epoch")))
+        })
+    }
+}
+
+/// Says once, for all the ledgers that wait for an operator, why they do and what the choices are.
+pub fn advice(status: &Status) -> Option<String> {
+    let ledgers: Vec<String> = those_that_ask(status).iter().map(LedgerId::to_string).collect();
+    let who = match &ledgers[..] {
+        [] => return None,
+        [one] => format!("ledger {one} waits"),
+        several => format!("ledgers {} wait", several.join(", ")),
+    };
+    let mut advice = format!(
+        "{who} rather than risk acknowledged writes. Starting the nodes that are down loses nothing. If they \
+         are gone for good, `hence ledger recover` goes on with what is left, for every such ledger"
+    );
+    if complaints(status).iter().any(|complaint| complaint.contains("cannot be sure")) {
+        advice += ". Members that have all restarted cannot show that their disks are not old copies";
+        if status.map.settings.recover_after.is_zero() {
+            advice +=
+                "; if disks cannot roll back, `hence settings --recover-after-s N` lets two go on alone";
+        }
+    }
+    Some(advice)
+}
+
+/// The ledgers that a node asks to have recovered, and those that have no member left to ask.
+fn those_that_ask(status: &Status) -> Vec<LedgerId> {
+    let is_up = |member: &Member| {
+        status.roles.iter().any(|its| (its.node, its.role, its.up) == (member.node, Role::Ledger, true))
+    };
+    // A controller that has just started has heard from nobody, which says nothing of any one ledger.
+    let hears_ledger_nodes = status.roles.iter().any(|its| its.role == Role::Ledger && its.up);
+    let is_deserted =
+        |members: &[Member]| hears_ledger_nodes && !members.is_empty() && !members.iter().any(is_up);
+    let ledgers = (0..).zip(&status.map.ledgers);
+    let asking = ledgers.filter(|&(ledger, epoch)| asks(status, ledger) || is_deserted(&epoch.members));
+    asking.map(|(ledger, _)| ledger).collect()
+}
+
+fn asks(status: &Status, ledger: LedgerId) -> bool {
+    let command = format!("`hence ledger recover {ledger}`");
+    complaints(status).iter().any(|complaint| complaint.contains(&command))
+}
+
+/// Whether the ledger's current epoch has a leader at work, and no node asks for it to be recovered.
+fn is_sound(status: &Status, ledger: LedgerId) -> bool {
+    let current = (ledger, epoch_of(status, ledger));
+    let leads = |its: &LedgerReport| (its.ledger, its.epoch) == current && its.closed > Time::ZERO;
+    let mut details = status.roles.iter().filter(|role| role.up).map(|role| &role.report.detail);
+    !asks(status, ledger)
+        && details.any(|detail| matches!(detail, Detail::Ledger(ledgers) if ledgers.iter().any(leads)))
+}
+
+fn epoch_of(status: &Status, ledger: LedgerId) -> u64 {
+    status.map.ledgers[usize::from(ledger)].number
+}
