@@ -35,6 +35,8 @@ pub struct Plan {
     pub rounds: Vec<Duration>,
     /// Whether the run ends with one lasting fault, through which service must go on.
     pub trial: bool,
+    /// Whether the cluster must recover with no operator's help, wherever the documents promise that.
+    pub unattended: bool,
 }
 
 impl Plan {
@@ -94,7 +96,11 @@ impl Plan {
             trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
             hubs: random.one_in(2),
+            unattended: random.one_in(2),
         };
+        if plan.unattended && random.one_in(2) {
+            plan.settings.recover_after = millis(random.pick(&[1, 300, 1500]));
+        }
         // In the other runs rot lingers, until a read, a restart or `verify` comes upon it.
         if plan.rounds[0].as_millis().is_multiple_of(2) {
             plan.settings.scrub_rest = plan.rounds[0] / (4 * slow_motion);

@@ -10,7 +10,7 @@ use wire::message::admin::Status;
 use world::Random;
 
 use crate::cluster::{Cluster, Notice, SECRET};
-use crate::nemesis::{Nemesis, begin_trial};
+use crate::nemesis::{Nemesis, begin_trial, restart_all_but_some};
 use crate::plan::Plan;
 use crate::workload::Workload;
 use crate::{Failure, Summary, check};
@@ -38,6 +38,8 @@ pub struct Simulation {
     workload: Workload,
     nemesis: Option<Nemesis>,
     on_trial: bool,
+    /// The nodes that a trial has left out of a restart of all the others.
+    left_out: Vec<usize>,
     faults: usize,
     proposals: usize,
 }
@@ -56,6 +58,7 @@ impl Simulation {
             workload,
             nemesis: None,
             on_trial: false,
+            left_out: Vec::new(),
             faults: 0,
             proposals: 0,
         }
@@ -74,6 +77,9 @@ impl Simulation {
             self.trial(Self::stop_registry_in_a_move)?;
             self.trial(Self::stop_registry_in_a_failover)?;
         }
+        if self.plan.unattended && self.plan.slow_motion == 1 {
+            self.trial(|this| this.left_out = restart_all_but_some(&mut this.random, &mut this.cluster))?;
+        }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
         Ok(Summary {
@@ -88,7 +94,7 @@ impl Simulation {
 
     fn round(&mut self, length: Duration) -> Result<(), Failure> {
         self.workload.start(self.now());
-        self.nemesis = Some(Nemesis::new(self.random.fork(), self.plan.slow_motion, &self.cluster));
+        self.nemesis = Some(Nemesis::new(self.random.fork(), &self.plan, &self.cluster));
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
         self.faults += nemesis.strikes;
@@ -98,8 +104,14 @@ impl Simulation {
         self.workload.stop();
         if nemesis.may_need_operator() {
             self.wait(OPERATOR_ARRIVES);
-            self.cluster.recover_ledgers();
-            healed = self.now();
+            if !self.plan.unattended {
+                self.cluster.recover_ledgers();
+                healed = self.now();
+            } else if self.cluster.rightly_waits(&[], &nemesis.unsound) {
+                self.cluster.world.note(format_args!("a ledger rightly waits, and its member comes back"));
+                self.cluster.bring_back();
+                healed = self.now();
+            }
         }
 
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
@@ -128,6 +140,10 @@ impl Simulation {
         self.pass(AFTERMATH);
         self.workload.stop();
         while let Err(why) = self.is_answered().and_then(|()| self.audit()) {
+            if !self.left_out.is_empty() && self.cluster.rightly_waits(&self.left_out, &[]) {
+                self.cluster.world.note(format_args!("a ledger rightly waits, so the trial ends"));
+                break;
+            }
             if self.now() > deadline {
                 let excuses = self.cluster.excuses();
                 return Err(Failure::new("availability", format!("at {:?} {why}; {excuses:?}", self.now())));

@@ -10,6 +10,7 @@ mod health;
 mod lag;
 mod operations;
 mod operator;
+mod stranded;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -230,10 +231,9 @@ impl Cluster {
         self.tend();
     }
 
-    /// All the help that a healed cluster gets: a node that has stopped is started again.
+    /// Starts the nodes that have stopped, as a supervisor would.
     pub fn tend(&mut self) {
         (0..self.nodes.len()).for_each(|node| self.start(node));
-        self.leave_room_for_copies();
     }
 
     /// Brings back what was destroyed, on whatever its disks held, and sets the clocks right.

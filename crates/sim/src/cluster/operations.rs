@@ -1,10 +1,9 @@
 //! What an operator does to a running cluster.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use wire::Peer;
-use wire::map::{self, AppKey, Manifest, NodeId, Role};
+use wire::map::{self, AppKey, Manifest, Role};
 use wire::message::admin::Edit;
 use wire::message::oversee::Oversee;
 use world::{GENESIS, Random};
@@ -75,25 +74,6 @@ impl Cluster {
                         Oversee::Recover { ledger, epoch: epoch.number },
                     );
                 }
-            }
-        }
-    }
-
-    /// Calls off all draining if, with nodes destroyed, it leaves no three in two zones.
-    pub(super) fn leave_room_for_copies(&mut self) {
-        if self.unfinished_edit().is_some() || !self.nodes.iter().any(|node| node.destroyed) {
-            return;
-        }
-        let map = self.map();
-        let stores = self.nodes.iter().filter(|node| node.disks.is_some() && !node.destroyed);
-        let (draining, serving): (Vec<NodeId>, _) = stores
-            .filter_map(|node| node.id.filter(|id| map.nodes.contains_key(id)))
-            .partition(|node| map.nodes[node].draining);
-        if serving.len() < 3
-            || BTreeSet::from_iter(serving.iter().map(|node| &map.nodes[node].zone)).len() < 2
-        {
-            for node in draining {
-                self.edit(Edit::Drain { node, draining: false });
             }
         }
     }

@@ -16,13 +16,16 @@ use std::time::Duration;
 use world::{Host, Random};
 
 use crate::cluster::{Cluster, DisksImage};
-pub use trials::begin_trial;
+use crate::plan::Plan;
+pub use trials::{begin_trial, restart_all_but_some};
 
 /// `None` if the fault has no target just now.
 type Fault = fn(&mut Nemesis, &mut Cluster) -> Option<()>;
 
 const ROT: &str = "disk rot";
 const DESTROY: &str = "destroy";
+const CORRUPT: &str = "corrupt disk";
+const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
 const KINDS: [(&str, Fault); 31] = [
@@ -34,11 +37,11 @@ const KINDS: [(&str, Fault); 31] = [
     ("slow", Nemesis::slow),
     ("power loss", Nemesis::cut_power),
     ("power loss in a commit", Nemesis::cut_power_in_commit),
-    ("power loss everywhere", Nemesis::cut_power_everywhere),
+    (POWER_LOSS_EVERYWHERE, Nemesis::cut_power_everywhere),
     ("disk errors", Nemesis::fail_disks),
     ("wiped disk", Nemesis::wipe_disks),
     (OLD_DISK, Nemesis::roll_back_disks),
-    ("corrupt disk", Nemesis::corrupt_disks),
+    (CORRUPT, Nemesis::corrupt_disks),
     (ROT, Nemesis::rot_disks),
     (DESTROY, Nemesis::destroy),
     ("clock jump", Nemesis::jump_clocks),
@@ -76,9 +79,12 @@ pub struct Nemesis {
     slow_motion: u32,
     /// Computers.
     victims: Vec<usize>,
+    /// The nodes whose disks may be damaged or rolled back. They are the victims, or only one of them
+    /// where `recover_after` is set, as that setting assumes that two disks do not both lose their end.
+    pub unsound: Vec<usize>,
     /// A ledger whose members have all restarted waits to hear from each, so if one of them is gone
-    /// for good it needs an operator. Most rounds that destroy restart no other ledger nodes, and
-    /// get no such help.
+    /// for good it needs an operator. Where there is one, most rounds that destroy restart no other
+    /// ledger nodes, and get no such help.
     spares_other_ledgers: bool,
     /// Past states of the victims' disks, by node.
     images: Vec<(usize, DisksImage)>,
@@ -88,15 +94,27 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(mut random: Random, slow_motion: u32, cluster: &Cluster) -> Nemesis {
+    pub fn new(mut random: Random, plan: &Plan, cluster: &Cluster) -> Nemesis {
+        let slow_motion = plan.slow_motion;
         let mut kinds = KINDS.to_vec();
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[2, 3, 4, 6, 10, 15, KINDS.len()]));
+        // Together these two test recovery with no operator, and by chance they would seldom meet.
+        if plan.unattended && random.one_in(3) {
+            kinds.extend(KINDS.iter().filter(|(name, _)| [DESTROY, POWER_LOSS_EVERYWHERE].contains(name)));
+        }
         let victims = victims::choose(&mut random, cluster);
         let names: Vec<&str> = kinds.iter().map(|(name, _)| *name).collect();
         cluster.world.note(format_args!("a round of {names:?}; the victims are computers {victims:?}"));
+        let mut unsound = victims.clone();
+        if ![OLD_DISK, CORRUPT, ROT].iter().any(|kind| names.contains(kind)) {
+            unsound.clear();
+        } else if !plan.settings.recover_after.is_zero() {
+            unsound.truncate(1);
+        }
         let mut nemesis = Nemesis {
-            spares_other_ledgers: names.contains(&DESTROY) && !random.one_in(4),
+            unsound: cluster.nodes_on(&unsound),
+            spares_other_ledgers: names.contains(&DESTROY) && !plan.unattended && !random.one_in(4),
             mean_gap: Duration::from_millis(random.pick(&[100, 300, 800])) * slow_motion,
             slow_motion,
             random,

@@ -48,3 +48,27 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
         _ => cluster.stop_registry(),
     }
 }
+
+/// Cuts the power of all but one or two computers, or a zone, and starts them again. Those few lose
+/// power too and stay off, or else run on but are cut off. Returns their nodes.
+pub fn restart_all_but_some(random: &mut Random, cluster: &mut Cluster) -> Vec<usize> {
+    let mut computers = victims::choose(random, cluster);
+    if !random.one_in(3) {
+        random.shuffle(&mut computers);
+        computers.truncate(1);
+    }
+    let (away, hosts) = (cluster.nodes_on(&computers), cluster.hosts_on(&computers));
+    let fate = random.pick(&["off", "cut off"]);
+    cluster
+        .world
+        .note(format_args!("a trial: a restart of all but computers {computers:?}, which are {fate}"));
+    if fate == "off" {
+        away.iter().for_each(|&node| cluster.cut_power(node));
+    } else {
+        cluster.world.partition(&hosts, &cluster.hosts_but(&hosts));
+    }
+    let others = (0..cluster.nodes.len()).filter(|node| !away.contains(node));
+    others.clone().for_each(|node| cluster.cut_power(node));
+    others.for_each(|node| cluster.start(node));
+    away
+}

@@ -61,13 +61,14 @@ impl Nemesis {
     }
 
     pub(super) fn corrupt_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
-        let (node, draw) = (self.victim(cluster)?, self.random.bits());
+        let (node, draw) = (self.choose(self.unsound.clone())?, self.random.bits());
         self.tamper(node, cluster, |disks| disks.corrupt(draw))
     }
 
     /// The node is not restarted, so it finds out only when it next reads that part.
     pub(super) fn rot_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
-        cluster.nodes[self.victim(cluster)?].disks.as_ref().map(|disks| disks.corrupt(self.random.bits()))
+        let node = self.choose(self.unsound.clone())?;
+        cluster.nodes[node].disks.as_ref().map(|disks| disks.corrupt(self.random.bits()))
     }
 
     pub(super) fn roll_back_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
@@ -76,7 +77,7 @@ impl Nemesis {
     }
 
     pub(super) fn take_images(&mut self, cluster: &Cluster) {
-        for node in cluster.nodes_on(&self.victims) {
+        for &node in &self.unsound {
             self.images.extend(cluster.nodes[node].disks.as_ref().map(|disks| (node, disks.image())));
         }
     }
