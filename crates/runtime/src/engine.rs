@@ -4,13 +4,15 @@ use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
 use std::rc::{Rc, Weak};
 
+use causal::rules;
+use lattice::Json;
 use wire::map::Manifest;
 use wire::message::invoke::{Bundle, Outcome};
 
 use crate::api::{Declarations, Waits};
 use crate::json::{Codec, Unencodable};
 use crate::quickjs::{Attempt, Breach, Embedder, ErrorKind, Js, Promise, Ref, Thrown, Usage, Vm};
-use crate::report::size;
+use crate::report::{Report, size};
 use crate::{CallId, Host, Limits, Step};
 
 pub struct App {
@@ -46,6 +48,8 @@ pub struct Call {
     /// What its `ctx` carries. Unlike a [`CallId`], it is never used again.
     serial: usize,
     promise: Js,
+    /// The result, once it has been encoded. A `toJSON` or a getter may have begun more work.
+    result: Option<Json>,
     waits: Waits,
     pub used: Usage,
 }
@@ -105,7 +109,7 @@ impl Engine {
 
     pub fn new_call(&self) -> Call {
         let serial = self.next_serial.replace(self.next_serial.get() + 1);
-        Call { serial, promise: Js::UNDEFINED, waits: Waits::default(), used: Usage::default() }
+        Call { serial, promise: Js::UNDEFINED, result: None, waits: Waits::default(), used: Usage::default() }
     }
 
     /// Calls the function, and returns the promise of its result.
@@ -142,11 +146,10 @@ impl Engine {
                 let worked = work(self).map(|promise| promise.map(|promise| call.promise = promise));
                 let thrown = worked.err().map(|thrown| self.vm.catch(thrown));
                 let result = match thrown.or(self.vm.drain_jobs()) {
-                    Some(error) => Err(error),
-                    None => self.result(call.promise.get()).map_err(|thrown| self.vm.catch(thrown)),
+                    Some(error) => Err(self.report(error.get())),
+                    None => self.conclude(call.promise.get(), &mut call.result),
                 };
-                let result = result.map_err(|error| self.report(error.get()));
-                // A `toJSON` or a getter may have queued more.
+                // Making a report may have run getters, which may have queued more.
                 self.vm.drain_jobs();
                 result
             });
@@ -168,19 +171,52 @@ impl Engine {
         (Step::Done(outcome), None)
     }
 
-    /// `None` if there is none yet.
-    fn result(&self, promise: Ref) -> Attempt<Option<lattice::Json>> {
-        match self.vm.promise_state(promise) {
-            Some(Promise::Fulfilled(value)) => {
-                match self.codec.encode(&self.vm, value.get(), self.app.limits.result_bytes) {
-                    Ok(json) => Ok(Some(json)),
-                    Err(Unencodable::Nothing) => Ok(Some("null".into())),
-                    Err(why) => Err(self.unencodable("the result", why, self.app.limits.result_bytes)),
-                }
+    /// A call's result, or `None` if it must wait.
+    ///
+    /// Rule 18: a call that returns is not over until all the work that it began is, awaited or not.
+    /// One that throws is over at once, since none of its writes count.
+    fn conclude(&self, promise: Ref, result: &mut Option<Json>) -> Result<Option<Json>, Report> {
+        let is_waiting = || !self.waits.borrow().is_empty();
+        let report = |thrown| self.report(self.vm.catch(thrown).get());
+        let value = match self.vm.promise_state(promise) {
+            Some(Promise::Rejected(error)) => return Err(self.report(error.get())),
+            Some(Promise::Fulfilled(value)) => value,
+            _ if is_waiting() => return Ok(None),
+            _ => {
+                self.check_rejections()?;
+                return Err(report(self.throw("the function waits on nothing, for ever")));
             }
-            Some(Promise::Rejected(error)) => Err(self.vm.throw(error)),
-            _ if self.waits.borrow().is_empty() => Err(self.throw("the function waits on nothing, for ever")),
-            _ => Ok(None),
+        };
+        let is_unfinished = || rules::holds(18) && is_waiting();
+        if result.is_none() && !is_unfinished() {
+            *result = Some(self.encode_result(value.get()).map_err(report)?);
+            if let Some(error) = self.vm.drain_jobs() {
+                return Err(self.report(error.get()));
+            }
+        }
+        if is_unfinished() {
+            return Ok(None);
+        }
+        self.check_rejections()?;
+        Ok(result.take())
+    }
+
+    fn encode_result(&self, value: Ref) -> Attempt<Json> {
+        match self.codec.encode(&self.vm, value, self.app.limits.result_bytes) {
+            Ok(json) => Ok(json),
+            Err(Unencodable::Nothing) => Ok("null".into()),
+            Err(why) => Err(self.unencodable("the result", why, self.app.limits.result_bytes)),
+        }
+    }
+
+    /// Fails if some work threw and nothing caught the error, as that work stopped part of the way.
+    fn check_rejections(&self) -> Result<(), Report> {
+        let unhandled = self.waits.borrow().unhandled.values().next().cloned();
+        match unhandled.and_then(|promise| self.vm.promise_state(promise.get())) {
+            Some(Promise::Rejected(error)) => {
+                Err(self.report(error.get()).prefixed("work that was not awaited failed"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -218,6 +254,14 @@ impl Embedder for Engine {
     #[inline]
     fn native(&self, number: u16, this: Ref, arguments: &[Ref]) -> Attempt<Js> {
         self.dispatch(number, this, arguments)
+    }
+
+    fn rejection(&self, number: usize, promise: Ref, is_handled: bool) {
+        let unhandled = &mut self.waits.borrow_mut().unhandled;
+        match is_handled {
+            true => unhandled.remove(&number),
+            false => unhandled.insert(number, self.vm.keep(promise)),
+        };
     }
 
     fn module(&self, name: &str) -> Attempt<Js> {

@@ -24,6 +24,11 @@ impl Report {
     pub fn saying(self, message: String) -> Report {
         Report { message, ..self }
     }
+
+    /// Puts `context` before the message.
+    pub fn prefixed(self, context: &str) -> Report {
+        Report { message: format!("{context}: {}", self.message), ..self }
+    }
 }
 
 impl fmt::Display for Report {

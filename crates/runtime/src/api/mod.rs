@@ -43,9 +43,12 @@ enum Native {
 pub struct Waits {
     reads: Vec<read::Waiting>,
     callees: Table<CallId, context::Callee>,
+    /// Rejected promises that have no handler yet, by their numbers. One may come until the call ends.
+    pub unhandled: Table<usize, Js>,
 }
 
 impl Waits {
+    /// Whether every read has been answered and every callee has ended.
     pub fn is_empty(&self) -> bool {
         self.reads.is_empty() && self.callees.is_empty()
     }

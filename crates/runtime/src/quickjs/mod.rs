@@ -44,6 +44,10 @@ pub trait Embedder {
 
     /// Answers an import with [`Vm::compile`].
     fn module(&self, name: &str) -> Attempt<Js>;
+
+    /// Learns that a promise was rejected with no handler, or that such a promise now has one. The
+    /// number is the promise's own for as long as it lives. This must run no JavaScript.
+    fn rejection(&self, number: usize, promise: Ref, is_handled: bool);
 }
 
 /// An amount of CPU time and memory.
@@ -112,6 +116,7 @@ impl Vm {
             let known = make::Known::new(runtime, context);
             sys::JS_SetContextOpaque(context, opaque);
             sys::JS_SetInterruptHandler(runtime, Some(poll), opaque);
+            sys::JS_SetHostPromiseRejectionTracker(runtime, Some(track_rejection), ptr::null_mut());
             sys::JS_SetModuleLoaderFunc(runtime, Some(module_name), Some(load_module), opaque);
             shared.heap.attach(runtime, context);
             Ok(Vm { runtime, context, known, shared })
@@ -301,6 +306,19 @@ unsafe extern "C" fn call_native(
     let (embedder, this, arguments) =
         unsafe { (embedder(context), Ref::new(this), Ref::slice(arguments, count as _)) };
     out_of_engine(|| embedder.native(number as u16, this, arguments)).map_or(sys::JS_EXCEPTION, Js::into_raw)
+}
+
+unsafe extern "C" fn track_rejection(
+    context: *mut sys::JSContext,
+    promise: sys::JSValue,
+    _reason: sys::JSValue,
+    is_handled: bool,
+    _: *mut c_void,
+) {
+    // SAFETY: promises are settled only in a run, and QuickJS keeps this one alive until this returns.
+    let (embedder, address, promise) =
+        unsafe { (embedder(context), sys::JS_VALUE_GET_PTR(promise), Ref::new(promise)) };
+    out_of_engine(|| embedder.rejection(address.addr(), promise, is_handled));
 }
 
 /// The bundler has resolved every import, so a name means the same in every module.

@@ -210,6 +210,7 @@ impl<'a> Replay<'a, '_> {
                 Step::Toss { even, odd } => {
                     reads.push(self.steps(if self.run.nonce.is_multiple_of(2) { even } else { odd })?);
                 }
+                Step::Detach { steps } => reads.push(self.steps(steps)?),
                 Step::Throw => return None,
             }
         }

@@ -66,6 +66,9 @@ async function perform(ctx, { run, steps }) {
       case "Toss":
         reads.push(await perform(ctx, { run, steps: run.nonce % 2 ? step.odd : step.even }));
         break;
+      case "Detach":
+        perform(ctx, { run, steps: step.steps }).then((late) => reads.push(late));
+        break;
       case "Throw":
         throw new Error(`<${run.request}.${run.nonce}>`);
     }

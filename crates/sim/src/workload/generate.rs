@@ -56,7 +56,7 @@ impl Mix {
         let guard = (function == Function::Guarded).then(|| random.within(0..2));
         // Now and then a mutation writes nothing.
         let writes = function != Function::Query && (function != Function::Mutation || !random.one_in(20));
-        let mut steps = Generator { mix: self, random, writes: 0 }.steps(0, writes);
+        let mut steps = Generator { mix: self, random, writes: 0 }.body(0, writes);
         if writes {
             let ids = vec![request.to_string().into()];
             steps.push(Step::Write { family: Family::Marks, ids, change: Change::Put, tag: 0 });
@@ -84,6 +84,16 @@ struct Generator<'a> {
 }
 
 impl Generator<'_> {
+    /// All that one function does. Now and then it returns without awaiting the last of its steps.
+    fn body(&mut self, depth: usize, writes: bool) -> Vec<Step> {
+        let mut steps = self.steps(depth, writes);
+        if self.random.one_in(6) {
+            let detached = steps.split_off(self.random.below(steps.len()));
+            steps.push(Step::Detach { steps: detached });
+        }
+        steps
+    }
+
     fn steps(&mut self, depth: usize, writes: bool) -> Vec<Step> {
         let mut steps = Vec::new();
         for _ in 0..1 + self.random.below(if depth == 0 { 4 } else { 2 }) {
@@ -115,11 +125,11 @@ impl Generator<'_> {
                 };
                 (0..3).map(|_| self.call(Function::Mutation, add)).collect()
             }
-            _ if !writes => vec![self.call(Function::Query, |this| this.steps(depth, false))],
+            _ if !writes => vec![self.call(Function::Query, |this| this.body(depth, false))],
             _ => {
                 let barrier = self.mix.functions.contains(&Function::Barrier) && self.random.one_in(8);
                 let callee = if barrier { Function::Barrier } else { Function::Mutation };
-                vec![self.call(callee, |this| this.steps(depth, true))]
+                vec![self.call(callee, |this| this.body(depth, true))]
             }
         };
         Step::Calls { calls }

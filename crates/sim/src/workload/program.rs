@@ -47,6 +47,10 @@ pub enum Step {
         even: Vec<Step>,
         odd: Vec<Step>,
     },
+    /// Is begun and not awaited. Only the write of the request's mark may follow it in its call.
+    Detach {
+        steps: Vec<Step>,
+    },
     Throw,
 }
 

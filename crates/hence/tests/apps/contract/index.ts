@@ -21,6 +21,7 @@ const verbs: Record<string, (ctx: any, ...args: any[]) => unknown> = {
   call: (ctx, name, args, affinity) => ctx.call(callable[name], args, affinity ? { affinity } : undefined),
   together: (ctx, ...steps) => Promise.all(steps.map((step) => take(ctx, step))),
   try: (ctx, step) => take(ctx, step).catch(() => "caught"),
+  detach: (ctx, ...steps) => void play(ctx, { steps }),
   throw: (_, message) => refuse(message),
   now: (ctx) => ctx.now(),
   uuid: (ctx) => ctx.uuid(),
