@@ -10,7 +10,7 @@ declare module "hence" {
   export interface QueryContext {
     /** Runs another exported function in this request: same snapshot, same all-or-nothing writes. */
     call<A, R>(fn: Query<A, R>, args: A, options?: CallOptions): Promise<R>;
-    /** A new unique id (a version 7 UUID). */
+    /** A new unique id that cannot be guessed (a version 7 UUID). */
     uuid(): string;
     /** The request's time in Unix milliseconds, the same in all its calls. */
     now(): number;

@@ -33,7 +33,8 @@ pub struct Config {
     pub address: Address,
     /// The most preferred first.
     pub relays: Vec<Address>,
-    pub seed: u64,
+    /// The key from which ids and random numbers are drawn. It must be secret, and never used again.
+    pub seed: [u8; 32],
     pub limits: Limits,
     pub slow_lane: Option<SlowLane>,
     pub log: Log,

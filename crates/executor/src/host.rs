@@ -1,6 +1,7 @@
 //! What a function's `ctx` does.
 
 use lattice::{Json, Key, Tag, Value, Write};
+use rand::Rng;
 use runtime::{BATCH, Found, Host, Memo, Question};
 use smallvec::{SmallVec, smallvec};
 use wire::message::read::Want;
@@ -141,8 +142,7 @@ impl Host for Work {
     }
 
     fn random(&mut self) -> u64 {
-        let (seed, counter) = (self.random, self.new_id());
-        xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed)
+        self.random.next_u64()
     }
 
     fn log(&mut self, call: CallId, level: &str, line: &str) {

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use cache::Cache;
 use causal::Time;
 use lattice::{Json, Text, Write};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use wire::map::Manifest;
 use wire::message::append::Attempt;
 use wire::message::invoke::{Outcome, Request, Scope, Stats};
@@ -123,7 +125,7 @@ pub struct Work {
     /// Jobs that may have misses to send.
     pub missed: Vec<JobId>,
     pub log: Log,
-    pub random: u64,
+    pub random: StdRng,
     last_id: u64,
 }
 
@@ -172,15 +174,16 @@ impl Run {
 }
 
 impl Work {
-    pub fn new(seed: u64, log: Log) -> Work {
+    pub fn new(seed: [u8; 32], log: Log) -> Work {
+        let mut random = StdRng::from_seed(seed);
         Work {
-            cache: Cache::new(seed.rotate_left(32)),
+            cache: Cache::new(random.next_u64()),
             jobs: Table::default(),
             calls: Table::default(),
             ready: VecDeque::new(),
             missed: Vec::new(),
             log,
-            random: seed,
+            random,
             last_id: 0,
         }
     }

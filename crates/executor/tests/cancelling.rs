@@ -58,7 +58,7 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
         app: "app".into(),
         address: address(2),
         relays: vec![relay],
-        seed: 0,
+        seed: [0; 32],
         limits: runtime::Limits::default(),
         slow_lane: None,
         log: Box::new(|_, _, line| panic!("{line}")),

@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causal::Time;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use socket2::Socket;
 use wire::codec::{self, GREETING, MAX_FRAME};
 use wire::message::control::{Control, Heartbeat};
@@ -78,7 +80,7 @@ pub(crate) struct Links {
     timers: BTreeSet<(Moment, u64)>,
     unflushed: Vec<u64>,
     failed: VecDeque<u64>,
-    random: fastrand::Rng,
+    random: StdRng,
     pub counters: Arc<Counters>,
     pub halted: Option<String>,
     pub last_error: Option<io::Error>,
@@ -96,9 +98,11 @@ impl Links {
             timers: BTreeSet::new(),
             unflushed: Vec::new(),
             failed: VecDeque::new(),
-            random: fastrand::Rng::with_seed(
-                getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
-            ),
+            random: {
+                let mut key = [0; 32];
+                getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
+                StdRng::from_seed(key)
+            },
             counters: Arc::default(),
             halted: None,
             last_error: None,
@@ -307,7 +311,7 @@ impl Io for Links {
     }
 
     fn random(&mut self) -> u64 {
-        self.random.u64(..)
+        self.random.next_u64()
     }
 
     fn send(&mut self, to: Peer, message: Message) {

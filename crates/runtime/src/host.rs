@@ -54,6 +54,7 @@ pub trait Host {
     /// The request's time, in Unix milliseconds.
     fn now(&self, call: CallId) -> u64;
 
+    /// For `ctx.uuid` and `Math.random`. No number of these bits may help to guess any others.
     fn random(&mut self) -> u64;
 
     fn log(&mut self, call: CallId, level: &str, line: &str);

@@ -50,6 +50,7 @@ pub trait Io {
     /// This host's wall clock, which may be wrong by hours and may jump.
     fn wall(&self) -> Time;
 
+    /// Bits that cannot be guessed from any others. Only a simulation can repeat them.
     fn random(&mut self) -> u64;
 
     /// Queues a message. All that is queued for a peer in one turn leaves in one write.

@@ -89,7 +89,7 @@ impl Executor {
             app: self.app.as_str().into(),
             address: self.listen,
             relays: self.relays.clone(),
-            seed: crate::random_seed(),
+            seed: crate::random(),
             limits: runtime::Limits { slice, ..Default::default() },
             slow_lane: None,
             log: Box::new(|function, level, line| tell_agent(&format!("{level} {function}: {line}"))),

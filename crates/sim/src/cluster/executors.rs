@@ -131,7 +131,9 @@ impl Cluster {
             .iter_mut()
             .find(|berth| berth.address == address)
             .expect("the agent's port");
-        let (seed, log) = (self.world.random().bits(), Box::new(|_: &str, _: &str, _: &str| {}));
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&self.world.random().bits().to_le_bytes());
+        let log = Box::new(|_: &str, _: &str, _: &str| {});
         let config = executor::Config { app, address, relays, seed, limits: LIMITS, slow_lane: None, log };
         berth.process = Some(id);
         self.world.start(berth.host, address, Process { executor: Executor::new(config), draining: false });
