@@ -75,11 +75,20 @@ declare module "hence" {
     delete(ctx: MutationContext, id: string): void;
   }
 
-  /** Concurrent puts are all kept, until a put that saw them. */
+  /** Which earlier writes a set's `remove` or a `versions` `put` overrules. */
+  export interface OverruleOptions {
+    /**
+     * Only those that the client's session token had seen, and this request's own. A request with no
+     * token has seen none. Default: all in the request's snapshot, which may be far newer than the token.
+     */
+    onlySeen?: boolean;
+  }
+
+  /** Concurrent puts are all kept, until a put whose snapshot holds them. */
   export function versions<T>(name: string): VersionsFamily<T>;
   export interface VersionsFamily<T> {
     get(ctx: QueryContext, id: string): Promise<T[]>;
-    put(ctx: MutationContext, id: string, value: T): void;
+    put(ctx: MutationContext, id: string, value: T, options?: OverruleOptions): void;
   }
 
   /** A sum, from 0, exact to nine decimal places. */
@@ -98,7 +107,7 @@ declare module "hence" {
     raise(ctx: MutationContext, id: string, to: number): void;
   }
 
-  /** A set of strings. An add wins over a remove that had not seen it. */
+  /** A set of strings. An add wins over a remove whose snapshot does not hold it. */
   export function set(name: string): SetFamily;
   export interface SetFamily {
     has(ctx: QueryContext, id: string, member: string): Promise<boolean>;
@@ -107,7 +116,7 @@ declare module "hence" {
     size(ctx: QueryContext, id: string): Promise<number>;
     members(ctx: QueryContext, id: string, page?: Page): Promise<string[]>;
     add(ctx: MutationContext, id: string, member: string): void;
-    remove(ctx: MutationContext, id: string, member: string): void;
+    remove(ctx: MutationContext, id: string, member: string, options?: OverruleOptions): void;
   }
 
   /** Fields with values. Of concurrent writes to one field, the last wins. */

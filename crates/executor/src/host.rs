@@ -1,6 +1,7 @@
 //! What a function's `ctx` does.
 
-use lattice::{Json, Key, Tag, Value, Write};
+use causal::{View, rules};
+use lattice::{Json, Key, Kind, Tag, Value, Write};
 use rand::Rng;
 use runtime::{BATCH, Found, Host, Memo, Question};
 use smallvec::{SmallVec, smallvec};
@@ -89,6 +90,19 @@ impl Host for Work {
 
     fn mark(&self, call: CallId) -> u32 {
         self.calls.get(&call).map_or(0, |call| call.writes.mark())
+    }
+
+    fn seen(&self, call: CallId, kind: Kind) -> View {
+        let Some(job) = self.calls.get(&call).and_then(|call| self.jobs.get(&call.job)) else {
+            return View::default();
+        };
+        let mut seen = if rules::holds(19) { &job.scope.seen } else { &job.scope.view }.clone();
+        // Rule 8: stores keep one of a member's old concurrent inserts, so a reference cannot single
+        // one out. Old references are traded for a higher snapshot, as in a token that has too many.
+        if kind == Kind::Set && rules::holds(8) {
+            seen.raise(seen.ceiling().min(job.run.distinct_since));
+        }
+        seen
     }
 
     fn write(&mut self, call: CallId, write: Write) -> Result<(), String> {

@@ -72,6 +72,8 @@ pub enum Stage {
 pub struct Run {
     pub manifest: Option<Rc<Manifest>>,
     pub first_call: CallId,
+    /// Stores can tell a member's concurrent inserts apart back to this time, and well beyond.
+    pub distinct_since: Time,
     pub referenced: Referenced,
     /// Its misses, kept because the cache may not keep them.
     pub fetched: Parts,
@@ -147,8 +149,9 @@ impl Job {
     }
 
     pub fn for_request(from: Peer, request: Request, now: Moment) -> Box<Job> {
-        let Request { id, code, function, arguments, token, key, roster, time_left, traced, .. } = request;
-        let scope = Scope { code, view: token, now: Time::ZERO, guard: None, roster, traced };
+        let Request { id, code, function, arguments, token, seen, key, roster, time_left, traced, .. } =
+            request;
+        let scope = Scope { code, view: token, seen, now: Time::ZERO, guard: None, roster, traced };
         let root = Root { function, arguments, kind: RootKind::Request { key } };
         Job::new(from, id, root, scope, now, now + time_left)
     }

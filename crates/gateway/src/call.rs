@@ -69,13 +69,16 @@ impl Directory {
             return Err(Problem::Forbidden);
         }
         let function = app.manifest.functions.get(call.function).ok_or(Problem::NoSuchFunction)?;
+        let arguments = check_arguments(call.arguments)?;
+        let token = self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)?;
         let request = Request {
             id: 0,
             app: name.clone(),
             code: app.code,
             function: call.function.into(),
-            arguments: check_arguments(call.arguments)?,
-            token: self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)?,
+            arguments,
+            seen: if function.mutation { token.clone() } else { causal::View::default() },
+            token,
             key: function
                 .mutation
                 .then(|| call.key.map_or_else(make_key, |key| Ok(key.into())))

@@ -32,7 +32,7 @@ impl Change {
             (Some((Op::Raise(highest), _)), Op::Raise(number)) if number > highest => *highest = *number,
             (Some((Op::Raise(_), _)), Op::Raise(_)) => {}
             (_, Op::Insert(_) | Op::Remove(_) | Op::Revise(_)) => self.ops.push((op.clone(), origin.clone())),
-            // The other ops do not depend on what their writer saw.
+            // The other ops do not depend on their writer's view.
             _ => self.ops.push((op.clone(), Origin { stamp: origin.stamp, view: View::default() })),
         }
     }

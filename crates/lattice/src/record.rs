@@ -23,25 +23,54 @@ pub enum Op {
     AssignField(Text, Option<Json>),
     /// Feed: afterwards it holds at most `keep` entries.
     Append { entry: Json, keep: u64 },
+    /// Versions: replaces only those in this part of the writer's view, which its client had seen.
+    ReviseSeen(Json, Box<View>),
+    /// Set: cancels only the inserts in this part of the writer's view, which its client had seen.
+    RemoveSeen(Text, Box<View>),
 }
 
 impl Op {
     /// The member or field that this touches, if it is on a set or a map.
     pub fn element(&self) -> Option<&Text> {
         match self {
-            Op::Insert(element) | Op::Remove(element) | Op::AssignField(element, _) => Some(element),
+            Op::Insert(element)
+            | Op::Remove(element)
+            | Op::RemoveSeen(element, _)
+            | Op::AssignField(element, _) => Some(element),
             _ => None,
         }
+    }
+
+    /// What the writer's client had seen, if this op is confined to that.
+    pub fn seen(&self) -> Option<&View> {
+        match self {
+            Op::ReviseSeen(_, seen) | Op::RemoveSeen(_, seen) => Some(seen),
+            _ => None,
+        }
+    }
+
+    /// The records whose versions, or inserts of the same member, this op overrules.
+    pub fn covered<'a>(&'a self, origin: &'a Origin) -> &'a View {
+        self.seen().unwrap_or(&origin.view)
+    }
+
+    /// Whether this op overrules a version or insert from `stamp`, which may be its own record's.
+    pub fn covers(&self, origin: &Origin, stamp: Stamp) -> bool {
+        stamp == origin.stamp || self.covered(origin).contains(stamp)
     }
 
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
         let json = match self {
-            Op::Assign(Some(json)) | Op::Revise(json) | Op::AssignField(_, Some(json)) => json.len(),
+            Op::Assign(Some(json))
+            | Op::Revise(json)
+            | Op::ReviseSeen(json, _)
+            | Op::AssignField(_, Some(json)) => json.len(),
             Op::Append { entry, .. } => entry.len(),
             _ => 0,
         };
-        8 + json + self.element().map_or(0, Text::len)
+        let seen = self.seen().map_or(0, |seen| 8 + 8 * seen.references().len());
+        8 + json + seen + self.element().map_or(0, Text::len)
     }
 }
 

@@ -2,25 +2,24 @@ use causal::{Stamp, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Origin;
+use crate::{Op, Origin};
 
 /// Why a member is in an add-wins set: its inserts that no later op has seen. Usually there is one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adds(SmallVec<[Stamp; 2]>);
 
 impl Adds {
-    /// A new insert stands in for those it saw: whoever sees it has seen them too.
-    pub fn insert(&mut self, origin: &Origin) {
-        self.remove(origin);
-        self.0.push(origin.stamp);
-    }
-
-    pub fn remove(&mut self, origin: &Origin) {
-        self.0.retain(|stamp| !origin.saw(*stamp));
+    /// Folds in an insert or a remove of this member. A new insert stands in for those it saw:
+    /// whoever sees it has seen them too.
+    pub fn apply(&mut self, op: &Op, origin: &Origin) {
+        self.0.retain(|stamp| !op.covers(origin, *stamp));
+        if let Op::Insert(_) = op {
+            self.0.push(origin.stamp);
+        }
     }
 
     /// Lets the newest insert up to `horizon` stand in for those before it. No later remove can tell,
-    /// if each has a snapshot above `horizon` or refers to nothing above its snapshot (rule 8).
+    /// if what each covers has a snapshot above `horizon`, or no references (rule 8).
     /// Returns the horizon that would leave one insert, if there still are several.
     pub fn collapse(&mut self, horizon: Time) -> Option<Time> {
         let old = self.0.partition_point(|stamp| stamp.time() <= horizon);

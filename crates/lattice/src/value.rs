@@ -89,18 +89,17 @@ impl Value {
     pub fn apply(&mut self, op: &Op, origin: &Origin) {
         match (self, op) {
             (Value::Register(held), Op::Assign(value)) => held.clone_from(value),
-            (Value::Versions(versions), Op::Revise(value)) => versions.revise(value, origin),
+            (Value::Versions(versions), Op::Revise(value) | Op::ReviseSeen(value, _)) => {
+                versions.revise(value, op, origin)
+            }
             (Value::Counter(count), Op::Add(amount)) => *count += *amount,
             (Value::Max(held), Op::Raise(number)) if held.is_none_or(|held| *number > held) => {
                 *held = Some(*number);
             }
-            (Value::Set(set), Op::Insert(member) | Op::Remove(member)) => {
+            (Value::Set(set), Op::Insert(member) | Op::Remove(member) | Op::RemoveSeen(member, _)) => {
                 Arc::make_mut(set).update(member, |adds| {
                     let mut adds = adds.unwrap_or_default();
-                    match op {
-                        Op::Insert(_) => adds.insert(origin),
-                        _ => adds.remove(origin),
-                    }
+                    adds.apply(op, origin);
                     (!adds.is_empty()).then_some(adds)
                 })
             }

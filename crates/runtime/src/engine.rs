@@ -211,8 +211,8 @@ impl Engine {
 
     /// Fails if some work threw and nothing caught the error, as that work stopped part of the way.
     fn check_rejections(&self) -> Result<(), Report> {
-        let unhandled = self.waits.borrow().unhandled.values().next().cloned();
-        match unhandled.and_then(|promise| self.vm.promise_state(promise.get())) {
+        let unhandled = self.waits.borrow().unhandled.values().min_by_key(|(order, _)| *order).cloned();
+        match unhandled.and_then(|(_, promise)| self.vm.promise_state(promise.get())) {
             Some(Promise::Rejected(error)) => {
                 Err(self.report(error.get()).prefixed("work that was not awaited failed"))
             }
@@ -257,10 +257,11 @@ impl Embedder for Engine {
     }
 
     fn rejection(&self, number: usize, promise: Ref, is_handled: bool) {
-        let unhandled = &mut self.waits.borrow_mut().unhandled;
+        let Waits { unhandled, rejections, .. } = &mut *self.waits.borrow_mut();
+        *rejections += 1;
         match is_handled {
             true => unhandled.remove(&number),
-            false => unhandled.insert(number, self.vm.keep(promise)),
+            false => unhandled.insert(number, (*rejections, self.vm.keep(promise))),
         };
     }
 

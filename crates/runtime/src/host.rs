@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lattice::{Family, Json, Selector, Value, Write};
+use causal::View;
+use lattice::{Family, Json, Kind, Selector, Value, Write};
 use wire::message::invoke::Outcome;
 
 use crate::Memo;
@@ -37,6 +38,11 @@ pub trait Host {
 
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;
+
+    /// What the request's client had seen, for a write to a family of this kind that covers only that.
+    fn seen(&self, _call: CallId, _kind: Kind) -> View {
+        View::default()
+    }
 
     /// An error is thrown in the function.
     fn write(&mut self, call: CallId, write: Write) -> Result<(), String>;

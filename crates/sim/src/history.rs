@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::{LedgerId, Stamp, Time, View};
-use lattice::{Op, Record, Span, Text};
+use lattice::{Op, Record, Span, Text, Write};
 use serde::Deserialize;
 use serde_json::Value;
 use wire::Message;
@@ -72,6 +72,8 @@ pub struct RunId {
 
 pub struct Run {
     pub view: View,
+    /// What its writes with `onlySeen` say that the client had seen, for each family that has any.
+    pub seen: BTreeMap<Family, View>,
     pub outcome: Outcome,
 }
 
@@ -136,8 +138,11 @@ impl History {
         match message {
             Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
-                    self.runs
-                        .insert(id, Run { view: attempt.view.clone(), outcome: attempt.outcome.clone() });
+                    let seen = self.note_seen(id, &attempt.writes);
+                    self.runs.insert(
+                        id,
+                        Run { view: attempt.view.clone(), seen, outcome: attempt.outcome.clone() },
+                    );
                 }
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
@@ -160,6 +165,28 @@ impl History {
             }
             _ => {}
         }
+    }
+
+    /// Each write with `onlySeen` must go by the tokens of some send of its request (rule 19). For a set,
+    /// references may have been traded for a snapshot that is no higher than they are.
+    fn note_seen(&mut self, run: RunId, writes: &[Write]) -> BTreeMap<Family, View> {
+        let mut claimed = BTreeMap::new();
+        for (op, seen) in writes.iter().filter_map(|write| Some((&write.op, write.op.seen()?))) {
+            let family = if let Op::RemoveSeen(..) = op { Family::Set } else { Family::Versions };
+            let sends = &self.sends[self.requests[run.request].first_send..];
+            let was_sent = sends.iter().filter(|send| send.request == run.request).any(|send| {
+                let mut token = View::default();
+                send.tokens.iter().for_each(|&answer| token.join(&self.answers[answer].token));
+                if family == Family::Set {
+                    token.raise(seen.snapshot().min(token.ceiling()));
+                }
+                token == *seen
+            });
+            if !was_sent || claimed.entry(family).or_insert_with(|| seen.clone()) != seen {
+                self.complaints.push(format!("{run:?} covers {seen:?}, which is not its client's token"));
+            }
+        }
+        claimed
     }
 
     /// A part of a record that lacks its mark is passed over: some store gets the part that has it.

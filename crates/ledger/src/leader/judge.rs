@@ -84,6 +84,18 @@ impl Docket {
             return Ok(Ruling::Now(Verdict::Behind(View::at(oldest))));
         }
 
+        // So would one that is confined to an old token. The executor trades the references of a token
+        // that is half the history older than its snapshot, so a newer snapshot puts this right too.
+        let is_stale = |seen: &View| seen.snapshot() < oldest && !seen.references().is_empty();
+        if rules::holds(8)
+            && attempt
+                .writes
+                .iter()
+                .any(|write| matches!(&write.op, Op::RemoveSeen(_, seen) if is_stale(seen)))
+        {
+            return Ok(Ruling::Now(Verdict::Behind(View::at(oldest + settings.history / 2))));
+        }
+
         let Some(guard) = *guard else { return Ok(Ruling::Accept) };
         if let Some(&index) = self.guards.get(&guard) {
             return Ok(Ruling::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));

@@ -133,11 +133,7 @@ impl Engine {
             return Err(self.must_be(ErrorKind::Type, "the body of a query or mutation", "a function"));
         }
         self.allow_only(options, &["barrier", "guard"])?;
-        let barrier = match self.option(options, "barrier")?.get().type_of() {
-            Type::Boolean(barrier) => barrier,
-            Type::Undefined => false,
-            _ => return Err(self.must_be(ErrorKind::Type, "barrier", "true or false")),
-        };
+        let barrier = self.flag(options, "barrier")?;
         let guard = self.option(options, "guard")?;
         let guard = (!guard.get().is_nullish()).then(|| self.name("guard", guard.get())).transpose()?;
         let traits = Function { mutation, barrier, guard: guard.map(Text::from) };
@@ -204,7 +200,7 @@ impl Engine {
     }
 
     /// A misspelt `barrier` must not pass for no barrier.
-    fn allow_only(&self, options: Ref, known: &[&str]) -> Attempt<()> {
+    pub(super) fn allow_only(&self, options: Ref, known: &[&str]) -> Attempt<()> {
         let given = if options.type_of() == Type::Object { self.vm.keys(options)? } else { Vec::new() };
         match given.iter().find(|name| !known.contains(&name.as_str())) {
             Some(name) => {

@@ -44,7 +44,9 @@ pub struct Waits {
     reads: Vec<read::Waiting>,
     callees: Table<CallId, context::Callee>,
     /// Rejected promises that have no handler yet, by their numbers. One may come until the call ends.
-    pub unhandled: Table<usize, Js>,
+    /// Each is beside the count of `rejections` at its time, so that the first can be reported.
+    pub unhandled: Table<usize, (u64, Js)>,
+    pub rejections: u64,
 }
 
 impl Waits {
@@ -208,6 +210,15 @@ impl Engine {
             Type::Undefined | Type::Null => Ok(Js::UNDEFINED),
             Type::Object => self.vm.property(options, name),
             _ => Err(self.must_be(ErrorKind::Type, "the options", "an object")),
+        }
+    }
+
+    /// An option that is true or false, and false if it is left out.
+    fn flag(&self, options: Ref, name: &str) -> Attempt<bool> {
+        match self.option(options, name)?.get().type_of() {
+            Type::Boolean(flag) => Ok(flag),
+            Type::Undefined => Ok(false),
+            _ => Err(self.must_be(ErrorKind::Type, name, "true or false")),
         }
     }
 

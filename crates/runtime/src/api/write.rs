@@ -1,6 +1,7 @@
 //! Writes. Each is checked, encoded at once, and handed to the host.
 
-use lattice::{Count, Family, Op, Text, Write};
+use causal::View;
+use lattice::{Count, Family, Kind, Op, Text, Write};
 use smallvec::SmallVec;
 
 use crate::CallId;
@@ -51,14 +52,21 @@ impl Engine {
         } else {
             ids.push(Text::from(self.name("an id", target)?));
         }
-        let write = Write { family, op: self.op(method, operands)?, ids };
+        let write = Write { family, op: self.op(call, method, operands)?, ids };
         if !write.ids.is_empty() {
             self.with_host(|host| host.write(call, write).map_err(|refusal| self.throw(&refusal)))?;
         }
         Ok(Js::UNDEFINED)
     }
 
-    fn op(&self, method: Method, [first, second]: [Ref; 2]) -> Attempt<Op> {
+    /// What the client had seen, if the options confine a write to that.
+    fn only_seen(&self, call: CallId, kind: Kind, options: Ref) -> Attempt<Option<Box<View>>> {
+        self.allow_only(options, &["onlySeen"])?;
+        let is_confined = self.flag(options, "onlySeen")?;
+        is_confined.then(|| self.with_host(|host| Ok(Box::new(host.seen(call, kind))))).transpose()
+    }
+
+    fn op(&self, call: CallId, method: Method, [first, second]: [Ref; 2]) -> Attempt<Op> {
         let name = |what| self.name(what, first).map(Text::from);
         let json = |value| {
             let json = self.codec.encode(&self.vm, value, LARGEST_WRITE);
@@ -71,14 +79,20 @@ impl Engine {
         Ok(match method {
             Method::Put => Op::Assign(Some(json(first)?)),
             Method::Delete => Op::Assign(None),
-            Method::Revise => Op::Revise(json(first)?),
+            Method::Revise => match self.only_seen(call, Kind::Versions, second)? {
+                Some(seen) => Op::ReviseSeen(json(first)?, seen),
+                None => Op::Revise(json(first)?),
+            },
             Method::Add => Op::Add(
                 Count::from_number(number()?)
                     .ok_or_else(|| self.must_be(ErrorKind::Range, "the amount", "at most 2^63 in size"))?,
             ),
             Method::Raise => Op::Raise(number()?),
             Method::Insert => Op::Insert(name("a member")?),
-            Method::Remove => Op::Remove(name("a member")?),
+            Method::Remove => match self.only_seen(call, Kind::Set, second)? {
+                Some(seen) => Op::RemoveSeen(name("a member")?, seen),
+                None => Op::Remove(name("a member")?),
+            },
             Method::PutField => Op::AssignField(name("a field")?, Some(json(second)?)),
             Method::DeleteField => Op::AssignField(name("a field")?, None),
             Method::Append { keep } | Method::AppendMany { keep } => Op::Append { entry: json(first)?, keep },

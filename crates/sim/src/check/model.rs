@@ -145,15 +145,19 @@ impl<'a> Model<'a> {
         }
     }
 
-    /// A field has its last put. A member is there while some insert has been seen by no remove.
+    /// A field has its last put. A member is there while some insert has been seen by no remove
+    /// and no later insert.
     fn elements(&self, edits: &[&Edit<'a>]) -> BTreeMap<&'a str, Option<String>> {
         let mut standing = BTreeMap::<&str, Vec<&Edit>>::new();
         for &edit in edits {
             match edit.change {
-                Change::Insert { name } | Change::PutField { name } => {
-                    standing.entry(name).or_default().push(edit)
+                Change::Insert { name } => {
+                    let adds = standing.entry(name).or_default();
+                    adds.retain(|add| !self.saw(edit, add));
+                    adds.push(edit);
                 }
-                Change::Remove { name } => {
+                Change::PutField { name } => standing.entry(name).or_default().push(edit),
+                Change::Remove { name } | Change::RemoveSeen { name } => {
                     standing.entry(name).or_default().retain(|add| !self.saw(edit, add))
                 }
                 Change::DeleteField { name } => standing.entry(name).or_default().clear(),
@@ -164,7 +168,12 @@ impl<'a> Model<'a> {
     }
 
     fn saw(&self, later: &Edit, earlier: &Edit) -> bool {
+        let only_seen = matches!(later.change, Change::PutSeen | Change::RemoveSeen { .. });
         match (later.record, earlier.record) {
+            (_, Some(earlier)) if only_seen && later.record != Some(earlier) => {
+                let seen = self.history.runs[&later.run].seen.get(&later.family);
+                seen.is_some_and(|seen| seen.contains(self.saved[earlier].stamp))
+            }
             (Some(later), Some(earlier)) => later == earlier || self.saved[later].saw.contains(earlier),
             _ => true,
         }
@@ -174,7 +183,7 @@ impl<'a> Model<'a> {
 impl Edit<'_> {
     fn value(&self) -> Option<String> {
         let RunId { request, nonce } = self.run;
-        matches!(self.change, Change::Put | Change::PutField { .. } | Change::Append)
+        matches!(self.change, Change::Put | Change::PutSeen | Change::PutField { .. } | Change::Append)
             .then(|| format!("{request}.{nonce}.{}{}", self.tag, "-".repeat(self.tag as usize % 1000)))
     }
 

@@ -36,6 +36,8 @@ function write(ctx, family, id, { kind, name, amount }, value, nonce) {
     case "Raise": return family.raise(ctx, id, amount + (nonce % 1000));
     case "Insert": return family.add(ctx, id, name);
     case "Remove": return family.remove(ctx, id, name);
+    case "RemoveSeen": return family.remove(ctx, id, name, { onlySeen: true });
+    case "PutSeen": return family.put(ctx, id, value, { onlySeen: true });
     case "PutField": return family.put(ctx, id, name, value);
     case "DeleteField": return family.delete(ctx, id, name);
     case "Append": return family.append(ctx, id, value);

@@ -158,9 +158,11 @@ impl Generator<'_> {
     fn write(&mut self, family: Family, ids: Vec<Text>) -> Step {
         let change = match (family, self.random.one_in(3)) {
             (Family::Register, true) => Change::Delete,
+            (Family::Versions, true) => Change::PutSeen,
             (Family::Marks | Family::Register | Family::Versions, _) => Change::Put,
             (Family::Counter, _) => Change::Add { amount: self.random.pick(&[-2000, 1, 5000]) },
             (Family::Max, _) => Change::Raise { amount: self.random.within(0..100_000) as i64 },
+            (Family::Set, true) if self.random.one_in(2) => Change::RemoveSeen { name: self.name() },
             (Family::Set, true) => Change::Remove { name: self.name() },
             (Family::Set, false) => Change::Insert { name: self.name() },
             (Family::Map, true) => Change::DeleteField { name: self.name() },

@@ -160,7 +160,9 @@ impl Workload {
             return history.complaints.push(format!("request {request} got {outcome:?}, {text:?} at {at:?}"));
         };
         if history.program(run).function == Function::Query {
-            history.runs.insert(run, Run { view: token.clone(), outcome: outcome.clone() });
+            history
+                .runs
+                .insert(run, Run { view: token.clone(), seen: Default::default(), outcome: outcome.clone() });
         }
         if let Some(session) = open.and_then(|open| open.session) {
             self.sessions[session].retain(|token| !history.sends[send].tokens.contains(token));

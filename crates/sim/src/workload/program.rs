@@ -112,6 +112,8 @@ pub enum Part {
 #[serde(tag = "kind")]
 pub enum Change {
     Put,
+    /// A put to versions, with `onlySeen`.
+    PutSeen,
     Delete,
     /// The run adds its nonce modulo 1000 to an amount.
     Add {
@@ -124,6 +126,10 @@ pub enum Change {
         name: Text,
     },
     Remove {
+        name: Text,
+    },
+    /// A remove with `onlySeen`.
+    RemoveSeen {
         name: Text,
     },
     PutField {

@@ -70,12 +70,13 @@ impl<'a> Changes<'a> {
     }
 
     /// Of changes to one register, versions or element, those that the last has not overruled. It
-    /// overrules at least all that were in its snapshot, whatever they had done to each other.
+    /// overrules at least all in the snapshot that it covers, whatever they had done to each other.
     fn standing(self, changes: &[u32]) -> impl Iterator<Item = Delta<'a>> {
         let overruled = changes.split_last().map_or(0, |(&last, earlier)| match self.delta(last) {
             Delta { op: Op::Assign(_) | Op::AssignField(..), .. } => earlier.len(),
-            Delta { origin, .. } => {
-                earlier.partition_point(|&change| self.all[change as usize].time <= origin.view.snapshot())
+            Delta { op, origin } => {
+                let covered = op.covered(origin).snapshot();
+                earlier.partition_point(|&change| self.all[change as usize].time <= covered)
             }
         });
         changes[overruled..].iter().map(move |&change| self.delta(change))

@@ -38,10 +38,7 @@ pub trait Element: Serialize + DeserializeOwned {
 impl Element for Adds {
     fn apply(held: Option<Adds>, delta: Delta) -> Option<Adds> {
         let mut adds = held.unwrap_or_default();
-        match delta.op {
-            Op::Insert(_) => adds.insert(delta.origin),
-            _ => adds.remove(delta.origin),
-        }
+        adds.apply(delta.op, delta.origin);
         (!adds.is_empty()).then_some(adds)
     }
 

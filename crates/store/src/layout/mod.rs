@@ -42,10 +42,10 @@ pub struct Delta<'a> {
 pub fn changed_ids(write: &Write) -> impl Iterator<Item = &str> {
     let kind = match write.op {
         Op::Assign(_) => Kind::Register,
-        Op::Revise(_) => Kind::Versions,
+        Op::Revise(_) | Op::ReviseSeen(..) => Kind::Versions,
         Op::Add(_) => Kind::Counter,
         Op::Raise(_) => Kind::Max,
-        Op::Insert(_) | Op::Remove(_) => Kind::Set,
+        Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
         Op::Append { .. } => Kind::Feed,
     };

@@ -57,6 +57,8 @@ pub struct Request {
     pub arguments: Json,
     /// The session's token, raised to the gateway's barrier floor.
     pub token: View,
+    /// For a mutation: the session's token just as the client sent it (rule 19).
+    pub seen: View,
     /// For a mutation: the client's idempotency key, or one that the gateway made.
     pub key: Option<Text>,
     /// The version of the gateway's roster.
@@ -139,6 +141,8 @@ pub struct Call {
 pub struct Scope {
     pub code: CodeId,
     pub view: View,
+    /// The part of the view that the client's own token holds. Nothing ever raises it (rule 19).
+    pub seen: View,
     /// For `ctx.now()`.
     pub now: Time,
     pub guard: Option<u128>,
