@@ -8,6 +8,7 @@ import { conceals, type Item, itemsOf, privacyFilters, timelineFilters } from ".
 import * as state from "./state";
 import { fillTimeline } from "./timeline";
 
+export { archive } from "./archive";
 export { cards, chain, page, profile } from "./spread";
 
 /** "At most one" cannot be merged after the fact, so signups for one handle take turns. */

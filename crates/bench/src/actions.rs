@@ -6,6 +6,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 
 use crate::anomaly::{Anomaly, Kind};
+use crate::archive::{self, OldThread};
 use crate::audit::Expected;
 use crate::balancer::Route;
 use crate::client::{Miss, new_key};
@@ -30,10 +31,18 @@ pub struct Visit<'a> {
     pub rng: Rng,
     /// When the next request should have been sent.
     pub due: Instant,
+    /// It is a read of what is unlikely to be cached: the user has been away, or opens an old thread.
+    pub cold: bool,
 }
 
 impl Visit<'_> {
     pub async fn act(mut self, action: Action) -> Outcome {
+        if self.cold && action == Action::Thread {
+            match archive::any_thread(&self.lane.population, &mut self.rng) {
+                Some(thread) => return self.old_thread(&thread).await,
+                None => self.cold = false,
+            }
+        }
         let post = if action.needs_post() { self.choose_post(action) } else { None };
         match (action, post) {
             (Action::Post, _) => self.post().await,
@@ -60,8 +69,12 @@ impl Visit<'_> {
 
     /// `own` is a post that the user has just made.
     async fn timeline(&mut self, action: Action, own: Option<&str>) -> Outcome {
+        let (due, is_first) = (self.due, self.session.last_read.replace(self.due).is_none());
         let response = self.send(action, json!({"user": self.session.name})).await?;
         let items = page::timeline(response.body())?;
+        if self.lane.window(due).is_some() {
+            self.count_page(&items, is_first);
+        }
         if let Some(own) = own {
             self.find_own(own, &items, TIMELINE_LENGTH)?;
         }
@@ -80,6 +93,30 @@ impl Visit<'_> {
             self.session.in_view.push(Post { id: id.into(), author: authors[place], nonce, counts });
         }
         Ok(())
+    }
+
+    fn count_page(&self, items: &[Shown], is_first: bool) {
+        let totals = &mut self.lane.report.borrow_mut().totals;
+        totals.pages += 1;
+        totals.first_pages += u64::from(is_first);
+        totals.cold_pages += u64::from(self.cold);
+        totals.first_cold_pages += u64::from(self.cold && is_first);
+        totals.posts_shown += items.len() as u64;
+        totals.new_posts_shown +=
+            items.iter().filter(|item| item.nonce.run() == self.lane.run).count() as u64;
+    }
+
+    async fn old_thread(&mut self, old: &OldThread) -> Outcome {
+        let id = old.post.id();
+        let response = self.send(Action::Thread, json!({"user": self.session.name, "post": id})).await?;
+        let found = page::thread(response.body(), &id)?;
+        // Earlier runs' hides and blocks are not known, but all came from authors on this user's timeline.
+        let may_hide =
+            |author| author >= STARS && self.lane.population.circle(self.session.user).contains(author);
+        old.check(found.as_ref(), may_hide)?;
+        let Some(thread) = found else { return Ok(()) };
+        self.observe(&thread.replies)?;
+        Ok(self.observe(&[thread.post])?)
     }
 
     /// `own` is a reply that the user has just made.
@@ -202,7 +239,14 @@ impl Visit<'_> {
         let (arguments, due) = (arguments.to_string(), self.due);
         let answer = self.attempt(action, &arguments).await;
         self.due = Instant::now();
-        lane.record(class, due, answer.is_ok().then(|| self.due - due));
+        let latency = answer.is_ok().then(|| self.due - due);
+        lane.record(class, due, latency);
+        if self.cold {
+            lane.record(Class::Cold, due, latency);
+        }
+        if let Err(Miss::Refused) = answer {
+            lane.record(Class::Refusal, due, Some(self.due - due));
+        }
         let totals = &mut lane.report.borrow_mut().totals;
         let mut response = answer.map_err(|miss| {
             match miss {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use crate::mix::Mix;
+use crate::mix::{Action, Mix};
 use crate::schedule::Shape;
 
 /// Offers Murmurline's load at a fixed rate and checks every answer
@@ -70,7 +70,7 @@ pub struct Target {
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Data")]
 pub(crate) struct Data {
-    /// Picks the follower graph and the traffic
+    /// Picks the follower graph and the archive
     #[arg(long, global = true, default_value_t = 1)]
     pub seed: u64,
     #[arg(long, global = true, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(100..))]
@@ -81,7 +81,7 @@ pub(crate) struct Data {
     /// Zipf exponent of how followed the accounts are
     #[arg(long, global = true, default_value_t = 0.8)]
     pub popularity: f64,
-    /// Posts loaded for each user: all but one are an archive from before the follows
+    /// Posts loaded for each user: all but one are an archive of threads from before the follows
     #[arg(long, global = true, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     pub posts: u32,
     /// Median length of a post
@@ -104,7 +104,13 @@ pub(crate) struct Traffic {
     /// Seconds of checked but untimed load before that
     #[arg(long, global = true, default_value_t = 3)]
     pub warm_up: u32,
-    /// steady, step (tenfold), stairs, evening, or SECONDS:MULTIPLE,.. of the rate
+    /// Repeats the traffic of the run that printed it [default: new for each run, and shared through --start-at]
+    #[arg(long, global = true)]
+    pub traffic_seed: Option<u64>,
+    /// Share of requests that are cold: pages of users who have been away, and threads from the archive
+    #[arg(long, global = true, default_value_t = 0.05, value_parser = share)]
+    pub cold: f64,
+    /// steady, step (tenfold), stairs, evening, or SECONDS:MULTIPLE,.. of the rate, like 30:0.7,20:2,30:0.7
     #[arg(long, global = true, default_value = "steady")]
     pub shape: Shape,
     /// evening, reads, writes, chain (the ten-function page), or weights like timeline=70,react=30
@@ -131,6 +137,24 @@ pub(crate) struct Traffic {
     /// Seconds between the end of the load and the audit
     #[arg(long, global = true, default_value_t = 3)]
     pub settle: u32,
+}
+
+impl Traffic {
+    /// Rereads are requests too, so there are fewer arrivals than the rate.
+    pub fn requests_per_arrival(&self) -> f64 {
+        1.0 + self.reread * self.mix.share(&[Action::Post, Action::Reply, Action::React])
+            + self.mix.share(&[Action::Hide, Action::Block])
+    }
+
+    /// The share of arriving reads that must be cold, for `--cold` of all requests to be.
+    pub fn cold_reads(&self) -> f64 {
+        self.cold * self.requests_per_arrival()
+            / self.mix.share(&[Action::Timeline, Action::Page, Action::Thread])
+    }
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a share from 0 to 1")
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -225,8 +249,15 @@ impl FromStr for Part {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use clap::{Args as _, FromArgMatches};
+
     use super::*;
+
+    pub fn parse(options: &str) -> Args {
+        let command = Args::augment_args(clap::Command::new("bench").no_binary_name(true));
+        Args::from_arg_matches(&command.get_matches_from(options.split_whitespace())).unwrap()
+    }
 
     #[test]
     fn parts_cover_everyone_once() {

@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, sleep_until};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actions::Visit;
 use crate::anomaly::Anomaly;
@@ -24,6 +24,7 @@ use crate::mix::Action;
 use crate::pace::Pacer;
 use crate::page::{self, Counts, digest};
 use crate::population::{Population, STARS, Zipf, scatter};
+use crate::proportions::Proportions;
 use crate::report::{Class, Effort, Report, Run};
 use crate::schedule::Schedule;
 use crate::session::{Post, Session};
@@ -48,8 +49,12 @@ pub fn run_all(args: &Args) -> Result<Report> {
     ensure!(load::has_announced(args, "loaded")?, "run `hence bench load` with the same data options first");
     let enough = if alone { (schedule.peak_rate() / RATE_OF_A_THREAD).ceil().max(1.0) as u32 } else { 1 };
     let threads = drivers.threads.unwrap_or(enough);
+    let start_ms = drivers.start_at.map_or(unix_time().as_millis() as u64 + 500, |seconds| seconds * 1000);
     let run = Run {
-        start_ms: drivers.start_at.map_or(unix_time().as_millis() as u64 + 500, |seconds| seconds * 1000),
+        start_ms,
+        // Nine digits are easy to type, and survive readers of JSON that have only floats.
+        traffic_seed: traffic.traffic_seed.unwrap_or(xxh3_64(&start_ms.to_le_bytes()) % 1_000_000_000),
+        proportions: Proportions::of(args, &schedule),
         warm_up_s: traffic.warm_up,
         seconds: schedule.length().as_secs() as u32 - traffic.warm_up,
         window_s: args.output.window,
@@ -144,13 +149,11 @@ impl Lane {
         let probe = spawn_local(probe::watch_visibility(self.clone()));
         let effort = spawn_local(self.clone().watch_effort(bar.clone()));
         let traffic = &self.args.traffic;
-        let mut rng = Rng::with_seed(self.args.data.seed << 20 | u64::from(self.part.index));
-        // Rereads are requests too, so there are fewer arrivals than the rate.
-        let per_arrival = 1.0
-            + traffic.reread * traffic.mix.share(&[Action::Post, Action::Reply, Action::React])
-            + traffic.mix.share(&[Action::Hide, Action::Block]);
+        let seed = self.report.borrow().run.traffic_seed;
+        let mut rng = Rng::with_seed(xxh3_64_with_seed(&self.part.index.to_le_bytes(), seed));
+        let share = 1.0 / traffic.requests_per_arrival() / f64::from(self.part.count);
         let pacer = Pacer::new()?;
-        for at in schedule.arrivals(1.0 / per_arrival / f64::from(self.part.count), rng.fork()) {
+        for at in schedule.arrivals(share, rng.fork()) {
             pacer.until(self.start + at).await?;
             self.arrive(self.start + at, rng.fork());
             // A lane that is behind never sleeps, yet must let its requests go out.
@@ -172,7 +175,13 @@ impl Lane {
 
     fn arrive(self: &Rc<Self>, due: Instant, mut rng: Rng) {
         let action = self.args.traffic.mix.draw(rng.f64());
-        let Some((slot, mut session)) = self.idle_session(action, &mut rng) else {
+        let cold = Class::of(action) == Class::Read && rng.f64() < self.args.traffic.cold_reads();
+        let session = match action {
+            _ if self.in_flight.get() >= MOST_IN_FLIGHT => None,
+            Action::Timeline | Action::Page if cold => self.absent_session(&mut rng),
+            _ => self.idle_session(action, &mut rng),
+        };
+        let Some((slot, mut session)) = session else {
             self.report.borrow_mut().totals.unsent += 1;
             return self.record(Class::of(action), due, None);
         };
@@ -180,7 +189,7 @@ impl Lane {
         let lane = self.clone();
         spawn_local(async move {
             lane.record(Class::SendLag, due, Some(due.elapsed()));
-            let done = Visit { lane: &lane, session: &mut session, rng, due }.act(action).await;
+            let done = Visit { lane: &lane, session: &mut session, rng, due, cold }.act(action).await;
             if let Err(Some(anomaly)) = done {
                 lane.note(anomaly);
             }
@@ -194,10 +203,18 @@ impl Lane {
         });
     }
 
+    /// Of several users drawn with no regard to how active they are, the one who has been away the longest.
+    fn absent_session(&self, rng: &mut Rng) -> Option<(u32, Box<Session>)> {
+        let mut sessions = self.sessions.borrow_mut();
+        let drawn = std::iter::repeat_with(|| rng.usize(..sessions.len())).take(DRAWS);
+        let idle = drawn.filter_map(|slot| Some((slot, sessions[slot].as_ref()?.last_read)));
+        let (slot, _) = idle.min_by_key(|&(_, last_read)| last_read)?;
+        Some((slot as u32, sessions[slot].take()?))
+    }
+
     fn idle_session(&self, action: Action, rng: &mut Rng) -> Option<(u32, Box<Session>)> {
         let (mut sessions, readers) = (self.sessions.borrow_mut(), self.recent_readers.borrow());
-        let draws = if self.in_flight.get() < MOST_IN_FLIGHT { DRAWS } else { 0 };
-        (0..draws).find_map(|draw| {
+        (0..DRAWS).find_map(|draw| {
             let mut slot = scatter(self.activity.draw(rng.f64()), sessions.len() as u32);
             let sees_nothing = sessions[slot as usize].as_ref().is_some_and(|idle| idle.in_view.is_empty());
             // Among millions, most users have not read yet. One who just did acts in their place.

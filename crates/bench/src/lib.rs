@@ -4,10 +4,14 @@
 //! were answered, and timed from that moment. A stall therefore shows as the latency that users
 //! would have had, instead of as a lower rate.
 //!
+//! **Cold requests.** A share of the reads are pages of users who have been away, and old threads that
+//! nobody has open. The report says how like the target the run was in other ways too ([`proportions`]).
+//!
 //! **Many drivers, no channel.** The work is split into [`lane`]s, one to a thread, on any number
 //! of machines. Lanes share nothing but their arguments:
 //!
-//! - the follower graph is a pure function of the seed ([`population`]);
+//! - the follower graph and the old threads are pure functions of the data options ([`population`], [`archive`]);
+//! - the traffic's seed comes from the time at which they all start, so each run draws new traffic;
 //! - a post's text proves its own author and parent ([`text`]), so any lane can check any page;
 //! - a user belongs to one lane, which knows all that this [`session`] saw and wrote;
 //! - what no lane can know alone, such as a count's exact value, is settled when their
@@ -17,6 +21,7 @@
 
 mod actions;
 mod anomaly;
+mod archive;
 mod args;
 mod audit;
 mod balancer;
@@ -30,6 +35,7 @@ mod pace;
 mod page;
 mod population;
 mod probe;
+mod proportions;
 mod report;
 mod schedule;
 mod search;

@@ -1,7 +1,7 @@
-//! Creates the data: an archive of posts, then the follows, then a post that followers see.
+//! Puts what [`population`](crate::population) and [`archive`] describe into a cluster, by calling the app:
+//! the archive, then the follows, then a post that followers see.
 //!
-//! The archive comes first because a post with no followers is one cheap write, and it is what
-//! makes the data large. Each driver announces a finished stage with a post under a name of its
+//! Each driver announces a finished stage with a post under a name of its
 //! own, and waits for the others' announcements. So the drivers keep in step through the cluster
 //! itself, and a load that was interrupted resumes at the stage where it stopped.
 
@@ -11,22 +11,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use indicatif::ProgressBar;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::args::{Args, Data, Part};
+use crate::archive::{self, OldPost, OldThread};
+use crate::args::{Args, Part};
 use crate::client::Client;
 use crate::page;
 use crate::population::{Population, scatter};
-use crate::text::{self, Nonce};
+use crate::text::{self, LOADED, Nonce};
 use crate::threads;
 
-/// The run in the nonces of loaded posts. No real run has it.
-pub const LOADED: u16 = 0;
 /// A timeline may leave out posts from within a second after a follow.
 pub const FOLLOW_TAKES_EFFECT: Duration = Duration::from_millis(1500);
-const BATCH_BYTES: u32 = 256 << 10;
-const BATCH_POSTS: u32 = 64;
+const BATCH_BYTES: u32 = 128 << 10;
+const BATCH_THREADS: u32 = 32;
 const BATCH_FOLLOWS: usize = 250;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +78,7 @@ pub fn has_announced(args: &Args, announcer: &str) -> Result<bool> {
     Ok(!page::timeline(body.as_bytes()).map_err(|anomaly| anyhow!("{anomaly:?}"))?.is_empty())
 }
 
-fn ask_once(args: &Args, function: &str, arguments: serde_json::Value) -> Result<String> {
+fn ask_once(args: &Args, function: &str, arguments: Value) -> Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     Ok(runtime.block_on(Client::new(&args.target, 1)?.ask(function, &arguments.to_string()))?.text())
 }
@@ -89,7 +88,6 @@ async fn load_part(args: &Args, part: Part, stage: Stage, bar: &ProgressBar) -> 
     let loader = Rc::new(Loader {
         client: Client::new(&args.target, args.drivers.loaders * 2)?,
         population: Population::new(&args.data),
-        data: args.data.clone(),
         slots_left: Cell::new(slots),
     });
     let mut workers = JoinSet::new();
@@ -113,38 +111,41 @@ async fn load_part(args: &Args, part: Part, stage: Stage, bar: &ProgressBar) -> 
 struct Loader {
     client: Client,
     population: Population,
-    data: Data,
     slots_left: Cell<u32>,
 }
 
 impl Loader {
     async fn load_user(&self, number: u32, stage: Stage) -> Result<()> {
-        let user = self.population.name(number);
-        let text = |bytes| text::compose(Nonce::new(LOADED, fastrand::u64(..)), &user, "", bytes);
+        let (population, user) = (&self.population, self.population.name(number));
         match stage {
             Stage::Archive => {
-                let bytes = self.data.archive_bytes.unwrap_or(self.data.text_bytes);
-                let batch = (BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_POSTS);
-                for first in (1..self.data.posts).step_by(batch as usize) {
-                    let texts: Vec<_> =
-                        (first..self.data.posts.min(first + batch)).map(|_| text(bytes)).collect();
-                    self.client.ask("postMany", &json!({"user": user, "texts": texts}).to_string()).await?;
+                let bytes = population.data.archive_bytes.unwrap_or(population.data.text_bytes);
+                let batch = (BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_THREADS);
+                for batch in archive::threads_of(population, number).chunks(batch as usize) {
+                    let threads: Vec<_> = batch.iter().map(|thread| self.thread(thread)).collect();
+                    self.client
+                        .ask("archive", &json!({"user": user, "threads": threads}).to_string())
+                        .await?;
                 }
             }
             Stage::Follows => {
-                let mut followed = self.population.circle(number).followed().to_vec();
-                followed.sort_unstable();
-                followed.dedup();
-                for batch in followed.chunks(BATCH_FOLLOWS) {
-                    let targets: Vec<_> = batch.iter().map(|target| self.population.name(target)).collect();
+                for batch in population.follows(number).chunks(BATCH_FOLLOWS) {
+                    let targets: Vec<_> = batch.iter().map(|target| population.name(target)).collect();
                     self.client.ask("follow", &json!({"user": user, "targets": targets}).to_string()).await?;
                 }
             }
             Stage::Posts => {
-                let arguments = json!({"user": user, "text": text(self.data.text_bytes)});
+                let arguments = json!({"user": user, "text": population.latest_text(number)});
                 self.client.ask("post", &arguments.to_string()).await?;
             }
         }
         Ok(())
+    }
+
+    fn thread(&self, OldThread { post, reactions, replies }: &OldThread) -> Value {
+        let (population, id) = (&self.population, post.id());
+        let reply = |reply: &OldPost| json!({"id": reply.id(), "author": population.name(reply.author), "text": reply.text(population, &id)});
+        let replies: Vec<_> = replies.iter().map(reply).collect();
+        json!({"id": id, "text": post.text(population, ""), "reactions": reactions, "replies": replies})
     }
 }

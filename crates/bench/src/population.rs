@@ -1,34 +1,37 @@
-//! Who exists and who follows whom, as a pure function of the data options.
+//! Who exists, who follows whom and what each posted last, as a pure function of the data options.
 //!
 //! Nothing is stored, so a million users cost no memory and every driver agrees on them.
-//! A user's number is also their rank by popularity.
+//! A user's number is also their rank by popularity. Their older posts are in [`archive`](crate::archive).
 
 use fastrand::Rng;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::args::Data;
+use crate::text::{self, LOADED, Nonce};
 
 /// The most followed accounts. They write the viral posts, and never hide or block.
 pub const STARS: u32 = 20;
 /// Accounts that a user does not follow at first, but may come to.
 const PROSPECTS: u32 = 16;
 const MOST_FOLLOWS: u32 = 2000;
+/// Raised whenever the same options come to mean other data, so that an earlier load is not taken for this one.
+const VERSION: u32 = 2;
 
 pub struct Population {
+    pub data: Data,
     /// Begins every name, so that data loaded with other options can share the cluster.
     prefix: String,
     seed: u64,
-    mean_follows: f64,
     popularity: Zipf,
 }
 
 impl Population {
     pub fn new(data: &Data) -> Population {
-        let seed = xxh3_64(format!("{data:?}").as_bytes());
+        let seed = xxh3_64(format!("{VERSION}{data:?}").as_bytes());
         Population {
             prefix: format!("{:04x}u", seed as u16),
             seed,
-            mean_follows: data.follows.into(),
+            data: data.clone(),
             popularity: Zipf::new(data.users, data.popularity),
         }
     }
@@ -41,11 +44,31 @@ impl Population {
         name.strip_prefix(&self.prefix)?.parse().ok()
     }
 
+    /// The source of every choice about one `aspect` of a user.
+    pub fn rng(&self, aspect: &str, user: u32) -> Rng {
+        Rng::with_seed(xxh3_64_with_seed(aspect.as_bytes(), self.seed ^ xxh3_64(&user.to_le_bytes())))
+    }
+
+    /// The accounts that the user follows once the data is loaded, in order and each once.
+    pub fn follows(&self, user: u32) -> Vec<u32> {
+        let mut followed = self.circle(user).followed().to_vec();
+        followed.sort_unstable();
+        followed.dedup();
+        followed
+    }
+
+    /// The text of the one loaded post that the user's followers have been sent. Its id may be any that is
+    /// later than the archive's.
+    pub fn latest_text(&self, user: u32) -> String {
+        let nonce = Nonce::new(LOADED, self.rng("latest", user).u64(..));
+        text::compose(nonce, &self.name(user), "", self.data.text_bytes)
+    }
+
     /// The accounts that the user follows once the data is loaded, and then the prospects.
     /// Whatever runs have been made since, the user follows no others.
     pub fn circle(&self, user: u32) -> Circle {
-        let mut rng = Rng::with_seed(self.seed ^ xxh3_64(&user.to_le_bytes()));
-        let follows = (self.mean_follows * (normal(&mut rng) - 0.5).exp()) as u32;
+        let mut rng = self.rng("circle", user);
+        let follows = (f64::from(self.data.follows) * (normal(&mut rng) - 0.5).exp()) as u32;
         let follows = follows.clamp(1, MOST_FOLLOWS);
         let draws = std::iter::repeat_with(|| self.popularity.draw(rng.f64()));
         let accounts = draws.filter(|&other| other != user).take((follows + PROSPECTS) as usize).collect();

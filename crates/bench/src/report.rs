@@ -10,6 +10,7 @@ use crate::anomaly::Anomalies;
 use crate::http::Stats;
 use crate::latency::Latencies;
 use crate::mix::Action;
+use crate::proportions::Proportions;
 use crate::tally::Tally;
 
 /// What is timed.
@@ -21,6 +22,10 @@ pub enum Class {
     Visibility,
     /// The driver's own lateness.
     SendLag,
+    /// Those of the reads that were meant to be cold.
+    Cold,
+    /// How long a request of any class waited for a 429. It is a miss in its own class too.
+    Refusal,
 }
 
 impl Class {
@@ -35,7 +40,7 @@ impl Class {
 
 /// By [`Class`].
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Window(pub [Latencies; 5]);
+pub struct Window(pub [Latencies; 7]);
 
 impl Window {
     pub fn merge(&mut self, other: &Window) {
@@ -54,6 +59,9 @@ pub struct Run {
     pub window_s: u32,
     pub rate: f64,
     pub lanes: u32,
+    /// What `--traffic-seed` must be to draw the same traffic again.
+    pub traffic_seed: u64,
+    pub proportions: Proportions,
     /// A hash of the data and traffic options.
     pub options: u64,
 }
@@ -83,6 +91,35 @@ pub struct Totals {
     pub audited: u64,
     /// Should have been audited, but could not be read.
     pub unaudited: u64,
+    /// Timelines that were asked for after the warm-up, and those that were their user's first of the run.
+    pub pages: u64,
+    pub first_pages: u64,
+    /// The same, of the cold ones alone.
+    pub cold_pages: u64,
+    pub first_cold_pages: u64,
+    /// Posts on those timelines, and those of them that were made in this run.
+    pub posts_shown: u64,
+    pub new_posts_shown: u64,
+}
+
+impl std::ops::AddAssign for Totals {
+    fn add_assign(&mut self, other: Totals) {
+        self.stats += other.stats;
+        self.answer_bytes += other.answer_bytes;
+        self.retries += other.retries;
+        self.held_back += other.held_back;
+        self.refused += other.refused;
+        self.unanswered += other.unanswered;
+        self.unsent += other.unsent;
+        self.audited += other.audited;
+        self.unaudited += other.unaudited;
+        self.pages += other.pages;
+        self.first_pages += other.first_pages;
+        self.cold_pages += other.cold_pages;
+        self.first_cold_pages += other.first_cold_pages;
+        self.posts_shown += other.posts_shown;
+        self.new_posts_shown += other.new_posts_shown;
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -126,26 +163,7 @@ impl Report {
         for (digest, tally) in other.tallies {
             self.tallies.entry(digest).and_modify(|known| known.merge(&tally)).or_insert(tally);
         }
-        let Totals {
-            stats,
-            answer_bytes,
-            retries,
-            held_back,
-            refused,
-            unanswered,
-            unsent,
-            audited,
-            unaudited,
-        } = other.totals;
-        self.totals.stats += stats;
-        self.totals.answer_bytes += answer_bytes;
-        self.totals.retries += retries;
-        self.totals.held_back += held_back;
-        self.totals.refused += refused;
-        self.totals.unanswered += unanswered;
-        self.totals.unsent += unsent;
-        self.totals.audited += audited;
-        self.totals.unaudited += unaudited;
+        self.totals += other.totals;
         Ok(())
     }
 

@@ -74,6 +74,18 @@ impl Schedule {
         self.phases.iter().map(|phase| phase.seconds * phase.multiple * self.rate).sum()
     }
 
+    /// The rate of the warm-up, and of the phase after it.
+    pub fn first_rate(&self) -> f64 {
+        self.phases[0].multiple * self.rate
+    }
+
+    /// The mean rate after the warm-up.
+    pub fn mean_rate(&self) -> f64 {
+        let timed = &self.phases[1..];
+        let seconds: f64 = timed.iter().map(|phase| phase.seconds).sum();
+        timed.iter().map(|phase| phase.seconds * phase.multiple * self.rate).sum::<f64>() / seconds
+    }
+
     pub fn peak_rate(&self) -> f64 {
         self.phases.iter().map(|phase| phase.multiple * self.rate).fold(0.0, f64::max)
     }

@@ -17,10 +17,13 @@ pub fn highest_rate(args: &Args) -> Result<Report> {
     ensure!(args.drivers.driver.count == 1, "several drivers cannot search together: use --shape stairs");
     let (mut passed, mut failed) = (0.0, f64::INFINITY);
     let mut rate = args.traffic.rate;
+    let mut seeds = args.traffic.traffic_seed.map(|first| first..);
     loop {
         let confirming = failed <= passed * PRECISION;
         let mut trial = args.clone();
         trial.traffic.rate = rate.round();
+        // A trial that repeated the last one's traffic would find it all cached.
+        trial.traffic.traffic_seed = seeds.as_mut().and_then(Iterator::next);
         if !confirming {
             trial.traffic.seconds = TRIAL_SECONDS.min(args.traffic.seconds);
         }

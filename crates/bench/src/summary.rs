@@ -26,6 +26,8 @@ pub struct Summary {
     highest_window_rate: f64,
     /// Why, if the drivers and not the cluster may have set the figures.
     pub drivers_were_the_limit: Option<String>,
+    /// Why, if the run was too short for pages to turn over.
+    too_short: Option<String>,
     driver_micros_per_request: f64,
     lanes_reported: usize,
     windows: Vec<Period>,
@@ -34,21 +36,46 @@ pub struct Summary {
 #[derive(Serialize)]
 pub struct Period {
     at_s: u32,
+    seconds: u32,
+    offered_per_s: f64,
     /// Answered ones, by when they were due.
     pub requests_per_s: f64,
+    /// Requests that got a 429.
+    refused: u64,
+    /// Requests that got neither an answer nor a 429, or that the driver could not send.
+    lost: u64,
+    within_limits: bool,
     pub reads: Percentiles,
+    cold_reads: Percentiles,
     pub writes: Percentiles,
     barriers: Percentiles,
+    refusals: Percentiles,
     visibility: Percentiles,
     send_lag: Percentiles,
 }
 
 impl Period {
-    fn of(window: &Window, at_s: u32, seconds: u32) -> Period {
-        let [reads, writes, barriers, visibility, send_lag] = window.0.each_ref().map(|l| l.percentiles());
-        let requests_per_s =
-            (reads.answered + writes.answered + barriers.answered) as f64 / f64::from(seconds);
-        Period { at_s, requests_per_s, reads, writes, barriers, visibility, send_lag }
+    fn of(window: &Window, at_s: u32, seconds: u32, limits: &Limits) -> Period {
+        let [reads, writes, barriers, visibility, send_lag, cold_reads, refusals] =
+            window.0.each_ref().map(|latencies| latencies.percentiles());
+        let answered = reads.answered + writes.answered + barriers.answered;
+        let missed = reads.missed + writes.missed + barriers.missed;
+        Period {
+            at_s,
+            seconds,
+            offered_per_s: (answered + missed) as f64 / f64::from(seconds),
+            requests_per_s: answered as f64 / f64::from(seconds),
+            refused: refusals.answered,
+            lost: missed - refusals.answered,
+            within_limits: reads.p99 <= limits.read_ms && writes.p99 <= limits.write_ms,
+            reads,
+            cold_reads,
+            writes,
+            barriers,
+            refusals,
+            visibility,
+            send_lag,
+        }
     }
 }
 
@@ -57,9 +84,9 @@ impl Summary {
         let run = report.run.clone();
         let mut whole = Window::default();
         report.windows.iter().for_each(|window| whole.merge(window));
-        let overall = Period::of(&whole, 0, run.seconds);
+        let overall = Period::of(&whole, 0, run.seconds, limits);
         let windows: Vec<Period> = (report.windows.iter().zip((0..).step_by(run.window_s as usize)))
-            .map(|(window, at_s)| Period::of(window, at_s, run.window_s.min(run.seconds - at_s)))
+            .map(|(window, at_s)| Period::of(window, at_s, run.window_s.min(run.seconds - at_s), limits))
             .collect();
 
         let mut anomalies = report.anomalies.clone();
@@ -71,8 +98,6 @@ impl Summary {
                 .for_each(|found| anomalies.note(found));
         }
         let limits_missed = limits_missed(&overall, &windows, limits);
-        let kept =
-            |window: &&Period| window.reads.p99 <= limits.read_ms && window.writes.p99 <= limits.write_ms;
         let requests = overall.requests_per_s * f64::from(run.seconds);
         let cpu_s: f64 = report.efforts.iter().map(|effort| effort.cpu_s).sum();
         Summary {
@@ -84,10 +109,11 @@ impl Summary {
             totals: report.totals,
             highest_window_rate: windows
                 .iter()
-                .take_while(kept)
+                .take_while(|window| window.within_limits)
                 .map(|w| w.requests_per_s)
                 .fold(0.0, f64::max),
             drivers_were_the_limit: driver_trouble(report, &windows, limits),
+            too_short: run.proportions.warning(run.warm_up_s),
             driver_micros_per_request: cpu_s * 1e6 / requests,
             lanes_reported: report.efforts.len(),
             run,
@@ -111,25 +137,50 @@ impl Summary {
         out
     }
 
+    /// The p99s are of the requests that were answered. Whether a window kept the limits counts the others too.
     fn write_windows(&self, out: &mut String) -> std::fmt::Result {
-        write!(out, "  at s  requests/s  missed | p99 ms: reads    writes  barriers   visible  send lag")?;
-        writeln!(out, " | answered: reads    writes")?;
-        for Period { at_s, requests_per_s, reads, writes, barriers, visibility, send_lag } in &self.windows {
-            let missed = reads.missed + writes.missed + barriers.missed;
-            write!(out, "{at_s:>6}{requests_per_s:>12.0}{missed:>8} |    ")?;
-            for class in [reads, writes, barriers, visibility, send_lag] {
-                write!(out, "{:>10.2}", class.p99)?;
+        write!(out, "  at s  offered/s answered/s  refused     lost | p99 ms:")?;
+        writeln!(out, "    reads     cold   writes barriers refusals  visible send lag")?;
+        for window in &self.windows {
+            let Period { at_s, offered_per_s, requests_per_s, refused, lost, .. } = window;
+            write!(
+                out,
+                "{at_s:>6}{offered_per_s:>11.0}{requests_per_s:>11.0}{refused:>9}{lost:>9} |        "
+            )?;
+            let Period { reads, cold_reads, writes, barriers, refusals, visibility, send_lag, .. } = window;
+            for class in [reads, cold_reads, writes, barriers, refusals, visibility, send_lag] {
+                write!(out, "{:>9.1}", class.p99_answered)?;
             }
-            writeln!(out, " |{:>16.2}{:>10.2}", reads.p99_answered, writes.p99_answered)?;
+            writeln!(out, "{}", if window.within_limits { "" } else { "  over the limits" })?;
         }
         writeln!(out)
     }
 
+    fn write_traffic(&self, out: &mut String) -> std::fmt::Result {
+        let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
+        let (totals, Period { reads, cold_reads, writes, barriers, .. }) = (&self.totals, &self.overall);
+        writeln!(out, "{}", self.run.proportions)?;
+        writeln!(
+            out,
+            "{:.1}% of requests were cold; {:.0}% of cold pages and {:.0}% of all were their user's first of the run",
+            percent(cold_reads.answered, reads.answered + writes.answered + barriers.answered),
+            percent(totals.first_cold_pages, totals.cold_pages),
+            percent(totals.first_pages, totals.pages),
+        )?;
+        let new = percent(totals.new_posts_shown, totals.posts_shown);
+        writeln!(out, "{new:.0}% of the posts on pages were made in this run")?;
+        writeln!(out, "--traffic-seed {} draws this traffic again", self.run.traffic_seed)?;
+        self.too_short.iter().try_for_each(|reason| writeln!(out, "Warning: {reason}"))
+    }
+
     fn write_overall(&self, out: &mut String) -> std::fmt::Result {
-        let Period { requests_per_s, reads, writes, barriers, visibility, send_lag, .. } = &self.overall;
+        let Period { requests_per_s, reads, cold_reads, writes, barriers, visibility, send_lag, .. } =
+            &self.overall;
         writeln!(out, "ms            answered  missed       p50       p90       p99     p99.9       max")?;
-        let names = ["reads", "writes", "barriers", "visibility", "send lag"];
-        for (name, class) in names.into_iter().zip([reads, writes, barriers, visibility, send_lag]) {
+        let names = ["reads", "  cold ones", "writes", "barriers", "visibility", "send lag"];
+        for (name, class) in
+            names.into_iter().zip([reads, cold_reads, writes, barriers, visibility, send_lag])
+        {
             write!(out, "{name:<12}{:>10}{:>8}", class.answered, class.missed)?;
             for value in [class.p50, class.p90, class.p99, class.p999, class.max] {
                 write!(out, "{value:>10.2}")?;
@@ -151,6 +202,7 @@ impl Summary {
         writeln!(out, "{audited} posts audited, {unaudited} could not be")?;
         let (lanes, micros) = (self.run.lanes, self.driver_micros_per_request);
         writeln!(out, "{} of {lanes} driver threads, {micros:.0} µs of CPU a request", self.lanes_reported)?;
+        self.write_traffic(out)?;
         if let Some(reason) = &self.drivers_were_the_limit {
             writeln!(out, "The drivers were the limit: {reason}. Add threads or drivers.")?;
         }
@@ -190,5 +242,8 @@ fn driver_trouble(report: &Report, windows: &[Period], limits: &Limits) -> Optio
         (windows.iter().map(|w| w.send_lag.answered).sum::<u64>(), report.totals.held_back);
     let held =
         (held_back > sent / 100).then(|| format!("{held_back} attempts waited for one of --connections"));
-    [busiest, late, held].into_iter().flatten().reduce(|all, next| format!("{all}; {next}"))
+    let unsent = (report.totals.unsent > 0).then(|| {
+        format!("{} requests were not sent, as too many of the --users awaited answers", report.totals.unsent)
+    });
+    [busiest, late, held, unsent].into_iter().flatten().reduce(|all, next| format!("{all}; {next}"))
 }

@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::population::normal;
 
+/// The run in the nonces of loaded posts. No real run has it.
+pub const LOADED: u16 = 0;
 const NONCE_DIGITS: usize = 16;
 const SHORTEST_FILLER: usize = 12;
 const LONGEST_FILLER: usize = 1 << 20;
