@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use follow::{Identity, Uplink};
-use registry::{Registry, Request, Response};
+use registry::{Registry, Response};
 use wire::map::{Map, Role};
 use wire::message::admin::{Admin, Command, Declined, Edit, Reply};
 use wire::message::control::{Amendment, Control};
@@ -58,14 +58,18 @@ impl Controller {
                 (Response::Swap(map, result), Some(office)) => {
                     let won = matches!(result, Ok(true));
                     office.desk.swap_ended(won.then_some(map.version));
+                    if result.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::StorageFull) {
+                        office.collector.swap_lacked_room(io.now());
+                    }
                     self.keeper.finish(result, io);
                     if won {
+                        office.collector.swapped(&office.map, &map, io.now());
                         office.announce(&map, io);
                         self.learn(REGISTRY, map, io);
                     }
                 }
-                (Response::PutCode(id, Ok(())), Some(office)) => office.desk.stored(id),
-                (Response::PutCode(_, Err(error)), _) => tracing::warn!("cannot store code: {error}"),
+                (Response::PutCode(id, result), Some(office)) => office.desk.stored(id, result, io),
+                (Response::Collect(result), Some(office)) => office.collector.finish(result, io.now()),
                 (Response::GetCode(id, result), Some(office)) => office.library.fetched(id, result, io),
                 (_, None) => unreachable!("only reads are made without a map"),
             }
@@ -80,12 +84,11 @@ impl Controller {
             (Command::Logs { .. }, _) => Err(Declined::Invalid("agents keep the logs: ask them".into())),
             (Command::Edit(_), Some(office)) if office.desk.is_full() => not_now("too many commands".into()),
             (Command::Edit(edit), Some(office)) => {
-                let mut storing = None;
-                if let Edit::Deploy { bundle, .. } = &edit {
-                    let code = *storing.insert(office.library.add(bundle.clone(), io));
-                    self.registry.submit(Request::PutCode(code, bundle.clone()), io.now());
-                }
-                return office.desk.accept(from, id, edit, storing, io.now());
+                let code = match &edit {
+                    Edit::Deploy { bundle, .. } => Some(office.library.add(bundle.clone(), io)),
+                    _ => None,
+                };
+                return office.desk.accept(from, id, edit, code, io.now());
             }
         };
         desk::answer(from, id, reply, io);
@@ -100,12 +103,14 @@ impl Controller {
         };
         if self.keeper.may_swap() {
             let draft = (self.keeper.draft(&office.map, now))
-                .or_else(|| office.desk.draft(&office.map, office.leases.council_may_change(now), io))
+                .or_else(|| {
+                    office.desk.draft(&office.map, office.leases.council_may_change(now), registry, io)
+                })
                 .or_else(|| office.raise_version(now))
                 .or_else(|| office.place_ranges(now))
                 .or_else(|| office.expire_retired(now));
             if let Some(draft) = draft {
-                return self.keeper.swap(draft, registry, now);
+                return self.keeper.swap(draft, office.desk.new_code(), registry, now);
             }
         }
         if self.keeper.read(office.map.version, office.desk.wants_read(), registry, now) {

@@ -10,25 +10,27 @@
 //!   kind is part of every key, and each append drops the entries beyond its `keep`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 
 use lattice::Text;
 use wire::Moment;
-use wire::map::{App, CodeId, Declaration, Manifest, Map, RetiredMutation};
+use wire::map::{App, CodeId, Declaration, Deploy, Map, RetiredMutation};
 
 const MAX_EARLIER_DEPLOYS: usize = 5;
+/// How much of an app's earlier code is kept. The last deploy is kept whatever its size.
+const MAX_EARLIER_BYTES: u64 = 16 << 20;
 
-/// Makes `code` the app's current deploy. `version` is that of the map which is being edited.
-pub fn deploy(
-    app: &mut App,
-    code: CodeId,
-    manifest: &Manifest,
-    allow_loss: &[Text],
-    version: u64,
-) -> Result<(), String> {
-    if app.code != code {
-        let replaced = switch(app, code, manifest.clone(), allow_loss, version)?;
+/// Makes `new` the app's current deploy. `version` is that of the map which is being edited.
+pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<(), String> {
+    if app.code != new.code {
+        let replaced = switch(app, new, allow_loss, version)?;
         app.earlier.push(replaced);
-        app.earlier.drain(..app.earlier.len().saturating_sub(MAX_EARLIER_DEPLOYS));
+        let bytes = |earlier: &[Deploy]| earlier.iter().map(|deploy| deploy.code_bytes).sum::<u64>();
+        while app.earlier.len() > MAX_EARLIER_DEPLOYS
+            || (app.earlier.len() > 1 && bytes(&app.earlier) > MAX_EARLIER_BYTES)
+        {
+            app.earlier.remove(0);
+        }
     }
     Ok(())
 }
@@ -36,20 +38,14 @@ pub fn deploy(
 /// Goes back one deploy, if the app still runs `from`.
 pub fn roll_back(app: &mut App, from: CodeId, allow_loss: &[Text], version: u64) -> Result<(), String> {
     if app.code == from {
-        let (code, manifest) = app.earlier.pop().ok_or("there is no earlier deploy to go back to")?;
-        switch(app, code, manifest, allow_loss, version)?;
+        let earlier = app.earlier.pop().ok_or("there is no earlier deploy to go back to")?;
+        switch(app, earlier, allow_loss, version)?;
     }
     Ok(())
 }
 
 /// Returns the deploy that was replaced.
-fn switch(
-    app: &mut App,
-    code: CodeId,
-    manifest: Manifest,
-    allow_loss: &[Text],
-    version: u64,
-) -> Result<(CodeId, Manifest), String> {
+fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<Deploy, String> {
     // Everything is retired, and then what the new code declares is brought back.
     let retired = &mut app.retired;
     for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {
@@ -57,7 +53,7 @@ fn switch(
     }
     retired.families.extend(app.manifest.families.clone());
 
-    for (name, function) in &manifest.functions {
+    for (name, function) in &new.manifest.functions {
         let Some(before) = retired.mutations.remove(name) else { continue };
         let change = if !function.mutation {
             format!("make the mutation {name} a query, so a retry would not get its first outcome")
@@ -76,7 +72,7 @@ fn switch(
     }
 
     let (mut losses, mut flags) = (Vec::new(), String::new());
-    for (name, family) in &manifest.families {
+    for (name, family) in &new.manifest.families {
         let lost = retired.families.remove(name).and_then(|before| loss(name, &before, family));
         if let Some(lost) = lost.filter(|_| !allow_loss.contains(name)) {
             losses.push(lost);
@@ -90,7 +86,11 @@ fn switch(
             losses.join("; and ")
         ));
     }
-    Ok((std::mem::replace(&mut app.code, code), std::mem::replace(&mut app.manifest, manifest)))
+    Ok(Deploy {
+        code: replace(&mut app.code, new.code),
+        code_bytes: replace(&mut app.code_bytes, new.code_bytes),
+        manifest: replace(&mut app.manifest, new.manifest),
+    })
 }
 
 /// What a family would lose by being declared as `after`.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use registry::{Registry, Request};
 use wire::map::{CodeId, Map};
 use wire::message::admin::{Admin, Declined, Edit, Reply};
 use wire::{Io, Moment, Peer};
@@ -10,17 +11,17 @@ use wire::{Io, Moment, Peer};
 use crate::edits;
 
 const MOST_PENDING: usize = 256;
-const PATIENCE: Duration = Duration::from_secs(8);
+pub const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    /// A deploy's code is saved before any map names it.
-    Storing(CodeId),
     /// An edit is judged against a map read after it came: the command before it may have gone to
     /// another controller.
     Unread,
     Reading,
     Ready,
+    /// A deploy's code is stored once the deploy is known to be allowed, and before any map names it.
+    Storing,
     Swapping,
     /// Its caller will use it at once, so it is not done until the gateways have this version.
     Spreading(u64),
@@ -30,6 +31,9 @@ struct Pending {
     from: Peer,
     id: u64,
     edit: Edit,
+    /// For a deploy, its code.
+    code: Option<CodeId>,
+    is_stored: bool,
     stage: Stage,
     deadline: Moment,
 }
@@ -48,13 +52,39 @@ impl Desk {
         self.pending.len() >= MOST_PENDING
     }
 
-    pub fn accept(&mut self, from: Peer, id: u64, edit: Edit, storing: Option<CodeId>, now: Moment) {
-        let stage = storing.map_or(Stage::Unread, Stage::Storing);
-        self.pending.push(Pending { from, id, edit, stage, deadline: now + PATIENCE });
+    /// Queues an edit. `code` is that of a deploy.
+    pub fn accept(&mut self, from: Peer, id: u64, edit: Edit, code: Option<CodeId>, now: Moment) {
+        let (stage, deadline) = (Stage::Unread, now + PATIENCE);
+        self.pending.push(Pending { from, id, edit, code, is_stored: false, stage, deadline });
     }
 
-    pub fn stored(&mut self, code: CodeId) {
-        self.advance(Stage::Storing(code), Stage::Unread);
+    /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
+    pub fn stored(&mut self, code: CodeId, result: std::io::Result<()>, io: &mut dyn Io) {
+        let waits = |pending: &mut Pending| pending.stage == Stage::Storing && pending.code == Some(code);
+        let Err(error) = result else {
+            for pending in &mut self.pending {
+                if waits(pending) {
+                    pending.is_stored = true;
+                    pending.stage = Stage::Unread;
+                }
+            }
+            return;
+        };
+        tracing::warn!("cannot store code: {error}");
+        if error.kind() == std::io::ErrorKind::StorageFull {
+            let reason = format!(
+                "the registry has no room for this code ({error}): give it more, or forget earlier deploys \
+                 with `hence prune APP`"
+            );
+            for pending in self.pending.extract_if(.., waits) {
+                answer(pending.from, pending.id, Err(Declined::Invalid(reason.clone())), io);
+            }
+        }
+    }
+
+    /// The code of the deploy that is being swapped in, if any is.
+    pub fn new_code(&self) -> Option<CodeId> {
+        self.pending.iter().find(|pending| pending.stage == Stage::Swapping)?.code
     }
 
     pub fn wants_read(&self) -> bool {
@@ -70,6 +100,10 @@ impl Desk {
     }
 
     pub fn swap_ended(&mut self, version: Option<u64>) {
+        // A deploy's swap may have lost because its code had been collected.
+        for pending in self.pending.iter_mut().filter(|pending| pending.stage == Stage::Swapping) {
+            pending.is_stored = false;
+        }
         self.advance(Stage::Swapping, version.map_or(Stage::Ready, Stage::Spreading));
     }
 
@@ -81,7 +115,13 @@ impl Desk {
     }
 
     /// The map after the first edit that changes it.
-    pub fn draft(&mut self, map: &Map, council_may_change: bool, io: &mut dyn Io) -> Option<Map> {
+    pub fn draft(
+        &mut self,
+        map: &Map,
+        council_may_change: bool,
+        registry: &mut dyn Registry,
+        io: &mut dyn Io,
+    ) -> Option<Map> {
         let mut chosen = None;
         self.pending.retain_mut(|pending| {
             // After a pause, its caller may have gone on to later commands that this would undo.
@@ -93,7 +133,12 @@ impl Desk {
                 answer(pending.from, pending.id, Err(Declined::Invalid(reason)), io);
                 return false;
             }
-            if draft == *map {
+            if let (Edit::Deploy { bundle, .. }, Some(code), false) =
+                (&pending.edit, pending.code, pending.is_stored)
+            {
+                pending.stage = Stage::Storing;
+                registry.submit(Request::PutCode(code, bundle.clone()), io.now());
+            } else if draft == *map {
                 pending.stage = Stage::Spreading(map.version);
             } else if council_may_change || draft.council() == map.council() {
                 (pending.stage, chosen) = (Stage::Swapping, Some(draft));

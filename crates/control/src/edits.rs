@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wire::Settings;
-use wire::map::{App, CodeId, Epoch, Manifest, Map, Node, NodeId, Retired, Role, Scale};
+use wire::map::{App, CodeId, Deploy, Epoch, Map, Node, NodeId, Retired, Role, Scale};
 use wire::message::admin::Edit;
 use wire::message::invoke::Bundle;
 
 use crate::deploys;
 
+/// etcd refuses a value of over 1.5 MiB. Apps may grow the map to this, and the rest is for failovers.
+const MAX_MAP_BYTES: usize = 1 << 20;
 const MOST_KEYS: usize = 1000;
 const MOST_EXECUTORS: u32 = 100_000;
 const FIRST_SCALE: Scale = Scale { min: 0, max: 3000, idle: Duration::from_secs(60) };
@@ -46,13 +48,32 @@ pub fn join(map: &mut Map, node: &Node) -> Result<(), String> {
 
 /// Changes all but the version. After an error, `map` is to be thrown away.
 pub fn apply(edit: &Edit, map: &mut Map) -> Result<(), String> {
+    if !matches!(edit, Edit::Deploy { .. } | Edit::AddKey { .. }) {
+        return change(edit, map);
+    }
+    let size = |map: &Map| registry::document::encode(map).len();
+    let before = size(map);
+    change(edit, map)?;
+    require(
+        size(map) <= before.max(MAX_MAP_BYTES),
+        "the cluster's map, which lists all apps' functions, families and keys, would pass 1 MiB and leave \
+         failovers too little room: revoke keys, or forget earlier deploys with `hence prune APP`",
+    )
+}
+
+fn change(edit: &Edit, map: &mut Map) -> Result<(), String> {
     let version = map.version;
     match edit {
         Edit::Deploy { app, bundle, manifest, allow_loss } => {
-            let code = code_id(bundle);
-            let app = map.apps.entry(app.clone()).or_insert_with(|| new_app(code, manifest));
-            deploys::deploy(app, code, manifest, allow_loss, version)
+            let new = Deploy {
+                code: code_id(bundle),
+                code_bytes: stored_bytes(bundle),
+                manifest: manifest.clone(),
+            };
+            let app = map.apps.entry(app.clone()).or_insert_with(|| new_app(new.clone()));
+            deploys::deploy(app, new, allow_loss, version)
         }
+        Edit::Prune { app } => app_named(map, app).map(|app| app.earlier.clear()),
         Edit::Rollback { app, from, allow_loss } => {
             deploys::roll_back(app_named(map, app)?, *from, allow_loss, version)
         }
@@ -100,10 +121,21 @@ fn node_numbered(map: &mut Map, id: NodeId) -> Result<&mut Node, String> {
     map.nodes.get_mut(&id).ok_or_else(|| format!("there is no node {id}: `hence status` lists them"))
 }
 
-fn new_app(code: CodeId, manifest: &Manifest) -> App {
+/// Estimates a bundle's size as JSON, which would take too long to make here.
+fn stored_bytes(bundle: &Bundle) -> u64 {
+    const MAPPING_BYTES: usize = 44;
+    bundle
+        .modules
+        .iter()
+        .map(|module| (module.code.len() + module.mappings.len() * MAPPING_BYTES) as u64)
+        .sum()
+}
+
+fn new_app(Deploy { code, code_bytes, manifest }: Deploy) -> App {
     App {
         code,
-        manifest: manifest.clone(),
+        code_bytes,
+        manifest,
         earlier: Vec::new(),
         retired: Retired::default(),
         keys: Vec::new(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causal::LedgerId;
 use registry::{Registry, Request};
-use wire::map::{Epoch, Map, Role};
+use wire::map::{CodeId, Epoch, Map, Role};
 use wire::message::control::Control;
 use wire::{Io, Moment, Peer};
 
@@ -78,10 +78,16 @@ impl Keeper {
         draft
     }
 
-    pub fn swap(&mut self, mut draft: Map, registry: &mut dyn Registry, now: Moment) {
+    pub fn swap(
+        &mut self,
+        mut draft: Map,
+        new_code: Option<CodeId>,
+        registry: &mut dyn Registry,
+        now: Moment,
+    ) {
         draft.version += 1;
         self.busy = true;
-        registry.submit(Request::Swap(Arc::new(draft)), now);
+        registry.submit(Request::Swap { map: Arc::new(draft), new_code }, now);
     }
 
     /// Reads if it is time to, or if a read is `wanted` and the registry is well. Says if it did.

@@ -17,6 +17,7 @@ use wire::message::invoke::Invoke;
 use wire::{Io, Moment, Peer};
 
 use crate::census::Census;
+use crate::collector::Collector;
 use crate::deploys::Retirements;
 use crate::desk::Desk;
 use crate::fleet::Fleet;
@@ -44,6 +45,7 @@ pub struct Office {
     pub follower: Follower,
     pub leases: Leases,
     pub library: Library,
+    pub collector: Collector,
     pub desk: Desk,
     retirements: Retirements,
     pub fleet: Fleet,
@@ -68,6 +70,7 @@ impl Office {
             follower: Follower::new(None, Vec::new()),
             leases: Leases::new(&map, io),
             library: Library::default(),
+            collector: Collector::default(),
             desk: Desk::default(),
             retirements,
             fleet: Fleet::new(node, &map, io.now()),
@@ -174,6 +177,9 @@ impl Office {
         if now >= self.chores_due {
             self.chores_due = now + CHORES;
             self.chores(registry, io);
+        }
+        if self.collector.is_due(|| self.leads(now), now) {
+            self.collector.start(registry, now);
         }
         if now >= self.fleet.due() {
             self.keep_fleet(io);

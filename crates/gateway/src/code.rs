@@ -25,13 +25,16 @@ pub struct Code {
 }
 
 fn is_deployed(map: &Map, code: CodeId) -> bool {
-    map.apps.values().any(|app| app.code == code || app.earlier.iter().any(|(earlier, _)| *earlier == code))
+    map.apps.values().any(|app| app.code == code || app.earlier.iter().any(|earlier| earlier.code == code))
 }
 
 impl Code {
-    pub fn follow(&mut self, map: &Map, io: &mut dyn Io) {
-        self.bundles.retain(|&code, _| is_deployed(map, code));
-        for (code, wanted) in self.wanted.extract_if(.., |&code, _| !is_deployed(map, code)) {
+    /// Drops the code that neither the map nor a request names. A request keeps its code through any
+    /// deploy or rollback, and may yet move to an executor that has not loaded it.
+    pub fn follow(&mut self, map: &Map, in_use: impl Fn(CodeId) -> bool, io: &mut dyn Io) {
+        let is_needed = |code| is_deployed(map, code) || in_use(code);
+        self.bundles.retain(|&code, _| is_needed(code));
+        for (code, wanted) in self.wanted.extract_if(.., |&code, _| !is_needed(code)) {
             wanted.by.into_iter().for_each(|peer| io.send(peer, Invoke::Code(code, None).into()));
         }
         for app in map.apps.values() {
@@ -47,7 +50,7 @@ impl Code {
 
     pub fn ask(&mut self, from: Peer, code: CodeId, map: Option<&Arc<Map>>, io: &mut dyn Io) {
         match self.bundles.get(&code) {
-            None if map.is_some_and(|map| is_deployed(map, code)) => {
+            None if self.wanted.contains_key(&code) || map.is_some_and(|map| is_deployed(map, code)) => {
                 let waiting = &mut self.want(code).by;
                 if !waiting.contains(&from) {
                     waiting.push(from);

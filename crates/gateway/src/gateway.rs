@@ -229,7 +229,9 @@ impl Gateway {
     fn follow_map(&mut self, io: &mut dyn Io) {
         let map = self.uplink.map().expect("it has just come").clone();
         self.leases.follow(&map);
-        self.code.follow(&map, io);
+        let in_use =
+            |code| self.router.uses(code) || self.unstarted.iter().any(|(_, job)| job.request.code == code);
+        self.code.follow(&map, in_use, io);
         for (name, _) in map.apps.iter().filter(|(_, app)| app.scale.max == 0) {
             self.router.stop(name);
         }

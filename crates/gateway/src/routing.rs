@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lattice::Text;
+use wire::map::CodeId;
 use wire::message::control::Demand;
 use wire::message::invoke::{Answer, Invoke, Refusal, Roster};
 use wire::message::span::Span;
@@ -70,6 +71,11 @@ impl Router {
     /// How many requests are running or waiting, and how many of those are queued.
     pub fn counts(&self) -> (usize, usize) {
         (self.pending.len(), self.apps.values().map(App::queued).sum())
+    }
+
+    /// Whether any request that is running or waiting names this code.
+    pub fn uses(&self, code: CodeId) -> bool {
+        self.pending.values().any(|pending| pending.job.request.code == code)
     }
 
     pub fn start(&mut self, ticket: Ticket, job: Job, now: Moment, io: &mut dyn Io) {

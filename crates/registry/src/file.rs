@@ -4,12 +4,12 @@
 //! one holds up nobody, and writers hold the lock only to compare and rename.
 #![allow(clippy::disallowed_methods)]
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use wire::map::{CodeId, Map};
@@ -19,6 +19,11 @@ use crate::{Backend, document};
 
 const MAP: &str = "map";
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const DRAFT_PREFIX: &str = "draft-";
+/// A draft this old was left by a controller that died. If not, deleting it only fails its write.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
+/// Code is refused if it would leave less of the disk free, which is room for many drafts of the map.
+const RESERVED_BYTES: u64 = 64 << 20;
 
 pub struct Folder(PathBuf);
 
@@ -38,11 +43,15 @@ impl Folder {
         }
     }
 
-    fn draft(&self, value: &impl Serialize) -> io::Result<NamedTempFile> {
-        let mut draft = NamedTempFile::new_in(&self.0)?;
-        draft.write_all(&document::encode(value))?;
+    fn draft(&self, document: &[u8]) -> io::Result<NamedTempFile> {
+        let mut draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, &self.0)?;
+        draft.write_all(document)?;
         draft.as_file().sync_all()?;
         Ok(draft)
+    }
+
+    fn version(&self) -> io::Result<u64> {
+        Ok(self.load::<Map>(MAP)?.map_or(0, |stored| stored.version))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -80,10 +89,10 @@ impl Backend for Folder {
         Ok(map)
     }
 
-    fn replace(&self, expected: u64, map: &Map) -> io::Result<bool> {
-        let draft = self.draft(map)?;
+    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
+        let draft = self.draft(&document::encode(map))?;
         let lock = self.lock()?;
-        if self.load::<Map>(MAP)?.map_or(0, |stored| stored.version) != expected {
+        if self.version()? != expected || new_code.is_some_and(|id| !self.0.join(code_name(id)).exists()) {
             return Ok(false);
         }
         draft.persist(self.0.join(MAP))?;
@@ -92,8 +101,45 @@ impl Backend for Folder {
     }
 
     fn put_code(&self, id: CodeId, bundle: &Bundle) -> io::Result<()> {
-        self.draft(bundle)?.persist(self.0.join(code_name(id)))?;
+        if self.code(id).is_ok_and(|stored| stored.is_some()) {
+            return self.sync_names();
+        }
+        let (document, disk) = (document::encode(bundle), rustix::fs::statvfs(&self.0)?);
+        let free = disk.f_bavail * disk.f_frsize;
+        if free < document.len() as u64 + RESERVED_BYTES {
+            let (path, free, reserved) = (self.0.display(), free >> 20, RESERVED_BYTES >> 20);
+            let problem = format!("{path} has {free} MiB free, and {reserved} MiB are kept for failovers");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, problem));
+        }
+        self.draft(&document)?.persist(self.0.join(code_name(id)))?;
         self.sync_names()
+    }
+
+    fn stored_code(&self) -> io::Result<BTreeSet<CodeId>> {
+        let id = |name: &str| u128::from_str_radix(name.strip_prefix("code-")?, 16).ok().map(CodeId);
+        Ok(fs::read_dir(&self.0)?.flatten().filter_map(|file| id(file.file_name().to_str()?)).collect())
+    }
+
+    fn delete_code(&self, id: CodeId, version: u64) -> io::Result<bool> {
+        let _lock = self.lock()?;
+        if self.version()? != version {
+            return Ok(false);
+        }
+        match fs::remove_file(self.0.join(code_name(id))) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(true),
+        }
+    }
+
+    fn free_space(&self) -> io::Result<()> {
+        for file in fs::read_dir(&self.0)?.flatten() {
+            let age = file.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+            if file.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && age > Some(ABANDONED_AFTER) {
+                // Another controller may get there first.
+                let _ = fs::remove_file(file.path());
+            }
+        }
+        Ok(())
     }
 
     fn code(&self, id: CodeId) -> io::Result<Option<Bundle>> {

@@ -3,6 +3,10 @@
 //! A [`Backend`] blocks, and suits a command line. A controller must not block, so it talks to a
 //! [`Registry`]: [`Threaded`] over a real backend, or a client of [`Memory`] in a simulation.
 //! Neither is ever on a request's path.
+//!
+//! All the code that the map names is stored. Two conditions keep it so, however deploys and deletions
+//! race: code is deleted only while the map is at a version that was seen not to name it, and a map
+//! that names new code is swapped in only while that code is there.
 
 #[doc(hidden)]
 pub mod document;
@@ -11,6 +15,7 @@ mod file;
 mod memory;
 mod threaded;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,12 +47,39 @@ pub trait Backend: Send + Sync {
     /// The map, if there is one and its version is above `version`.
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>>;
 
-    /// Stores `map` if the stored version is `expected`, where zero means that there is no map.
-    fn replace(&self, expected: u64, map: &Map) -> io::Result<bool>;
+    /// Stores `map` if the stored version is `expected`, where zero means that there is no map, and
+    /// `new_code` is stored. That is the code which `map` may name though the stored map does not.
+    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool>;
 
+    /// Fails with [`io::ErrorKind::StorageFull`] rather than take the room that the map may need.
     fn put_code(&self, id: CodeId, bundle: &Bundle) -> io::Result<()>;
 
     fn code(&self, id: CodeId) -> io::Result<Option<Bundle>>;
+
+    /// All the code that is stored, in whole or in part.
+    fn stored_code(&self) -> io::Result<BTreeSet<CodeId>>;
+
+    /// Deletes code if the map is still at `version`, which the caller has seen not to name it.
+    fn delete_code(&self, id: CodeId, version: u64) -> io::Result<bool>;
+
+    /// Frees the room that old maps and deleted code still take.
+    fn free_space(&self) -> io::Result<()>;
+
+    /// Deletes those `candidates` that the map does not name, and frees what room it can. Returns the
+    /// code that is left though the map does not name it.
+    fn collect(&self, candidates: &BTreeSet<CodeId>) -> io::Result<BTreeSet<CodeId>> {
+        let Some(map) = self.read()? else { return Ok(BTreeSet::new()) };
+        let mut unnamed = &self.stored_code()? - &map.named_code();
+        let deleted = (&unnamed & candidates).into_iter().try_for_each(|id| {
+            if self.delete_code(id, map.version)? {
+                tracing::info!("deleted the code {:08x}, which no app needs", id.0 >> 96);
+                unnamed.remove(&id);
+            }
+            Ok(())
+        });
+        // A full etcd refuses even deletions, until this has been done.
+        self.free_space().and(deleted).map(|()| unnamed)
+    }
 
     fn read(&self) -> io::Result<Option<Map>> {
         self.newer_than(0)
@@ -55,12 +87,12 @@ pub trait Backend: Send + Sync {
 
     /// Founds a cluster, unless there is one.
     fn create(&self, map: &Map) -> io::Result<bool> {
-        self.replace(0, map)
+        self.replace(0, map, None)
     }
 
     /// Stores `map` if it is the very next version.
     fn swap(&self, map: &Map) -> io::Result<bool> {
-        self.replace(map.version - 1, map)
+        self.replace(map.version - 1, map, None)
     }
 }
 
@@ -79,9 +111,10 @@ pub trait Registry: Send {
 #[derive(Clone, Debug)]
 pub enum Request {
     Read { newer_than: u64 },
-    Swap(Arc<Map>),
+    Swap { map: Arc<Map>, new_code: Option<CodeId> },
     PutCode(CodeId, Arc<Bundle>),
     GetCode(CodeId),
+    Collect(BTreeSet<CodeId>),
 }
 
 #[derive(Debug)]
@@ -90,6 +123,7 @@ pub enum Response {
     Swap(Arc<Map>, io::Result<bool>),
     PutCode(CodeId, io::Result<()>),
     GetCode(CodeId, io::Result<Option<Bundle>>),
+    Collect(io::Result<BTreeSet<CodeId>>),
 }
 
 impl Request {
@@ -98,9 +132,12 @@ impl Request {
             Request::Read { newer_than } => {
                 Response::Read(backend.newer_than(newer_than).map(|map| map.map(Arc::new)))
             }
-            Request::Swap(map) => Response::Swap(map.clone(), backend.swap(&map)),
+            Request::Swap { map, new_code } => {
+                Response::Swap(map.clone(), backend.replace(map.version - 1, &map, new_code))
+            }
             Request::PutCode(id, bundle) => Response::PutCode(id, backend.put_code(id, &bundle)),
             Request::GetCode(id) => Response::GetCode(id, backend.code(id)),
+            Request::Collect(candidates) => Response::Collect(backend.collect(&candidates)),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A registry for simulations, which can be taken down.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -57,9 +57,10 @@ impl Backend for Memory {
         Ok((contents.map.version > version).then(|| contents.map.clone()))
     }
 
-    fn replace(&self, expected: u64, map: &Map) -> io::Result<bool> {
+    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
         let mut contents = self.reach()?;
-        let matches = contents.map.version == expected;
+        let matches =
+            contents.map.version == expected && new_code.is_none_or(|id| contents.code.contains_key(&id));
         if matches {
             contents.map = map.clone();
         }
@@ -68,6 +69,24 @@ impl Backend for Memory {
 
     fn put_code(&self, id: CodeId, bundle: &Bundle) -> io::Result<()> {
         self.reach()?.code.insert(id, bundle.clone());
+        Ok(())
+    }
+
+    fn stored_code(&self) -> io::Result<BTreeSet<CodeId>> {
+        Ok(self.reach()?.code.keys().copied().collect())
+    }
+
+    fn delete_code(&self, id: CodeId, version: u64) -> io::Result<bool> {
+        let mut contents = self.reach()?;
+        let matches = contents.map.version == version;
+        if matches {
+            assert!(!contents.map.named_code().contains(&id), "code is deleted only if the map lacks it");
+            contents.code.remove(&id);
+        }
+        Ok(matches)
+    }
+
+    fn free_space(&self) -> io::Result<()> {
         Ok(())
     }
 

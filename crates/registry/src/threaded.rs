@@ -37,8 +37,8 @@ impl Threaded {
 impl Registry for Threaded {
     fn submit(&mut self, request: Request, _now: Moment) {
         let worker = match request {
-            Request::Read { .. } | Request::Swap(_) => &self.map_requests,
-            Request::PutCode(..) | Request::GetCode(_) => &self.code_requests,
+            Request::Read { .. } | Request::Swap { .. } => &self.map_requests,
+            Request::PutCode(..) | Request::GetCode(_) | Request::Collect(_) => &self.code_requests,
         };
         worker.send(request).expect("a worker runs until its sender is dropped");
     }

@@ -1,6 +1,7 @@
 //! One contract for both real backends. The etcd tests start Debian's `etcd-server`.
 #![allow(clippy::disallowed_methods)]
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -8,7 +9,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use hence_registry::{Backend, EtcdConfig, Location, Tls, open};
-use wire::map::{CodeId, Map};
+use wire::map::{App, CodeId, Map, Scale};
 use wire::message::invoke::Bundle;
 
 fn first_map() -> Map {
@@ -48,6 +49,51 @@ fn keeps_the_contract(location: &Location) {
     assert_eq!(backend.code(CodeId(7)).unwrap(), None);
     backend.put_code(CodeId(7), &large).unwrap();
     assert!(backend.code(CodeId(7)).unwrap() == Some(large));
+    never_deletes_what_the_map_names(&*backend, map);
+}
+
+/// The next version of `map`, in which the only app runs `code`.
+fn running(map: &Map, code: CodeId) -> Map {
+    let (manifest, earlier, retired, keys) = Default::default();
+    let scale = Scale { min: 0, max: 1, idle: Duration::ZERO };
+    let app = App { code, code_bytes: 0, manifest, earlier, retired, keys, scale };
+    Map { version: map.version + 1, apps: [("app".into(), app)].into(), ..map.clone() }
+}
+
+fn never_deletes_what_the_map_names(backend: &dyn Backend, map: Map) {
+    let (id, other) = (CodeId(7), CodeId(8));
+    let deployed = running(&map, id);
+    backend.put_code(other, &Bundle::of("other")).unwrap();
+
+    // The deletion comes first, and the deploy has to store its code again.
+    assert_eq!(backend.collect(&[id].into()).unwrap(), [other].into());
+    assert_eq!(backend.code(id).unwrap(), None);
+    assert!(!backend.replace(map.version, &deployed, Some(id)).unwrap());
+    backend.put_code(id, &Bundle::of("again")).unwrap();
+
+    // The deploy comes first, and a deletion that was decided before it does nothing.
+    assert!(backend.replace(map.version, &deployed, Some(id)).unwrap());
+    assert!(!backend.delete_code(id, map.version).unwrap());
+    assert_eq!(backend.collect(&[id, other].into()).unwrap(), BTreeSet::new());
+    assert_eq!(backend.stored_code().unwrap(), [id].into());
+
+    std::thread::scope(|scope| {
+        let deploys = scope.spawn(|| {
+            let (mut map, bundle) = (deployed, Bundle::of("x".repeat(1 << 20)));
+            for id in (10..20).map(CodeId) {
+                let next = running(&map, id);
+                if backend.put_code(id, &bundle).is_ok()
+                    && backend.replace(map.version, &next, Some(id)).unwrap()
+                {
+                    assert!(backend.code(id).unwrap().is_some_and(|stored| stored == bundle));
+                    map = next;
+                }
+            }
+        });
+        while !deploys.is_finished() {
+            backend.collect(&(10..20).map(CodeId).collect()).unwrap();
+        }
+    });
 }
 
 #[test]
@@ -81,6 +127,7 @@ impl Etcd {
             etcd.args(["--name", &name.to_string(), "--initial-cluster", &all.join(",")]);
             etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
             etcd.args(["--listen-peer-urls", &peers[name], "--initial-advertise-peer-urls", &peers[name]]);
+            etcd.args(["--quota-backend-bytes", "64000000"]);
             if let Some(Tls { ca, certificate, key }) = &tls {
                 etcd.arg("--client-cert-auth").arg("--trusted-ca-file").arg(ca);
                 etcd.arg("--cert-file").arg(certificate).arg("--key-file").arg(key);
@@ -144,4 +191,31 @@ fn etcd_over_mutual_tls_keeps_the_contract_and_refuses_strangers() {
             .read()
             .is_err()
     );
+}
+
+#[test]
+fn etcd_sheds_the_history_of_the_map_and_recovers_from_its_alarm() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = Etcd::start(3, folder.path(), None);
+    let backend = open(&Location::Etcd(etcd.config.clone())).unwrap();
+    let mut map = running(&Map { version: 0, ..first_map() }, CodeId(1));
+    map.apps
+        .get_mut("app")
+        .unwrap()
+        .manifest
+        .functions
+        .insert("f".repeat(1 << 20).into(), Default::default());
+    assert!(backend.create(&map).unwrap());
+    // A swap may also time out on a busy machine, which is no matter here.
+    let mut finds_room = || {
+        map.version = backend.read().ok().flatten().map_or(map.version, |stored| stored.version + 1);
+        !backend.swap(&map).is_err_and(|error| error.kind() == std::io::ErrorKind::StorageFull)
+    };
+
+    assert!((0..200).any(|_| !finds_room()), "without collection, old maps fill it");
+    backend.collect(&BTreeSet::new()).unwrap();
+    for _ in 0..8 {
+        assert!((0..10).all(|_| finds_room()));
+        backend.collect(&BTreeSet::new()).unwrap();
+    }
 }

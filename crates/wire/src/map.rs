@@ -61,6 +61,12 @@ impl Map {
         Place::of(&format!("{members:?}")).0
     }
 
+    /// The code of every app's current deploy, and of those that it can roll back to.
+    pub fn named_code(&self) -> BTreeSet<CodeId> {
+        let earlier = self.apps.values().flat_map(|app| &app.earlier).map(|deploy| deploy.code);
+        self.apps.values().map(|app| app.code).chain(earlier).collect()
+    }
+
     pub fn leader(&self, ledger: LedgerId) -> Option<Address> {
         self.address(self.ledgers.get(usize::from(ledger))?.members.first()?.node, Role::Ledger)
     }
@@ -202,12 +208,23 @@ pub struct CodeId(pub u128);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct App {
     pub code: CodeId,
+    /// Roughly the room that the code takes in the registry.
+    pub code_bytes: u64,
     pub manifest: Manifest,
     /// Earlier deploys, the newest last.
-    pub earlier: Vec<(CodeId, Manifest)>,
+    pub earlier: Vec<Deploy>,
     pub retired: Retired,
     pub keys: Vec<AppKey>,
     pub scale: Scale,
+}
+
+/// One version of an app's code.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deploy {
+    pub code: CodeId,
+    /// Roughly the room that the code takes in the registry.
+    pub code_bytes: u64,
+    pub manifest: Manifest,
 }
 
 /// What earlier code declared and the current code does not. Later code must agree with it.

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use hence_control::code_id;
 use lattice::Kind;
-use wire::map::{Declaration, Function, Manifest};
+use registry::Backend;
+use wire::map::{CodeId, Declaration, Function, Manifest};
 use wire::message::admin::{Admin, Command, Declined, Edit};
+use wire::message::invoke::Bundle;
 use wire::{Message, Peer, Settings};
 
 use crate::cluster::{Cluster, deploy, ms};
@@ -90,4 +93,48 @@ fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_
 
     roll_back(&mut cluster).unwrap();
     assert!(is_refused(roll_back(&mut cluster)), "the guarded one may now be retried");
+}
+
+#[test]
+fn only_the_code_that_a_rollback_may_need_is_kept_by_count_and_by_bytes() {
+    let mut cluster = Cluster::start();
+    cluster.registry.put_code(CodeId(1), &Bundle::of("left by a controller that died")).unwrap();
+    for version in 0..20 {
+        cluster.edit(version % 3, deploy(&version.to_string(), Manifest::default())).unwrap();
+    }
+    cluster.world.run_for(ms(25_000));
+    let newest = (14..20).map(|version| code_id(&Bundle::of(version.to_string()))).collect();
+    assert_eq!(cluster.registry.stored_code().unwrap(), newest);
+
+    for version in 0..4 {
+        cluster.edit(0, deploy(&version.to_string().repeat(7 << 20), Manifest::default())).unwrap();
+    }
+    cluster.world.run_for(ms(100));
+    assert_eq!(cluster.registry.stored_code().unwrap(), cluster.registry.map().named_code());
+    assert_eq!(cluster.registry.map().apps["app"].earlier.len(), 2);
+}
+
+#[test]
+fn a_deploy_whose_code_is_collected_under_it_stores_it_again() {
+    let mut cluster = Cluster::start();
+    let (code, registry) = (code_id(&Bundle::of("one")), cluster.registry.clone());
+    let command = Box::new(Command::Edit(deploy("one", Manifest::default())));
+    cluster.world.send(cluster.client, Peer::At(cluster.controller(0)), Admin::Ask { id: 0, command });
+    assert!(cluster.world.run_until(ms(1000), |_| registry.code(code).unwrap().is_some()));
+    registry.collect(&[code].into()).unwrap();
+    assert_eq!(registry.code(code).unwrap(), None);
+    cluster.world.run_for(ms(1000));
+    assert_eq!(registry.map().apps["app"].code, code);
+    assert!(registry.code(code).unwrap().is_some());
+}
+
+#[test]
+fn a_deploy_may_not_make_the_map_too_large_for_etcd() {
+    let mut cluster = Cluster::start();
+    let functions = (0..6000).map(|number| (format!("f{number}").into(), Function::default())).collect();
+    let wide = Manifest { functions, ..Manifest::default() };
+    assert!((0..6).any(|version| is_refused(cluster.edit(0, deploy(&version.to_string(), wide.clone())))));
+    assert!(registry::document::encode(&cluster.registry.map()).len() <= 1 << 20);
+    cluster.edit(0, Edit::Prune { app: "app".into() }).unwrap();
+    cluster.edit(0, deploy("after pruning", wide)).unwrap();
 }

@@ -26,6 +26,7 @@ pub fn map(controllers: &[Address]) -> Map {
     let function = |name: &str| (name.into(), Function { mutation: name != "echo", ..Function::default() });
     let app = |name: &str| App {
         code: CodeId(1),
+        code_bytes: 0,
         manifest: Manifest {
             functions: ["echo", "throw", "key", "hide", "stall"].map(function).into(),
             ..Manifest::default()

@@ -99,6 +99,20 @@ impl Rollback {
     }
 }
 
+/// Forgets the deploys that an app could roll back to, which frees their room in the registry
+#[derive(clap::Args)]
+pub struct Prune {
+    app: String,
+}
+
+impl Prune {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        cluster.edit(Edit::Prune { app: self.app.as_str().into() })?;
+        print(format!("{} has only its current deploy", self.app));
+        Ok(())
+    }
+}
+
 /// Bounds how many executors an app has. Between the bounds they follow the load
 #[derive(clap::Args)]
 pub struct Scale {

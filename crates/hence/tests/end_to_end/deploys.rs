@@ -1,8 +1,11 @@
-//! What a deploy or a rollback may not change, however many others come between.
+//! What a deploy or a rollback may not change, and the room that deploys may take.
+
+use std::net::TcpStream;
+use std::process::{Child, Command, Stdio};
 
 use serde_json::json;
 
-use crate::harness::{Client, Cluster, fails, succeeds};
+use crate::harness::{Client, Cluster, eventually, fails, succeeds};
 
 const IMPORTS: &str = "import { query, mutation, counter, set, feed } from 'hence';
     export const ping = query(() => 1);";
@@ -20,7 +23,7 @@ impl App {
         App { cluster, client }
     }
 
-    fn command(&self, flags: &str, source: &str) -> std::process::Command {
+    fn command(&self, flags: &str, source: &str) -> Command {
         let mut command = self.cluster.command(&format!("deploy {flags}"));
         command.arg(self.cluster.write_app("app", &format!("{IMPORTS}{source}")));
         command
@@ -72,4 +75,52 @@ fn a_feed_keeps_less_only_if_the_command_names_it() {
     app.refuses("feed('log', { keep: 1000 });", "--allow-loss log");
     assert!(app.cluster.refuses("rollback app").contains("--allow-loss log"));
     app.cluster.run("rollback app --allow-loss log");
+}
+
+/// An etcd of one member, which is killed when this is dropped.
+struct Etcd(Child);
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}
+
+fn large(kilobytes: usize, version: usize) -> String {
+    format!(
+        "const text = '{version}{}'; export const size = query(() => text.length);",
+        "x".repeat(kilobytes << 10)
+    )
+}
+
+#[test]
+fn deploys_never_fill_etcd_and_a_failover_follows_those_that_it_refused() {
+    let cluster = Cluster::unstarted();
+    let [url, peer] = [190, 191].map(|offset| format!("http://127.0.0.1:{}", cluster.ports.first + offset));
+    let mut etcd = Command::new("etcd");
+    etcd.current_dir(&cluster.scratch).stderr(Stdio::null());
+    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer]);
+    let _etcd = Etcd(etcd.args(["--quota-backend-bytes", "25000000"]).spawn().unwrap());
+    eventually("etcd listens", || TcpStream::connect(("127.0.0.1", cluster.ports.first + 190)).ok());
+    cluster.up(&format!("--ledgers 6 --registry {}", url.replace("http", "etcd")));
+    let write = "export const write = mutation(() => {});";
+    let client = cluster.deploy(&cluster.write_app("app", &format!("{IMPORTS}{write}")));
+    let mut app = App { cluster, client };
+
+    (0..60).for_each(|version| app.deploy(&large(500, version)));
+    app.cluster.run("rollback app");
+    app.client.call("size", json!({})).ok();
+
+    let mut attempts =
+        (0..20).map(|version| app.command("", &(large(3000, version) + write)).output().unwrap());
+    let refusal = attempts.find(|output| !output.status.success()).expect("it runs short of room");
+    let refusal = String::from_utf8(refusal.stderr).unwrap();
+    assert!(refusal.contains("hence prune"), "{refusal}");
+
+    app.cluster.nodes("ledger")[0].kill();
+    for _ in 0..30 {
+        app.client.call("write", json!({})).ok();
+    }
+    app.cluster.run("prune app");
+    app.deploy(&large(3000, 99));
 }

@@ -48,6 +48,10 @@ pub enum Edit {
         /// The families that may change their kind or keep less.
         allow_loss: Vec<Text>,
     },
+    /// Forgets the deploys that the app could roll back to, so that their code is deleted.
+    Prune {
+        app: Text,
+    },
     AddKey {
         app: Text,
         key: AppKey,

@@ -4,9 +4,12 @@
 //! `code/ID/N`: a bundle in chunks that fit etcd's limit on a request. `code/ID` holds their
 //! number and is written last, so a bundle is there whole or not at all.
 
+mod space;
+
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -24,6 +27,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 const MAP_PATIENCE: Duration = Duration::from_millis(700);
 const CODE_PATIENCE: Duration = Duration::from_secs(4);
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
+const NO_SPACE: &str = "database space exceeded";
 
 #[derive(Clone, Debug)]
 pub struct EtcdConfig {
@@ -65,6 +69,10 @@ pub struct Etcd {
     /// The member that last answered.
     preferred: AtomicUsize,
     prefix: String,
+    /// The most bytes that etcd will hold, as last learned.
+    quota: AtomicU64,
+    /// The revision at which this client last compacted.
+    compacted: AtomicU64,
 }
 
 impl Etcd {
@@ -76,10 +84,12 @@ impl Etcd {
         let scheme = if config.tls.is_some() { "https" } else { "http" };
         Ok(Etcd {
             http: http.build().into(),
-            urls: config.endpoints.iter().map(|endpoint| format!("{scheme}://{endpoint}/v3/kv")).collect(),
+            urls: config.endpoints.iter().map(|endpoint| format!("{scheme}://{endpoint}")).collect(),
             // Controllers start on different members, so that one frozen member delays few of them.
             preferred: AtomicUsize::new(std::process::id() as usize),
             prefix: format!("/hence/{}", config.cluster),
+            quota: AtomicU64::new(space::DEFAULT_QUOTA),
+            compacted: AtomicU64::new(0),
         })
     }
 
@@ -92,7 +102,7 @@ impl Etcd {
         let mut members = (first..first + self.urls.len()).map(|turn| turn % self.urls.len()).peekable();
         while members.peek().is_some() || awaited > 0 {
             if let Some(member) = members.next() {
-                let (http, url) = (self.http.clone(), format!("{}/{method}", self.urls[member]));
+                let (http, url) = (self.http.clone(), format!("{}/v3/{method}", self.urls[member]));
                 let (body, sender) = (body.clone(), sender.clone());
                 let ask = move || drop(sender.send((member, post(&http, &url, &body, patience))));
                 std::thread::Builder::new().name("etcd".into()).spawn(ask)?;
@@ -103,6 +113,12 @@ impl Etcd {
                 Ok((member, Ok(answer))) => {
                     self.preferred.store(member, Relaxed);
                     return Ok(answer);
+                }
+                Ok((_, Err(error))) if error.to_string().contains(NO_SPACE) => {
+                    return Err(io::Error::new(
+                        io::ErrorKind::StorageFull,
+                        "etcd has raised its NOSPACE alarm",
+                    ));
                 }
                 Ok((member, Err(error))) => {
                     (awaited, problem) = (awaited - 1, format!("{}: {error}", self.urls[member]));
@@ -126,7 +142,7 @@ impl Etcd {
     }
 
     fn get(&self, name: &str, patience: Duration) -> io::Result<Option<Vec<u8>>> {
-        let answer = self.call("range", &json!({ "key": self.key(name) }), patience)?;
+        let answer = self.call("kv/range", &json!({ "key": self.key(name) }), patience)?;
         answer["kvs"][0]["value"]
             .as_str()
             .map(|value| BASE64.decode(value).map_err(io::Error::other))
@@ -136,6 +152,29 @@ impl Etcd {
     fn get_number(&self, name: &str, patience: Duration) -> io::Result<Option<u64>> {
         Ok(self.get(name, patience)?.map(|digits| serde_json::from_slice(&digits)).transpose()?)
     }
+
+    /// A transaction's condition that the map has this version, where zero means that there is none.
+    fn version_is(&self, version: u64) -> Value {
+        let key = self.key("version");
+        match version {
+            0 => json!({ "key": key, "target": "CREATE", "create_revision": 0 }),
+            _ => json!({ "key": key, "target": "VALUE", "value": BASE64.encode(version.to_string()) }),
+        }
+    }
+
+    /// A transaction's condition that a key was created at a revision `"GREATER"` or `"LESS"` than this.
+    fn created(&self, name: &str, relation: &str, revision: u64) -> Value {
+        json!({ "key": self.key(name), "target": "CREATE", "result": relation, "create_revision": revision })
+    }
+}
+
+fn code_name(id: CodeId) -> String {
+    format!("code/{:032x}", id.0)
+}
+
+/// The gateway writes a 64-bit number as a string, and leaves out a zero.
+fn number(value: &Value) -> u64 {
+    value.as_str().and_then(|digits| digits.parse().ok()).unwrap_or(0)
 }
 
 fn post(http: &ureq::Agent, url: &str, body: &str, patience: Duration) -> io::Result<Value> {
@@ -156,42 +195,82 @@ impl Backend for Etcd {
         self.get("map", MAP_PATIENCE)?.map(|bytes| document::decode(&bytes)).transpose()
     }
 
-    fn replace(&self, expected: u64, map: &Map) -> io::Result<bool> {
-        let key = self.key("version");
-        let condition = match expected {
-            0 => json!({ "key": key, "target": "CREATE", "create_revision": 0 }),
-            _ => json!({ "key": key, "target": "VALUE", "value": BASE64.encode(expected.to_string()) }),
-        };
+    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
+        let mut conditions = vec![self.version_is(expected)];
+        conditions.extend(new_code.map(|id| self.created(&code_name(id), "GREATER", 0)));
         let document = document::encode(map);
         let transaction = json!({
-            "compare": [condition],
+            "compare": conditions,
             "success": [
                 { "request_put": self.entry("version", map.version.to_string()) },
                 { "request_put": self.entry("map", &document) },
             ],
             "failure": [{ "request_range": { "key": self.key("map") } }],
         });
-        let answer = self.call("txn", &transaction, MAP_PATIENCE)?;
+        let answer = self.call("kv/txn", &transaction, MAP_PATIENCE)?;
         // A try that timed out may have been the one that got there first.
         let stored = &answer["responses"][0]["response_range"]["kvs"][0]["value"];
         Ok(answer["succeeded"] == true || *stored == BASE64.encode(document))
     }
 
     fn put_code(&self, id: CodeId, bundle: &Bundle) -> io::Result<()> {
-        let (name, document) = (format!("code/{:032x}", id.0), document::encode(bundle));
-        for (index, chunk) in document.chunks(CHUNK_BYTES).enumerate() {
-            self.call("put", &self.entry(&format!("{name}/{index}"), chunk), CODE_PATIENCE)?;
+        if self.code(id).is_ok_and(|stored| stored.is_some()) {
+            return Ok(());
         }
-        let count = document.len().div_ceil(CHUNK_BYTES);
-        self.call("put", &self.entry(&name, count.to_string()), CODE_PATIENCE).map(drop)
+        let (name, document) = (code_name(id), document::encode(bundle));
+        self.refresh_quota();
+        let mut revisions = Vec::new();
+        for (index, chunk) in document.chunks(CHUNK_BYTES).enumerate() {
+            // Other controllers may be storing code too, so each chunk checks again.
+            self.require_room(document.len() - index * CHUNK_BYTES)?;
+            let answer =
+                self.call("kv/put", &self.entry(&format!("{name}/{index}"), chunk), CODE_PATIENCE)?;
+            revisions.push(number(&answer["header"]["revision"]));
+        }
+        // A deletion takes all the chunks at once, so if the first has been there all along, all are.
+        let first = format!("{name}/0");
+        let transaction = json!({
+            "compare": [self.created(&first, "GREATER", 0), self.created(&first, "LESS", revisions[0] + 1)],
+            "success": [{ "request_put": self.entry(&name, revisions.len().to_string()) }],
+        });
+        if self.call("kv/txn", &transaction, CODE_PATIENCE)?["succeeded"] != true {
+            return Err(io::Error::other("the code was deleted while it was being stored"));
+        }
+        Ok(())
+    }
+
+    fn stored_code(&self) -> io::Result<BTreeSet<CodeId>> {
+        // `0` is the character after `/`.
+        let range = json!({ "key": self.key("code/"), "range_end": self.key("code0"), "keys_only": true });
+        let answer = self.call("kv/range", &range, CODE_PATIENCE)?;
+        let id = |entry: &Value| {
+            let key = String::from_utf8(BASE64.decode(entry["key"].as_str()?).ok()?).ok()?;
+            let digits = key.strip_prefix(&self.prefix)?.strip_prefix("/code/")?.get(..32)?;
+            u128::from_str_radix(digits, 16).ok().map(CodeId)
+        };
+        Ok(answer["kvs"].as_array().into_iter().flatten().filter_map(id).collect())
+    }
+
+    fn delete_code(&self, id: CodeId, version: u64) -> io::Result<bool> {
+        let name = code_name(id);
+        let keys = json!({ "key": self.key(&name), "range_end": self.key(&format!("{name}0")) });
+        let transaction =
+            json!({ "compare": [self.version_is(version)], "success": [{ "request_delete_range": keys }] });
+        Ok(self.call("kv/txn", &transaction, CODE_PATIENCE)?["succeeded"] == true)
+    }
+
+    fn free_space(&self) -> io::Result<()> {
+        self.reclaim()
     }
 
     fn code(&self, id: CodeId) -> io::Result<Option<Bundle>> {
-        let name = format!("code/{:032x}", id.0);
+        let name = code_name(id);
         let Some(count) = self.get_number(&name, MAP_PATIENCE)? else { return Ok(None) };
         let mut document = Vec::new();
         for index in 0..count {
-            document.extend(self.get(&format!("{name}/{index}"), CODE_PATIENCE)?.unwrap_or_default());
+            // It may have been deleted since its count was read.
+            let Some(chunk) = self.get(&format!("{name}/{index}"), CODE_PATIENCE)? else { return Ok(None) };
+            document.extend(chunk);
         }
         document::decode(&document).map(Some)
     }
