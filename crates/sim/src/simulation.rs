@@ -10,7 +10,7 @@ use wire::message::admin::Status;
 use world::Random;
 
 use crate::cluster::{Cluster, Notice, SECRET};
-use crate::nemesis::{Nemesis, begin_trial, restart_all_but_some};
+use crate::nemesis::{Nemesis, begin_trial, stop_all_but_some};
 use crate::plan::Plan;
 use crate::workload::Workload;
 use crate::{Failure, Summary, check};
@@ -78,7 +78,7 @@ impl Simulation {
             self.trial(Self::stop_registry_in_a_failover)?;
         }
         if self.plan.unattended && self.plan.slow_motion == 1 {
-            self.trial(|this| this.left_out = restart_all_but_some(&mut this.random, &mut this.cluster))?;
+            self.trial(Self::restart_all_but_some)?;
         }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
@@ -196,6 +196,24 @@ impl Simulation {
         let later = self.random.millis(0..300);
         self.pass(later);
         self.cluster.world.resume(host);
+    }
+
+    /// The nodes and the registry come back in any order, all at once or over a few seconds.
+    fn restart_all_but_some(&mut self) {
+        let left_out = stop_all_but_some(&mut self.random, &mut self.cluster);
+        self.cluster.stop_registry();
+        let mut nodes = Vec::from_iter((0..self.cluster.nodes.len()).filter(|node| !left_out.contains(node)));
+        self.random.shuffle(&mut nodes);
+        let (registry_turn, longest_gap) = (self.random.below(nodes.len()), self.random.pick(&[1, 40, 600]));
+        for (turn, node) in nodes.into_iter().enumerate() {
+            if turn == registry_turn {
+                self.cluster.restore_registry();
+            }
+            self.cluster.start(node);
+            let gap = self.random.millis(0..longest_gap);
+            self.pass(gap);
+        }
+        self.left_out = left_out;
     }
 
     fn await_proposal(&mut self) {

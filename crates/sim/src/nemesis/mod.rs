@@ -17,7 +17,7 @@ use world::{Host, Random};
 
 use crate::cluster::{Cluster, DisksImage};
 use crate::plan::Plan;
-pub use trials::{begin_trial, restart_all_but_some};
+pub use trials::{begin_trial, stop_all_but_some};
 
 /// `None` if the fault has no target just now.
 type Fault = fn(&mut Nemesis, &mut Cluster) -> Option<()>;

@@ -49,9 +49,9 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
     }
 }
 
-/// Cuts the power of all but one or two computers, or a zone, and starts them again. Those few lose
-/// power too and stay off, or else run on but are cut off. Returns their nodes.
-pub fn restart_all_but_some(random: &mut Random, cluster: &mut Cluster) -> Vec<usize> {
+/// Cuts the power of all but one or two computers, or a zone. Those few lose power too, or else run on
+/// but are cut off. Returns their nodes, which are to be left out of the restart.
+pub fn stop_all_but_some(random: &mut Random, cluster: &mut Cluster) -> Vec<usize> {
     let mut computers = victims::choose(random, cluster);
     if !random.one_in(3) {
         random.shuffle(&mut computers);
@@ -68,7 +68,6 @@ pub fn restart_all_but_some(random: &mut Random, cluster: &mut Cluster) -> Vec<u
         cluster.world.partition(&hosts, &cluster.hosts_but(&hosts));
     }
     let others = (0..cluster.nodes.len()).filter(|node| !away.contains(node));
-    others.clone().for_each(|node| cluster.cut_power(node));
-    others.for_each(|node| cluster.start(node));
+    others.for_each(|node| cluster.cut_power(node));
     away
 }
