@@ -38,7 +38,7 @@ ledger says, which would excuse any stall that came with a message.
 
 We expected stalls in recovery, or among controllers and stores that start beside a missing machine. The one that appeared came from
 the operator's other, quieter help: calling off drains. If stores were being drained and others were then destroyed, repair had nowhere
-to go, and ranges stayed on one or two disks for good while draining stores stood idle. It failed about one seed in 140.
+to go, and ranges stayed on one or two disks for good while draining stores stood idle. It failed 40 of about 6,800 seeds.
 
 Placement now suspends an operator's drains while the other stores, spares included, are too few for three copies in two zones. It
 says so in `hence status`, and resumes them when stores return. We did not instead let only repair use a draining store: moves to
