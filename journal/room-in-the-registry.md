@@ -36,6 +36,9 @@ We do not defragment on a schedule. Freed pages are reused, so the file stops gr
 defragmented. That is done only under the alarm, when writes have stopped anyway. `--auto-compaction-retention` would cover only
 an etcd that `hence etcd` started, and goes by time or revisions where the danger is in bytes.
 
+Our first version took "already compacted" from one member as a reason to ask the next, and reported the last member's error.
+With a member dead, which is when a failover is wanted, that could stop it short of the alarm every time. A test now covers it.
+
 A registry that refuses deploys needs a way out other than a deploy, hence `hence prune`.
 
 ## What is left

@@ -219,3 +219,16 @@ fn etcd_sheds_the_history_of_the_map_and_recovers_from_its_alarm() {
         backend.collect(&BTreeSet::new()).unwrap();
     }
 }
+
+#[test]
+fn history_that_another_controller_has_compacted_is_no_error_though_a_member_is_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = Etcd::start(3, folder.path(), None);
+    etcd.members[0].kill().unwrap();
+    etcd.members[0].wait().unwrap();
+    etcd.await_quorum();
+    for _ in 0..4 {
+        etcd.config.endpoints.rotate_left(1);
+        open(&Location::Etcd(etcd.config.clone())).unwrap().free_space().unwrap();
+    }
+}

@@ -93,26 +93,39 @@ fn large(kilobytes: usize, version: usize) -> String {
     )
 }
 
-#[test]
-fn deploys_never_fill_etcd_and_a_failover_follows_those_that_it_refused() {
+const WRITE: &str = "export const write = mutation(() => {});";
+
+/// An app on a cluster whose etcd has a quota of 25 MB, and that etcd's address. Every storage node
+/// is a member of some ledger.
+fn on_small_etcd() -> (App, Etcd, String) {
     let cluster = Cluster::unstarted();
     let [url, peer] = [190, 191].map(|offset| format!("http://127.0.0.1:{}", cluster.ports.first + offset));
-    let mut etcd = Command::new("etcd");
-    etcd.current_dir(&cluster.scratch).stderr(Stdio::null());
-    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer]);
-    let _etcd = Etcd(etcd.args(["--quota-backend-bytes", "25000000"]).spawn().unwrap());
+    let mut command = Command::new("etcd");
+    command.current_dir(&cluster.scratch).stderr(Stdio::null());
+    command.args([
+        "--listen-client-urls",
+        &url,
+        "--advertise-client-urls",
+        &url,
+        "--listen-peer-urls",
+        &peer,
+    ]);
+    let etcd = Etcd(command.args(["--quota-backend-bytes", "25000000"]).spawn().unwrap());
     eventually("etcd listens", || TcpStream::connect(("127.0.0.1", cluster.ports.first + 190)).ok());
     cluster.up(&format!("--ledgers 6 --registry {}", url.replace("http", "etcd")));
-    let write = "export const write = mutation(() => {});";
-    let client = cluster.deploy(&cluster.write_app("app", &format!("{IMPORTS}{write}")));
-    let mut app = App { cluster, client };
+    let client = cluster.deploy(&cluster.write_app("app", &format!("{IMPORTS}{WRITE}")));
+    (App { cluster, client }, etcd, url)
+}
 
+#[test]
+fn deploys_never_fill_etcd_and_a_failover_follows_those_that_it_refused() {
+    let (mut app, _etcd, _) = on_small_etcd();
     (0..60).for_each(|version| app.deploy(&large(500, version)));
     app.cluster.run("rollback app");
     app.client.call("size", json!({})).ok();
 
     let mut attempts =
-        (0..20).map(|version| app.command("", &(large(3000, version) + write)).output().unwrap());
+        (0..20).map(|version| app.command("", &(large(3000, version) + WRITE)).output().unwrap());
     let refusal = attempts.find(|output| !output.status.success()).expect("it runs short of room");
     let refusal = String::from_utf8(refusal.stderr).unwrap();
     assert!(refusal.contains("hence prune"), "{refusal}");
@@ -123,4 +136,18 @@ fn deploys_never_fill_etcd_and_a_failover_follows_those_that_it_refused() {
     }
     app.cluster.run("prune app");
     app.deploy(&large(3000, 99));
+}
+
+#[test]
+fn a_failover_clears_an_alarm_that_another_programs_history_has_raised() {
+    let (mut app, _etcd, url) = on_small_etcd();
+    let http: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let entry = json!({"key": "AAAA", "value": "A".repeat(1 << 20)}).to_string();
+    assert!((0..500).any(|_| http.post(format!("{url}/v3/kv/put")).send(&entry).is_err()), "it fills");
+
+    app.cluster.nodes("ledger")[0].kill();
+    for _ in 0..30 {
+        app.client.call("write", json!({})).ok();
+    }
+    app.deploy("");
 }

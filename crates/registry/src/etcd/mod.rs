@@ -27,6 +27,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 const MAP_PATIENCE: Duration = Duration::from_millis(700);
 const CODE_PATIENCE: Duration = Duration::from_secs(4);
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
+const COMPACTED: &str = "required revision has been compacted";
 const NO_SPACE: &str = "database space exceeded";
 
 #[derive(Clone, Debug)]
@@ -114,6 +115,8 @@ impl Etcd {
                     self.preferred.store(member, Relaxed);
                     return Ok(answer);
                 }
+                // These two are the whole cluster's answers, which another member's failure must not hide.
+                Ok((_, Err(error))) if error.to_string().contains(COMPACTED) => return Err(error),
                 Ok((_, Err(error))) if error.to_string().contains(NO_SPACE) => {
                     return Err(io::Error::new(
                         io::ErrorKind::StorageFull,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use super::{CODE_PATIENCE, Etcd, number, post};
+use super::{CODE_PATIENCE, COMPACTED, Etcd, number, post};
 
 /// The quota of an etcd that does not publish its own.
 pub const DEFAULT_QUOTA: u64 = 2 << 30;
@@ -66,7 +66,7 @@ impl Etcd {
         if revision != self.compacted.load(Relaxed) {
             let request = json!({ "revision": revision, "physical": true });
             match self.call("kv/compaction", &request, CODE_PATIENCE) {
-                Err(error) if !error.to_string().contains("has been compacted") => return Err(error),
+                Err(error) if !error.to_string().contains(COMPACTED) => return Err(error),
                 _ => self.compacted.store(revision, Relaxed),
             }
         }
