@@ -16,6 +16,7 @@ Begin with the first two.
 | [moves-without-a-seal](moves-without-a-seal.md) | Moving a ledger while the registry is down |
 | [taking-a-seal-back](taking-a-seal-back.md) | Going on after a false suspicion, without the registry |
 | [restarting-without-an-operator](restarting-without-an-operator.md) | Going on from two members, and the stalls that a helpful operator hid |
+| [wrong-clocks](wrong-clocks.md) | Three kinds of time, and knowing an old key when the date cannot be trusted |
 | [failover-times](failover-times.md) | etcd's elections, cut-off leaders and disks that lag |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |

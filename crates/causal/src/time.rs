@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Cluster time: microseconds, close to Unix time but never going back.
+/// Microseconds of cluster time, which never goes back, or of a wall clock's date. The two are close
+/// unless wall clocks have jumped or the cluster has been down, so nothing may rest on that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(pub u64);
 

@@ -10,12 +10,11 @@ use wire::message::admin::RoleStatus;
 use wire::message::control::{Detail, Heartbeat};
 use wire::{Moment, Peer};
 
+use crate::clocks::{Clocks, Reading};
 use crate::placement::{Sighting, Stores};
 
 /// A role that has missed this many heartbeats is down.
 pub const MISSED: u32 = 4;
-/// Wall clocks this close to each other agree.
-const AGREEMENT: Duration = Duration::from_secs(60);
 /// How long a new controller waits for most wall clocks to agree, if it has not heard them all.
 const ROLL_CALL: Duration = Duration::from_secs(10);
 
@@ -121,29 +120,32 @@ impl Census {
         down.map(|(&id, _)| id).collect()
     }
 
-    /// The latest time that most machines' wall clocks have reached. Cluster time follows it up and
-    /// never down, so a machine that has not been heard from counts as slow, and a machine has one
-    /// vote however many nodes it runs.
+    /// The median of the wall clocks, or zero while it may be that of a few wrong ones.
     pub fn wall(&self, map: &Map, now: Moment) -> Time {
+        let clocks = self.clocks(map, now);
+        if clocks.is_settled() || now.since(self.listening_since) >= ROLL_CALL {
+            clocks.median()
+        } else {
+            Time::ZERO
+        }
+    }
+
+    /// Each machine's wall clock, by the newest heartbeat of any node on it.
+    pub fn clocks<'a>(&self, map: &'a Map, now: Moment) -> Clocks<'a> {
         let mut machines = BTreeMap::new();
         for (&id, node) in &map.nodes {
             for (&role, address) in &node.roles {
-                let clock = machines.entry((address.ip(), &node.zone)).or_insert((Moment(0), Time::ZERO));
-                if let Some(attendee) = self.attendees.get(&(role, id)) {
-                    *clock =
-                        (*clock).max((attendee.heard, attendee.heartbeat.wall + now.since(attendee.heard)));
+                let unheard = Reading { node: &node.name, date: Time::ZERO, is_fresh: false };
+                let (heard, reading) =
+                    machines.entry((address.ip(), &node.zone)).or_insert((Moment(0), unheard));
+                if let Some(attendee) = self.attendees.get(&(role, id)).filter(|it| it.heard >= *heard) {
+                    *heard = attendee.heard;
+                    reading.date = attendee.heartbeat.wall + now.since(attendee.heard);
+                    reading.is_fresh = now.since(attendee.heard) <= self.silence(role);
                 }
             }
         }
-        let mut clocks: Vec<Time> = machines.into_values().map(|(_, wall)| wall).collect();
-        clocks.sort_unstable();
-        let median = clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        // With some machines still to be heard, it may be a slow clock's. Ledgers that have just
-        // started would then refuse good keys for lying in the future.
-        let agreeing =
-            clocks.iter().filter(|clock| clock.0.abs_diff(median.0) < AGREEMENT.as_micros() as u64);
-        let premature = clocks.first() == Some(&Time::ZERO) && now.since(self.listening_since) < ROLL_CALL;
-        if premature && 2 * agreeing.count() <= clocks.len() { Time::ZERO } else { median }
+        Clocks::new(machines.into_values().map(|(_, reading)| reading).collect())
     }
 
     pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {

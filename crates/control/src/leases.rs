@@ -22,7 +22,7 @@ use std::time::Duration;
 use causal::{LedgerId, Time, View};
 use lattice::Json;
 use wire::map::Map;
-use wire::message::append::{Append, Attempt, Claim, Verdict};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::control::Control;
 use wire::message::invoke::Outcome;
 use wire::{Io, Moment, Peer, Table};
@@ -183,7 +183,7 @@ impl Leases {
             let ledger = (io.random() % map.ledgers.len() as u64) as LedgerId;
             let key = u128::from(io.random()) << 64 | u128::from(io.random());
             let attempt = Arc::new(Attempt {
-                claim: Claim { key, fingerprint: 0, issued: None },
+                claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
                 guard: None,
                 view: View::at(self.frontier),
                 writes: Vec::new(),

@@ -7,6 +7,7 @@
 
 mod agent;
 mod census;
+mod clocks;
 mod collector;
 mod controller;
 mod deploys;

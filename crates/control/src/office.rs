@@ -43,6 +43,8 @@ pub struct Office {
     pulse: Pulse,
     pulse_taken: Moment,
     pub follower: Follower,
+    /// When the frontier last moved.
+    advanced: Moment,
     pub leases: Leases,
     pub library: Library,
     pub collector: Collector,
@@ -68,6 +70,7 @@ impl Office {
             pulse: Pulse::default(),
             pulse_taken: io.now(),
             follower: Follower::new(None, Vec::new()),
+            advanced: io.now(),
             leases: Leases::new(&map, io),
             library: Library::default(),
             collector: Collector::default(),
@@ -168,6 +171,7 @@ impl Office {
             (self.census, self.fleet) = (Census::new(&self.map, now), Fleet::new(self.node, &self.map, now));
         }
         if let Some(advance) = self.follower.advance() {
+            self.advanced = now;
             self.leases.advance(advance.frontier, self.map.settings.tick, now);
         }
         if self.follower.trimmed() {
@@ -256,6 +260,7 @@ impl Office {
             roles: self.census.status(&self.map, now),
             executors: self.fleet.executors(now),
             frontier: self.leases.frontier(),
+            frontier_age: now.since(self.advanced),
         }
     }
 
@@ -274,13 +279,16 @@ impl Office {
             report.waiting_for.extend(self.fleet.shortfalls());
             report.waiting_for.extend(placement::waiting_for(&self.map, &self.census.stores(&self.map, now)));
         }
-        let lag = self.census.wall(&self.map, now).since(self.leases.frontier());
+        let frontier = self.leases.frontier();
+        let lag = self.follower.highest_closed().since(frontier).max(now.since(self.advanced));
         report.gauges = vec![
             ("leads".into(), f64::from(self.leads(now))),
             ("lease_holders".into(), self.leases.holders() as f64),
             ("frontier_lag_seconds".into(), lag.as_secs_f64()),
             ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
         ];
+        let cluster_time = (frontier > Time::ZERO).then(|| frontier + lag);
+        self.census.clocks(&self.map, now).report(cluster_time, self.leads(now), &mut report);
         report
     }
 }

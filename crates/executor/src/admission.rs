@@ -14,7 +14,7 @@ use crate::{Executor, claim};
 const MAX_JOBS: usize = 4096;
 /// A job that cannot start in this long may have better luck on another executor.
 const GIVE_UP: Duration = Duration::from_secs(1);
-/// A wall clock this close to cluster time is believed.
+/// A clock this close to the median of the wall clocks is believed.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 impl Executor {
@@ -89,7 +89,7 @@ impl Executor {
         let declared = manifest.functions.get(&job.root.function)?;
         let (writes, depth, may_write) = match &mut job.root.kind {
             RootKind::Request { .. } => {
-                job.scope.now = request_time(self.subscription.clock(now), io.wall()).max(view.ceiling());
+                job.scope.now = request_time(job.scope.now, io.wall(), view.ceiling());
                 job.scope.guard = declared.guard.as_ref().map(|name| claim::guard(name, &job.root.arguments));
                 (job.run.barrier, job.run.stats.calls) = (declared.barrier, 1);
                 (Vec::new(), 0, declared.mutation)
@@ -114,7 +114,12 @@ impl Executor {
     }
 }
 
-/// The wall clock is the more exact, when it is not plainly wrong.
-fn request_time(cluster: Time, wall: Time) -> Time {
-    if wall.since(cluster).max(cluster.since(wall)) < CLOCK_TOLERANCE { wall } else { cluster }
+/// The time for `ctx.now()`: the `median` of the wall clocks, as the gateway had it.
+///
+/// This machine's `own` clock is the more exact, unless it is plainly wrong. The stamp of the newest
+/// write `seen` keeps an effect from being dated before its cause, unless cluster time is far ahead.
+fn request_time(median: Time, own: Time, seen: Time) -> Time {
+    let is_plausible = median == Time::ZERO || own.since(median).max(median.since(own)) < CLOCK_TOLERANCE;
+    let date = if is_plausible { own } else { median };
+    if seen.since(date) < CLOCK_TOLERANCE { date.max(seen) } else { date }
 }

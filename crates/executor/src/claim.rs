@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use causal::{LedgerId, Time};
 use serde_json::Value;
 use serde_json::value::RawValue;
-use wire::message::append::{Attempt, Claim};
+use wire::message::append::{Attempt, Claim, Issued};
+use wire::message::invoke::IdempotencyKey;
 
 fn hash(parts: &[&[u8]]) -> u128 {
     let mut hasher = blake3::Hasher::new();
@@ -16,12 +17,15 @@ fn hash(parts: &[&[u8]]) -> u128 {
     u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
 }
 
-pub fn claim(app: &str, key: &str, guard: Option<u128>, function: &str, arguments: &str) -> Claim {
-    Claim {
-        key: hash(&[app.as_bytes(), &guard.unwrap_or(0).to_le_bytes(), key.as_bytes()]),
-        fingerprint: hash(&[function.as_bytes(), arguments.as_bytes()]) as u64,
-        issued: uuid_v7_time(key),
-    }
+pub fn claim(app: &str, key: &IdempotencyKey, guard: Option<u128>, function: &str, arguments: &str) -> Claim {
+    let (key, issued) = match key {
+        IdempotencyKey::Client(key) => (
+            hash(&[app.as_bytes(), &guard.unwrap_or(0).to_le_bytes(), key.as_bytes()]),
+            uuid_v7_time(key).map_or(Issued::Unknown, Issued::Dated),
+        ),
+        IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
+    };
+    Claim { key, fingerprint: hash(&[function.as_bytes(), arguments.as_bytes()]) as u64, issued }
 }
 
 /// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however

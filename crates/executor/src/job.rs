@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use wire::map::Manifest;
 use wire::message::append::Attempt;
-use wire::message::invoke::{Outcome, Request, Scope, Stats};
+use wire::message::invoke::{IdempotencyKey, Outcome, Request, Scope, Stats};
 use wire::message::read::Want;
 use wire::message::span::Span;
 use wire::{Address, Io, Moment, Peer, Table};
@@ -49,7 +49,7 @@ pub struct Root {
 }
 
 pub enum RootKind {
-    Request { key: Option<Text> },
+    Request { key: Option<IdempotencyKey> },
     Call { writes: Vec<Write>, depth: u32, may_write: bool },
 }
 
@@ -149,9 +149,10 @@ impl Job {
     }
 
     pub fn for_request(from: Peer, request: Request, now: Moment) -> Box<Job> {
-        let Request { id, code, function, arguments, token, seen, key, roster, time_left, traced, .. } =
-            request;
-        let scope = Scope { code, view: token, seen, now: Time::ZERO, guard: None, roster, traced };
+        let Request {
+            id, code, function, arguments, token, seen, key, date, roster, time_left, traced, ..
+        } = request;
+        let scope = Scope { code, view: token, seen, now: date, guard: None, roster, traced };
         let root = Root { function, arguments, kind: RootKind::Request { key } };
         Job::new(from, id, root, scope, now, now + time_left)
     }

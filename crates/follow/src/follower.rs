@@ -73,6 +73,11 @@ impl Follower {
         (0..).zip(&self.streams).min_by_key(|(_, stream)| stream.closed).map(|(ledger, _)| ledger)
     }
 
+    /// The highest time that any ledger has closed.
+    pub fn highest_closed(&self) -> Time {
+        self.streams.iter().filter_map(|stream| stream.closed).max().unwrap_or_default()
+    }
+
     pub fn receive(&mut self, message: Publish, io: &mut dyn Io) {
         let (Publish::Records { ledger, stream: id, .. }
         | Publish::NotLeader { ledger, stream: id }
@@ -130,7 +135,7 @@ impl Follower {
         if acknowledge {
             (self.next_acknowledgement, self.unacknowledged_bytes) = (now + ACKNOWLEDGE, 0);
         }
-        let clock = self.streams.iter().filter_map(|stream| stream.closed).max().unwrap_or_default();
+        let clock = self.highest_closed();
 
         let mut next = self.next_acknowledgement;
         for ((ledger, stream), epoch) in (0..).zip(&mut self.streams).zip(&map.ledgers) {

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use causal::Signer;
+use causal::{Signer, Time};
 use lattice::{Json, Text};
 use wire::Table;
 use wire::map::Map;
-use wire::message::invoke::{Outcome, Request, Stats};
+use wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
 
 use crate::Problem;
 
@@ -56,12 +56,8 @@ impl Directory {
         Directory { signer: Signer::new(&map.secret), keys: keys.collect(), map }
     }
 
-    /// The request that a call stands for. `make_key` is for a mutation that comes without one.
-    pub fn check(
-        &self,
-        call: &Call,
-        make_key: impl FnOnce() -> Result<Text, Problem>,
-    ) -> Result<Request, Problem> {
+    /// The request that a call stands for. `nonce` makes a key for a mutation that comes without one.
+    pub fn check(&self, call: &Call, date: Time, nonce: impl FnOnce() -> u128) -> Result<Request, Problem> {
         let name =
             self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
         let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
@@ -79,10 +75,11 @@ impl Directory {
             arguments,
             seen: if function.mutation { token.clone() } else { causal::View::default() },
             token,
-            key: function
-                .mutation
-                .then(|| call.key.map_or_else(make_key, |key| Ok(key.into())))
-                .transpose()?,
+            key: function.mutation.then(|| match call.key {
+                Some(key) => IdempotencyKey::Client(key.into()),
+                None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
+            }),
+            date,
             roster: 0,
             time_left: self.map.settings.request_limit,
             traced: false,

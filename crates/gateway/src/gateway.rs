@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use causal::{Time, rules};
-use compact_str::format_compact;
 use follow::{Identity, Uplink};
 use lattice::Text;
 use wire::map::Role;
 use wire::message::control::{Control, Report};
-use wire::message::invoke::{Answer, Invoke, Outcome, Request};
+use wire::message::invoke::{Answer, IdempotencyKey, Invoke, Outcome, Request};
 use wire::{Io, Machine, Message, Moment, Peer, Routing};
 
 use crate::call::Directory;
@@ -81,11 +80,9 @@ impl Gateway {
     /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
     pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
         let now = io.now();
-        let checked = self
-            .directory
-            .as_ref()
-            .ok_or(Problem::Starting)
-            .and_then(|known| known.check(&call, || self.make_key(io)));
+        let checked = self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| {
+            known.check(&call, self.date(now), || u128::from(io.random()) << 64 | u128::from(io.random()))
+        });
         match checked {
             Ok(mut request) => {
                 let parent = call.traceparent.filter(|_| self.export.is_some()).and_then(Parent::read);
@@ -120,19 +117,18 @@ impl Gateway {
         *self.incarnation.get_or_insert_with(|| io.random())
     }
 
-    /// A UUIDv7, so that an attempt that thaws after its receipt has gone is refused, not applied
-    /// again. Its time is the controllers': this host's wall clock may be hours out.
-    fn make_key(&self, io: &mut dyn Io) -> Result<Text, Problem> {
-        let (wall, heard) = self.wall.ok_or(Problem::Starting)?;
-        let (millis, first, second) = ((wall + io.now().since(heard)).as_millis(), io.random(), io.random());
-        let (high, low, variant) = (millis >> 16, millis & 0xffff, 0x8000 | (first & 0x3fff));
-        Ok(format_compact!("{high:08x}-{low:04x}-7{:03x}-{variant:04x}-{:012x}", first >> 52, second >> 16))
+    /// What most machines' wall clocks say. This host's own may be hours out.
+    fn date(&self, now: Moment) -> Time {
+        self.wall.map_or(Time::ZERO, |(wall, heard)| wall + now.since(heard))
     }
 
     /// The floor is taken once. A barrier that is cleared later was answered after this call began.
     fn start(&mut self, ticket: Ticket, mut job: Job, now: Moment, io: &mut dyn Io) {
         if let Some(floor) = self.leases.floor(now) {
             job.request.token.raise(floor);
+            if let Some(IdempotencyKey::Gateway { floor: issued, .. }) = &mut job.request.key {
+                *issued = floor;
+            }
             return self.router.start(ticket, job, now, io);
         }
         let bytes = self.unstarted_bytes + job.request.arguments.len();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lattice::Text;
 use wire::map::CodeId;
 use wire::message::control::Demand;
-use wire::message::invoke::{Answer, Invoke, Refusal, Roster};
+use wire::message::invoke::{Answer, IdempotencyKey, Invoke, Refusal, Roster};
 use wire::message::span::Span;
 use wire::{Address, Io, Moment, Peer, Table};
 
@@ -146,6 +146,12 @@ impl Router {
             Err(Refusal::Unavailable) => Err(Problem::Unavailable),
             Err(Refusal::TimedOut) => Err(Problem::TimedOut),
             Err(Refusal::KeyReused) => Err(Problem::KeyReused),
+            // The client sent no key. An earlier attempt at this same call may have been applied.
+            Err(Refusal::KeyExpired)
+                if matches!(pending.job.request.key, Some(IdempotencyKey::Gateway { .. })) =>
+            {
+                Err(Problem::TimedOut)
+            }
             Err(Refusal::KeyExpired) => Err(Problem::KeyExpired),
             Err(Refusal::KeyFromFuture) => Err(Problem::KeyFromFuture),
         };

@@ -14,7 +14,7 @@ use follow::Identity;
 use hence_ledger::{Chore, Disk, FolderDisk, LedgerNode, Tuning};
 use lattice::{Family, Kind, Op, Write};
 use wire::map::{Epoch, Map, Node, Role};
-use wire::message::append::{Append, Attempt, Claim, Verdict};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::control::{Amendment, Control, Pulse};
 use wire::message::invoke::Outcome;
 use wire::{Io, Machine, Message, Moment, Peer, Settings};
@@ -141,7 +141,8 @@ impl Machine for Load {
         }
         for (&id, (due, again)) in self.pending.iter_mut().filter(|(_, (_, again))| *again <= now) {
             *again = Moment::NEVER;
-            let claim = Claim { key: id.into(), fingerprint: 0, issued: Some(io.wall() - now.since(*due)) };
+            let claim =
+                Claim { key: id.into(), fingerprint: 0, issued: Issued::Dated(io.wall() - now.since(*due)) };
             let (writes, outcome) = (vec![self.write.clone()], Outcome::Returned("null".into()));
             let attempt =
                 Attempt { claim, guard: None, view: View::default(), writes, outcome, barrier: false };

@@ -5,16 +5,27 @@ use std::time::Duration;
 use causal::Time;
 use wire::Moment;
 
-/// A hybrid logical clock. It never reads this machine's wall clock.
+/// How wrong the median of right clocks can be. Just after an outage, it may have been taken from
+/// heartbeats that were this long on the way. A larger change in it is a jump.
+pub const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
+/// Cluster time follows no date beyond this, in 2094, so that no wall clock can use up the stamps.
+const MAX_DATE: Time = Time(Time::MAX.0 / 8 * 7);
+
+/// Cluster time, which is a hybrid logical clock, and the date. It never reads this machine's wall clock.
 ///
-/// It is the higher of two lines. One is the median of all the wall clocks. The other starts from
-/// the highest time heard and runs a sixteenth slow, so a lead that a failover gave it wears off.
+/// Cluster time is the higher of two lines. One starts from the highest time heard and runs a
+/// sixteenth slow, so a lead that a failover gave it wears off. The other follows the date, but does
+/// not jump with it: cluster time could never come back. It takes up a new date only once that has lasted.
 #[derive(Default)]
 pub struct Clock {
     heard: Reading,
-    wall: Option<Reading>,
-    /// The median as it would be had it never jumped forward.
-    calendar: Option<Reading>,
+    followed: Option<Reading>,
+    /// The median of the wall clocks.
+    date: Option<Reading>,
+    /// When the date last jumped, or was first heard.
+    steady_since: Moment,
+    /// The date as it would be had it never jumped forward.
+    earliest: Option<Reading>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,37 +44,85 @@ impl Clock {
     pub fn read(&self, now: Moment) -> Time {
         let elapsed = now.0.saturating_sub(self.heard.at.0);
         let heard = Time(self.heard.time.0 + elapsed - elapsed / 16);
-        self.wall.map_or(heard, |wall| heard.max(wall.aged(now)))
+        self.followed.map_or(heard, |date| heard.max(date.aged(now)))
     }
 
     /// When it will have reached `time`, if it hears nothing meanwhile.
     pub fn when(&self, time: Time) -> Moment {
         let by_heard = self.heard.at + time.since(self.heard.time) * 16 / 15 + Duration::from_micros(1);
-        self.wall.map_or(by_heard, |wall| by_heard.min(wall.at + time.since(wall.time)))
+        self.followed.map_or(by_heard, |date| by_heard.min(date.at + time.since(date.time)))
     }
 
     pub fn hear(&mut self, now: Moment, time: Time) {
         if time > self.read(now) && time < Time::MAX {
             self.heard = Reading { at: now, time };
+            if self.followed.is_none() && self.date(now).is_some_and(|date| agree(date, time)) {
+                self.follow_date(now);
+            }
         }
     }
 
     /// Takes the controllers' median of the wall clocks. Zero means that they do not know it.
-    pub fn hear_wall(&mut self, now: Moment, time: Time) {
-        if time == Time::ZERO || time >= Time::MAX || self.wall.is_some_and(|wall| wall.time == time) {
+    /// Cluster time follows a jump once no other has come for `probation`.
+    pub fn hear_date(&mut self, now: Moment, time: Time, probation: Duration) {
+        if time == Time::ZERO || self.date.is_some_and(|date| date.time == time) {
             return;
         }
-        self.heard = Reading { at: now, time: self.read(now) };
-        self.wall = Some(Reading { at: now, time });
-        if self.calendar(now).is_none_or(|calendar| time < calendar) {
-            self.calendar = self.wall;
+        if self.date(now).is_none_or(|expected| !agree(expected, time)) {
+            if let Some(expected) = self.date(now) {
+                let seconds = (time.0 as i128 - expected.0 as i128) / 1_000_000;
+                tracing::warn!("the median of the wall clocks has jumped by {seconds} s");
+            }
+            self.steady_since = now;
+        }
+        self.date = Some(Reading { at: now, time });
+        self.lower_earliest(now, time);
+        if agree(time, self.read(now)) || now.since(self.steady_since) >= probation {
+            self.follow_date(now);
         }
     }
 
-    /// A date that has surely come, even if most wall clocks have since jumped ahead.
-    pub fn calendar(&self, now: Moment) -> Option<Time> {
-        self.calendar.map(|calendar| calendar.aged(now))
+    /// A new cluster has no time of its own to keep to, so it takes the first date that it hears.
+    pub fn found(&mut self, now: Moment) {
+        if self.followed.is_none() {
+            self.follow_date(now);
+        }
     }
+
+    fn follow_date(&mut self, now: Moment) {
+        if let Some(date) = self.date.filter(|date| date.time < MAX_DATE) {
+            self.heard = Reading { at: now, time: self.read(now) };
+            self.followed = Some(date);
+        }
+    }
+
+    /// What most wall clocks say, if that is known. It may be wrong, and may jump either way.
+    pub fn date(&self, now: Moment) -> Option<Time> {
+        self.date.map(|date| date.aged(now))
+    }
+
+    /// The best guess at how far cluster time has come on nodes that cannot be asked.
+    pub fn upper_guess(&self, now: Moment) -> Time {
+        self.read(now).max(self.date(now).filter(|&date| date < MAX_DATE).unwrap_or_default())
+    }
+
+    /// A date that has surely come, even if the wall clocks have jumped ahead. Only a leader may ask,
+    /// as it takes cluster time into account.
+    pub fn earliest_date(&mut self, now: Moment) -> Option<Time> {
+        self.date?;
+        self.lower_earliest(now, self.read(now));
+        self.earliest.map(|earliest| earliest.aged(now))
+    }
+
+    fn lower_earliest(&mut self, now: Moment, time: Time) {
+        if self.earliest.is_none_or(|earliest| time < earliest.aged(now)) {
+            self.earliest = Some(Reading { at: now, time });
+        }
+    }
+}
+
+fn agree(one: Time, other: Time) -> bool {
+    one.since(other).max(other.since(one)) <= MAX_DATE_ERROR
 }
 
 /// The last multiple of `tick` at or before `time`.
@@ -104,11 +163,12 @@ mod tests {
     use super::*;
 
     const SECOND: u64 = 1_000_000;
+    const HOUR: Duration = Duration::from_secs(3600);
 
     #[test]
     fn a_lead_over_the_wall_clocks_wears_off() {
         let mut clock = Clock::default();
-        clock.hear_wall(Moment(0), Time(100 * SECOND));
+        clock.hear_date(Moment(0), Time(100 * SECOND), HOUR);
         clock.hear(Moment(0), Time(101 * SECOND));
         assert_eq!(clock.read(Moment(8 * SECOND)), Time(108 * SECOND + SECOND / 2));
         assert_eq!(clock.read(Moment(20 * SECOND)), Time(120 * SECOND));
@@ -118,12 +178,13 @@ mod tests {
     }
 
     #[test]
-    fn a_median_that_jumps_moves_neither_time_back_nor_the_calendar_on() {
+    fn a_date_that_jumps_moves_neither_cluster_time_nor_the_earliest_date() {
         let mut clock = Clock::default();
-        clock.hear_wall(Moment(0), Time(100 * SECOND));
-        clock.hear_wall(Moment(SECOND), Time(9000 * SECOND));
-        assert_eq!(clock.calendar(Moment(SECOND)), Some(Time(101 * SECOND)));
-        clock.hear_wall(Moment(2 * SECOND), Time(102 * SECOND));
-        assert_eq!(clock.read(Moment(2 * SECOND)), Time(9001 * SECOND));
+        clock.hear_date(Moment(0), Time(100 * SECOND), HOUR);
+        clock.found(Moment(0));
+        clock.hear_date(Moment(SECOND), Time(9000 * SECOND), HOUR);
+        assert_eq!(clock.earliest_date(Moment(SECOND)), Some(Time(101 * SECOND)));
+        clock.hear_date(Moment(2 * SECOND), Time(102 * SECOND), HOUR);
+        assert_eq!(clock.read(Moment(2 * SECOND)), Time(102 * SECOND));
     }
 }

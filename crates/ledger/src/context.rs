@@ -33,6 +33,11 @@ impl Context<'_> {
         self.clock.read(self.now())
     }
 
+    /// What most wall clocks say, or cluster time until that is known.
+    pub fn date(&self) -> Time {
+        self.clock.date(self.now()).unwrap_or_else(|| self.time())
+    }
+
     pub fn hear(&mut self, time: Time) {
         self.clock.hear(self.io.now(), time);
     }

@@ -30,6 +30,7 @@ mod clock;
 mod context;
 mod detours;
 mod disk;
+mod expiry;
 mod knock;
 mod laggards;
 mod leader;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use causal::LedgerId;
 use follow::{Identity, Uplink};
@@ -253,7 +254,8 @@ impl Machine for LedgerNode {
             Message::Control(Control::RegistryAnswers) => self.knock.answered = true,
             Message::Control(control) => {
                 let new_map = self.uplink.receive(from, control, io);
-                self.clock.hear_wall(io.now(), self.uplink.pulse().wall);
+                let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
+                self.clock.hear_date(io.now(), self.uplink.pulse().wall, probation);
                 self.patience.note_down(&self.uplink.pulse().down, io.now());
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));

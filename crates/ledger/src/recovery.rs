@@ -293,7 +293,7 @@ impl Recovery {
         standings.sort_by_key(|it| (it.last < last, !it.health.whole, it.member.node != favourite));
         let members: Vec<_> = standings.iter().map(|standing| standing.member).collect();
         // After an operator's command, the true reservation may have been lost with the disks.
-        let guess = self.forced.map_or(Time::ZERO, |_| cx.time() + LAST_CALL);
+        let guess = self.forced.map_or(Time::ZERO, |_| cx.clock.upper_guess(cx.now()) + LAST_CALL);
         let start = self.reserved.max(guess);
         pledges.proposed(&self.epoch, &members, start);
         let end = End { last, reserved: if self.forced.is_some() { Time::MAX } else { start } };

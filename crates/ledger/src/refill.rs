@@ -7,6 +7,7 @@ use wire::message::replicate::{Horizon, Part, Piece, Step};
 use wire::{Moment, Peer};
 
 use crate::context::Context;
+use crate::expiry;
 use crate::replica::Replica;
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -95,12 +96,11 @@ impl Refill {
     pub fn give_up(replica: &mut Replica, cx: &Context) {
         while let Some((part, gap)) = replica.gap() {
             tracing::warn!("ledger {} gives up its {part:?} through {:?}", cx.ledger, gap.through);
-            replica.log.marks.horizon.join(match part {
-                Part::Records => Horizon { trimmed: gap.through, ..Horizon::default() },
-                Part::Receipts => {
-                    Horizon { forgotten: gap.through, issued: Some(gap.through), ..Horizon::default() }
-                }
-            });
+            let horizon = &mut replica.log.marks.horizon;
+            match part {
+                Part::Records => horizon.trimmed = horizon.trimmed.max(gap.through),
+                Part::Receipts => expiry::give_up(horizon, gap.through, cx),
+            }
         }
     }
 }

@@ -116,6 +116,7 @@ impl Simulation {
 
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
+        self.await_until(self.now() + TO_CONVERGE, Self::takes_writes)?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
         if nemesis.may_hide_damage() && self.plan.settings.scrub_rest < TO_CONVERGE {
             self.verify_after_scrubs(healed + TO_REPAIR)?;
@@ -228,6 +229,16 @@ impl Simulation {
         if open.is_empty() { Ok(()) } else { Err(format!("requests {open:?} have no answer")) }
     }
 
+    /// Whatever the wall clocks say, every kind of key must work, and `ctx.now()` must follow them.
+    fn takes_writes(&mut self) -> Result<(), String> {
+        let began = self.now();
+        let probes = self.workload.probe(began, &mut self.cluster.history.borrow_mut());
+        while self.is_answered().is_err() && self.now() < began + TO_CONVERGE {
+            self.wait(LOOK_EVERY / 5);
+        }
+        self.workload.check_probes(&probes, &self.cluster.history.borrow())
+    }
+
     fn is_settled(&mut self) -> Result<(), String> {
         self.cluster.is_whole()?;
         self.cluster.unfinished_edit().map_or(Ok(()), |_| Err("an operator's command is not done".into()))
@@ -261,7 +272,13 @@ impl Simulation {
     /// are not, and nor is a ledger that lacks a copy for any other reason.
     fn verify(&mut self, may_have_rotted: bool) -> Result<(), String> {
         let (frontier, map) = (self.audit()?, Arc::new(self.cluster.map()));
-        let status = Status { map: map.clone(), roles: Vec::new(), executors: Vec::new(), frontier };
+        let status = Status {
+            map: map.clone(),
+            roles: Vec::new(),
+            executors: Vec::new(),
+            frontier,
+            frontier_age: Duration::ZERO,
+        };
         let stores = self.consult(store::Verify::new(status), store::Verify::outcome)?;
         let ledgers = self.consult(ledger::Auditor::new(map.clone()), ledger::Auditor::outcome)?;
         let differ = |problem: &&String| problem.contains("differ");
@@ -343,6 +360,7 @@ impl Simulation {
         let end = self.now() + span;
         while self.now() < end {
             self.nemesis.iter_mut().for_each(|nemesis| nemesis.act(&mut self.cluster));
+            self.workload.clocks = self.cluster.clocks;
             let calls = self.workload.act(self.now(), &mut self.cluster.history.borrow_mut());
             calls.into_iter().for_each(|call| self.cluster.submit(call));
 

@@ -64,8 +64,8 @@ pub struct Subscription {
     /// When the relay was last asked to show that it can hear.
     challenged: Moment,
     may_be_deaf: bool,
-    /// The frontier, and when it got there.
-    advanced: (Time, Moment),
+    /// The frontier when it last moved.
+    advanced: Time,
     last_busy: Moment,
     /// Since when jobs have been giving up on the frontier.
     lagging_since: Option<Moment>,
@@ -88,7 +88,7 @@ impl Subscription {
             heard: Moment(0),
             challenged: Moment(0),
             may_be_deaf: false,
-            advanced: (Time::ZERO, Moment(0)),
+            advanced: Time::ZERO,
             last_busy: Moment(0),
             lagging_since: None,
             patience: 1,
@@ -127,11 +127,6 @@ impl Subscription {
     /// The relay to send a read to the `attempt`th time.
     pub(crate) fn relay(&self, attempt: usize) -> Option<Peer> {
         self.relays.get(attempt % self.relays.len().max(1)).copied().map(Peer::At)
-    }
-
-    /// Cluster time, near enough.
-    pub fn clock(&self, now: Moment) -> Time {
-        self.advanced.0 + now.since(self.advanced.1)
     }
 
     /// Whether a job that has waited `since` then for a higher frontier should go on waiting.
@@ -186,8 +181,8 @@ impl Subscription {
             }
             _ => None,
         };
-        if cache.frontier() != self.advanced.0 {
-            (self.advanced, self.lagging_since) = ((cache.frontier(), now), None);
+        if cache.frontier() != self.advanced {
+            (self.advanced, self.lagging_since) = (cache.frontier(), None);
             if now.since(self.gave_up) > SETTLED {
                 self.patience = 1;
             }

@@ -5,11 +5,13 @@
 
 pub mod cadence;
 pub mod codec;
+mod dates;
 mod machine;
 pub mod map;
 pub mod message;
 mod settings;
 
+pub use dates::Dates;
 pub use machine::{Address, Io, Machine, Moment, Peer};
 pub use message::Message;
 pub use settings::{Routing, Settings};

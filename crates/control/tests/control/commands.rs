@@ -97,6 +97,21 @@ fn a_removed_nodes_id_is_never_used_again() {
 }
 
 #[test]
+fn controllers_warn_of_clocks_that_disagree() {
+    let mut cluster = Cluster::start();
+    let warnings = |cluster: &mut Cluster| {
+        cluster.world.run_for(ms(1000));
+        let roles = cluster.status(0).roles;
+        roles.into_iter().flat_map(|role| role.report.warnings).collect::<Vec<_>>()
+    };
+    assert!(warnings(&mut cluster).is_empty());
+    cluster.world.set_wall_error(cluster.agents[0], 7200);
+    assert!(matches!(&warnings(&mut cluster)[..], [warning] if warning.contains("is 7200 s ahead")));
+    cluster.world.set_wall_error(cluster.agents[0], 0);
+    assert!(warnings(&mut cluster).is_empty());
+}
+
+#[test]
 fn a_minority_of_fast_clocks_does_not_move_the_pulse() {
     let mut cluster = Cluster::start();
     for host in [cluster.controllers[0], cluster.controllers[1], cluster.agents[0]] {

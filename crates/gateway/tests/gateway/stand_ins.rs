@@ -5,7 +5,9 @@ use std::time::Duration;
 use causal::Time;
 use wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
 use wire::message::control::{Control, Demand, Pulse};
-use wire::message::invoke::{Answer, Bundle, Invoke, Outcome, Refusal, Request, Roster, Stats};
+use wire::message::invoke::{
+    Answer, Bundle, IdempotencyKey, Invoke, Outcome, Refusal, Request, Roster, Stats,
+};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 pub const BARRIER: Time = Time(1000);
@@ -152,7 +154,10 @@ impl Machine for Executor {
         while let Some((_, to, request)) = self.queue.pop_front_if(|(done, ..)| *done <= io.now()) {
             let outcome = match request.function.as_str() {
                 "throw" => Outcome::Threw("\"no\"".into()),
-                "key" => Outcome::Returned(format!("{:?}", request.key.unwrap()).as_str().into()),
+                "key" => Outcome::Returned(match request.key.unwrap() {
+                    IdempotencyKey::Client(key) => format!("{key:?}").as_str().into(),
+                    IdempotencyKey::Gateway { nonce, .. } => format!("\"{nonce:x}\"").as_str().into(),
+                }),
                 _ => Outcome::Returned(request.arguments),
             };
             let barrier = (request.function == "hide").then_some(BARRIER);

@@ -1,9 +1,14 @@
 //! What a controller's view of the cluster means for the people who run it.
 
+use std::time::Duration;
+
 use causal::Time;
 use wire::map::Role;
 use wire::message::admin::Status;
 use wire::message::control::Detail;
+
+/// A frontier that has stood still for this long is held up by more than a failover.
+const STALLED: Duration = Duration::from_secs(2);
 
 /// What the nodes that are up say they are waiting for.
 pub fn complaints(status: &Status) -> Vec<String> {
@@ -39,4 +44,14 @@ pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
         Some(complaint) => format!("{obstacle} ({complaint})"),
         None => obstacle,
     })
+}
+
+/// Why a cluster that has served turns writes away, or leaves them waiting, if it does.
+pub fn obstacle_to_writing(status: &Status) -> Option<String> {
+    if status.frontier_age > STALLED {
+        return Some(format!("some ledger has closed no time for {} s", status.frontier_age.as_secs()));
+    }
+    let mut ledgers = (status.roles.iter().filter(|role| role.up))
+        .flat_map(|role| if let Detail::Ledger(ledgers) = &role.report.detail { &ledgers[..] } else { &[] });
+    ledgers.find_map(|it| Some(format!("ledger {} refuses writes: {}", it.ledger, it.refusal.as_ref()?)))
 }

@@ -7,7 +7,7 @@ use wire::map::Role;
 use wire::message::admin;
 
 use super::ledger;
-use crate::cluster::{Cluster, complaints, obstacle_to_serving};
+use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing};
 use crate::local::{Condition, Local, Slot};
 use crate::node::role_name;
 use crate::terminal::{print, table};
@@ -123,7 +123,8 @@ impl From<&admin::Status> for Report {
             functions: app.manifest.functions.keys().cloned().collect(),
             families: app.manifest.families.keys().cloned().collect(),
         });
-        let obstacle = obstacle_to_serving(status, causal::Time::ZERO);
+        let obstacle =
+            obstacle_to_serving(status, causal::Time::ZERO).or_else(|| obstacle_to_writing(status));
         Report {
             gateways: map.nodes.values().filter_map(|node| node.url.clone()).collect(),
             apps: apps.collect(),

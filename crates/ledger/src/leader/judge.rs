@@ -5,20 +5,17 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use causal::{Stamp, View, rules};
 use lattice::{Op, Origin, Record};
 use wire::Table;
-use wire::message::append::{Attempt, Claim, Verdict};
+use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::replicate::{Entry, Receipt};
 
 use crate::context::Context;
+use crate::expiry;
 use crate::replica::Replica;
-
-/// Just after an outage, cluster time may have been set by heartbeats that were this long on the way.
-const STALEST_CLOCK: Duration = Duration::from_secs(30);
 
 pub enum Ruling {
     Accept,
@@ -56,20 +53,8 @@ impl Docket {
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if let Some(issued) = claim.issued {
-            let life = cx.map.settings.receipt_life;
-            match cx.clock.calendar(cx.now()) {
-                None => return Ok(Ruling::Now(Verdict::NotNow)),
-                Some(today) if claim.issued <= horizon.issued || issued + life < today => {
-                    return Ok(Ruling::Now(Verdict::KeyExpired));
-                }
-                // Forgetting its receipt would make keys look expired that are not.
-                Some(_) if issued > cx.time() + life / 2 => {
-                    let sure = issued > cx.time() + STALEST_CLOCK;
-                    return Ok(Ruling::Now(if sure { Verdict::KeyFromFuture } else { Verdict::NotNow }));
-                }
-                Some(_) => {}
-            }
+        if let Some(verdict) = expiry::objection(claim.issued, &horizon, cx) {
+            return Ok(Ruling::Now(verdict));
         }
 
         // Rule 8: stores keep one of a member's concurrent inserts once they are older than their
@@ -115,7 +100,7 @@ impl Docket {
     pub fn add_blank(&mut self, stamp: Stamp, cx: &mut Context) {
         let key = u128::from(cx.io.random()) << 64 | u128::from(cx.io.random());
         let attempt = Attempt {
-            claim: Claim { key, fingerprint: 0, issued: None },
+            claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
             guard: None,
             view: View::default(),
             writes: Vec::new(),

@@ -29,11 +29,11 @@ use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Step};
 use wire::{Moment, Peer};
 
-use crate::backup;
 use crate::clock::{Timings, on_tick};
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::reprieve::Pledges;
+use crate::{backup, expiry};
 
 /// Beyond this much waiting to be stamped, attempts are turned away.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -195,6 +195,9 @@ impl Leader {
     /// `patience` is how long a backup may take over a small batch.
     pub fn poll(&mut self, patience: Duration, replica: &mut Replica, cx: &mut Context) -> io::Result<Turn> {
         let tick = cx.map.settings.tick;
+        if self.epoch.start == Time::ZERO {
+            cx.clock.found(cx.now());
+        }
         let time = cx.time();
         self.close(time, tick);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
@@ -334,7 +337,7 @@ impl Leader {
         let stored = if rules::holds(9) { cx.uplink.pulse().trim - cx.tuning.trim_slack } else { saved };
         horizon.join(Horizon { trimmed: stored.min(saved), ..horizon });
         if replica.has_all_receipts() {
-            replica.receipts.outlive(&mut horizon, settings.receipt_life, cx.now());
+            expiry::advance(&mut horizon, replica, cx);
         }
         Marks { saved, reserved: reserved.max(on_tick(wanted, settings.tick) + settings.tick), horizon }
     }

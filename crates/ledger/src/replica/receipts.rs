@@ -7,12 +7,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use causal::Time;
-use wire::Moment;
-use wire::message::append::Claim;
-use wire::message::replicate::{Entry, Horizon, Receipt, Stretch};
+use wire::message::append::{Claim, Issued};
+use wire::message::replicate::{Entry, Receipt, Stretch};
+use wire::{Dates, Moment};
 
 use super::files::{Files, Kind, Name};
 use super::table::{Hashed, Summary, Table};
@@ -132,8 +131,12 @@ impl Receipts {
         if let Some(&index) = self.open.claims.get(&claim.key) {
             return Ok(Some(self.open.receipts[index].clone()));
         }
-        let could_hold = |table: &Summary| claim.issued <= table.issued;
-        self.search(claim.key, Time::ZERO, could_hold, |receipt| receipt.claim.key == claim.key, files)
+        let could_hold = |table: &Summary| match claim.issued {
+            Issued::Dated(date) => table.dates.contains(date),
+            Issued::Unknown | Issued::After(_) => true,
+        };
+        let after = if let Issued::After(floor) = claim.issued { floor } else { Time::ZERO };
+        self.search(claim.key, after, could_hold, |receipt| receipt.claim.key == claim.key, files)
     }
 
     /// The last write under a guard. It may be left out if it is not after `after`.
@@ -220,12 +223,10 @@ impl Receipts {
         Ok(Some((held.within(stretch), receipts)))
     }
 
-    /// Moves `horizon` past the oldest tables, if they have been held for `life`.
-    pub fn outlive(&self, horizon: &mut Horizon, life: Duration, now: Moment) {
-        let tables = self.tables.range(above(horizon.forgotten)).map(|(_, table)| table);
-        for Table { summary, .. } in tables.take_while(|table| now.since(table.held_since) >= life) {
-            horizon.join(Horizon { forgotten: summary.stretch.through, issued: summary.issued, ..*horizon });
-        }
+    /// Of each table that ends after `time`, oldest first: since when this process has held it, where
+    /// it ends, and the dates of its keys.
+    pub fn tables_after(&self, time: Time) -> impl Iterator<Item = (Moment, Time, &Dates)> {
+        self.tables.range(above(time)).map(|(&end, table)| (table.held_since, end, &table.summary.dates))
     }
 
     pub fn forget(&mut self, through: Time, cx: &mut Context) {

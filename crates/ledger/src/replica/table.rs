@@ -5,14 +5,15 @@
 
 use std::io;
 
-use causal::Time;
 use serde::{Deserialize, Serialize};
-use wire::Moment;
+use wire::message::append::Issued;
 use wire::message::replicate::{Receipt, Stretch};
+use wire::{Dates, Moment};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::files::{Files, Kind, Name};
 use crate::context::Context;
+use crate::expiry;
 
 const BLOCK_BYTES: usize = 4096;
 /// Large writes leave many tables with few receipts each, and every one of them is probed.
@@ -28,8 +29,8 @@ pub struct Table {
 #[derive(Serialize, Deserialize)]
 pub struct Summary {
     pub stretch: Stretch,
-    /// The newest time in any UUIDv7 key here. Fresh keys are newer, and skip the table.
-    pub issued: Option<Time>,
+    /// Covers the dates of the UUIDv7 keys here. Fresh keys are newer, and skip the table.
+    pub dates: Dates,
     /// Where each block starts, and the last one ends.
     offsets: Vec<u64>,
     filter: Vec<u64>,
@@ -80,8 +81,11 @@ impl Table {
             name.frame(block, &mut bytes);
             offsets.push(bytes.len() as u64);
         }
-        let issued = receipts.iter().filter_map(|receipt| receipt.claim.issued).max();
-        let summary = Summary { stretch, issued, offsets, filter };
+        let dates = receipts.iter().filter_map(|receipt| match receipt.claim.issued {
+            Issued::Dated(date) => Some(Dates::point(date)),
+            Issued::Unknown | Issued::After(_) => None,
+        });
+        let summary = Summary { stretch, dates: expiry::cover(dates, cx), offsets, filter };
         name.frame(&summary, &mut bytes);
         // A last, empty frame: a file that ends with it was written to the end.
         name.frame(&(), &mut bytes);

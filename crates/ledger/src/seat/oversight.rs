@@ -9,6 +9,7 @@ use wire::message::oversee::Description;
 
 use super::{Duty, Seat};
 use crate::context::Context;
+use crate::expiry;
 use crate::recovery::Recovery;
 use crate::refill::Refill;
 
@@ -78,7 +79,26 @@ impl Seat {
                 }));
             }
         }
-        Some(LedgerReport { ledger, epoch: self.replica.log.epoch, closed, whole: self.is_whole(cx) })
+        Some(LedgerReport {
+            ledger,
+            epoch: self.replica.log.epoch,
+            closed,
+            whole: self.is_whole(cx),
+            refusal: self.refusal(cx),
+        })
+    }
+
+    /// Why it turns writes away, if it leads and does.
+    fn refusal(&mut self, cx: &Context) -> Option<String> {
+        self.leader()?;
+        if !self.replica.has_all_receipts() {
+            return Some("it is copying the receipts that it lacks".into());
+        }
+        let seconds = expiry::dates_repeat_for(&self.replica.marks().horizon, cx)?.as_secs() + 1;
+        Some(format!(
+            "for {seconds} s more, the wall clocks show dates that expired keys have had, so a UUIDv7 key dated \
+             by them gets 410. Other keys work. Check whether the clocks have been set back"
+        ))
     }
 
     fn is_whole(&mut self, cx: &Context) -> bool {

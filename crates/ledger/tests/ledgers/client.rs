@@ -9,7 +9,7 @@ use causal::{LedgerId, Stamp, Time, View};
 use follow::{Follower, Uplink};
 use lattice::{Family, Kind, Op, Record, Span, Write};
 use wire::map::{NodeId, Role};
-use wire::message::append::{Append, Attempt, Claim, Verdict};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::{Io, Machine, Message, Moment, Peer};
 
@@ -23,7 +23,7 @@ pub fn attempt(key: u64, mark: u64, guard: Option<u128>, view: View) -> Attempt 
     let op = Op::Assign(Some(mark.as_str().into()));
     let family = Family::new("app", "marks", Kind::Register);
     Attempt {
-        claim: Claim { key: key.into(), fingerprint: key, issued: None },
+        claim: Claim { key: key.into(), fingerprint: key, issued: Issued::Unknown },
         guard,
         view,
         writes: vec![Write { family, op, ids: [key.to_string().into()].into() }],

@@ -2,6 +2,7 @@
 
 mod audits;
 mod client;
+mod clocks;
 mod cluster;
 mod failures;
 mod moves;

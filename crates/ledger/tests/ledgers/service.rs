@@ -3,7 +3,7 @@
 use causal::{Time, View};
 use hence_ledger::Tuning;
 use lattice::{Op, Place, Span};
-use wire::message::append::{Attempt, Claim, Verdict};
+use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::publish::{Publish, WINDOW_BYTES};
 
@@ -12,7 +12,7 @@ use crate::script::{Script, small, stamp_of};
 
 fn dated(script: &mut Script, key: u64, issued: Time) -> Verdict {
     let attempt = script.attempt(key);
-    script.ask(Attempt { claim: Claim { issued: Some(issued), ..attempt.claim }, ..attempt })
+    script.ask(Attempt { claim: Claim { issued: Issued::Dated(issued), ..attempt.claim }, ..attempt })
 }
 
 fn guarded(script: &mut Script, key: u64, view: View) -> Verdict {

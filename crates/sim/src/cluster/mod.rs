@@ -3,6 +3,7 @@
 //! This stands where the `hence` program stands in production: it starts roles and does nothing for
 //! them. Computer `n` is in zone `n % ZONES`.
 
+mod clocks;
 mod disks;
 mod executors;
 mod front;
@@ -26,6 +27,7 @@ use world::{Fate, Host, Random, World};
 use crate::history::History;
 use crate::plan::Plan;
 use crate::workload::Response;
+pub use clocks::Clocks;
 pub use disks::{Disks, DisksImage};
 use executors::Executors;
 use front::Front;
@@ -69,6 +71,7 @@ pub struct Cluster {
     pub world: World,
     pub nodes: Vec<Node>,
     pub history: Rc<RefCell<History>>,
+    pub clocks: Clocks,
     plan: Plan,
     registry: registry::Memory,
     executors: Executors,
@@ -105,6 +108,7 @@ impl Cluster {
             world,
             nodes,
             history,
+            clocks: Clocks::RIGHT,
             plan,
             registry,
             executors,
@@ -219,6 +223,7 @@ impl Cluster {
     /// Ends every fault but destruction and wrong wall clocks.
     pub fn heal(&mut self) {
         self.world.heal();
+        self.clocks.heal(self.world.now());
         self.restore_registry();
         self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));
         for node in 0..self.nodes.len() {
@@ -238,7 +243,7 @@ impl Cluster {
 
     /// Brings back what was destroyed, on whatever its disks held, and sets the clocks right.
     pub fn restore_all(&mut self) {
-        self.hosts_but(&[]).into_iter().for_each(|host| self.world.set_wall_error(host, 0));
+        self.set_all_clocks(0, true);
         self.nodes.iter_mut().for_each(|node| node.destroyed = false);
         self.heal();
     }

@@ -5,6 +5,7 @@
 //! bounded is lost data: only the round's *victims*, which are two computers or one zone, may lose
 //! their disks or never come back. The next round picks others, once the cluster is whole again.
 
+mod clocks;
 mod network;
 mod processes;
 mod trials;
@@ -28,7 +29,7 @@ const CORRUPT: &str = "corrupt disk";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 31] = [
+const KINDS: [(&str, Fault); 34] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -45,6 +46,9 @@ const KINDS: [(&str, Fault); 31] = [
     (ROT, Nemesis::rot_disks),
     (DESTROY, Nemesis::destroy),
     ("clock jump", Nemesis::jump_clocks),
+    ("all clocks jump together", Nemesis::jump_all_clocks),
+    ("all clocks jump apart", Nemesis::scatter_clocks),
+    ("restart with other clocks", Nemesis::restart_with_other_clocks),
     ("partition", Nemesis::partition),
     ("one-way partition", Nemesis::partition_one_way),
     ("flapping partition", Nemesis::start_flapping),
@@ -70,6 +74,7 @@ enum Action {
     Heal,
     Flap { side: Vec<Host>, times: u32 },
     RegistryUp,
+    CorrectClocks,
 }
 
 pub struct Nemesis {
@@ -162,6 +167,7 @@ impl Nemesis {
                 Action::Heal => cluster.world.heal(),
                 Action::Flap { side, times } => self.flap(side, times, cluster),
                 Action::RegistryUp => cluster.restore_registry(),
+                Action::CorrectClocks => cluster.set_all_clocks(0, true),
             }
         }
     }

@@ -93,13 +93,10 @@ impl Nemesis {
         cluster.remove(self.victim(cluster)?)
     }
 
-    /// Cluster time goes by the median of the wall clocks, so most of them must be right.
+    /// The victims' clocks are a minority, so no key may be refused because of them.
     pub(super) fn jump_clocks(&mut self, cluster: &mut Cluster) -> Option<()> {
         let (computer, hours) = (self.choose(self.victims.clone())?, self.random.pick(&[-30, -2, 0, 2, 30]));
-        cluster
-            .hosts_on(&[computer])
-            .into_iter()
-            .for_each(|host| cluster.world.set_wall_error(host, hours * 3600));
+        cluster.set_clock(computer, hours * 3600);
         Some(())
     }
 

@@ -80,7 +80,7 @@ async function perform(ctx, { run, steps }) {
 
 async function begin(ctx, { request, steps }) {
   const run = { request, nonce: Math.floor(Math.random() * 2 ** 40), version: VERSION, now: ctx.now() };
-  return { request, nonce: run.nonce, reads: await perform(ctx, { run, steps }) };
+  return { request, nonce: run.nonce, now: run.now, reads: await perform(ctx, { run, steps }) };
 }
 
 export const Query = query(begin);

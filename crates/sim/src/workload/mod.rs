@@ -3,16 +3,18 @@
 //! change hands, and old keys are replayed by strangers.
 
 mod generate;
+mod probe;
 pub mod program;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use causal::Signer;
+use causal::{Signer, Time};
 use wire::message::invoke::{Bundle, Outcome};
-use world::{GENESIS, Random};
+use world::Random;
 
+use crate::cluster::Clocks;
 use crate::history::{Answer, History, Request, Run, RunId, Send};
 pub use generate::Mix;
 use program::{Function, Program};
@@ -75,6 +77,12 @@ struct Open {
 }
 
 pub struct Workload {
+    /// The simulation keeps this up to date.
+    pub clocks: Clocks,
+    /// The date of every UUIDv7 key so far.
+    dates: BTreeSet<Time>,
+    /// The requests that `probe` has made.
+    probes: BTreeSet<usize>,
     habits: Habits,
     signer: Signer,
     random: Random,
@@ -91,6 +99,9 @@ impl Workload {
     pub fn new(habits: Habits, signer: Signer, random: Random) -> Workload {
         Workload {
             sessions: vec![Vec::new(); habits.sessions],
+            clocks: Clocks::RIGHT,
+            dates: BTreeSet::new(),
+            probes: BTreeSet::new(),
             habits,
             signer,
             random,
@@ -139,6 +150,9 @@ impl Workload {
 
     pub fn receive(&mut self, send: usize, response: Response, now: Duration, history: &mut History) {
         let request = history.sends[send].request;
+        let Request { key, first_send, .. } = &history.requests[request];
+        let is_dated = key.as_ref().is_some_and(|key| !key.starts_with("key-"));
+        let made = history.sends[*first_send].at;
         match response {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
             Err(429 | 500..) => {
@@ -146,7 +160,10 @@ impl Workload {
                 return self.plan(now + backoff, Action::Resend { send });
             }
             Err(409) if history.requests[request].reuses_key => {}
-            Err(410) if self.habits.keys_expire => {}
+            // `check_probes` judges these.
+            Err(400 | 410) if self.probes.contains(&request) => {}
+            Err(410) if is_dated && self.habits.keys_expire => {}
+            Err(400 | 410) if is_dated && self.clocks.excuse_a_refusal(made) => {}
             Err(status) => history.complaints.push(format!("request {request} got a {status} at {now:?}")),
         }
         self.open.remove(&request);
@@ -205,8 +222,9 @@ impl Workload {
             (Function::Query, _) | (_, 0) => None,
             (_, 1..8) if !self.habits.keys_expire => Some(format!("key-{}", program.request)),
             _ => {
-                let (millis, serial) = ((GENESIS + now).as_millis(), program.request);
-                Some(format!("{:08x}-{:04x}-7000-8000-{serial:012x}", millis >> 16, millis & 0xffff))
+                let date = self.clocks.client_date(now);
+                self.dates.insert(date);
+                Some(uuid_v7(date, program.request))
             }
         };
         self.open_request(Some(session), program, key, now, history);
@@ -218,6 +236,10 @@ impl Workload {
         let age = self.random.pick(&[answers, answers.min(10)]);
         let request = history.answers[answers - 1 - self.random.below(age)].run.request;
         let Request { program, key: Some(key), .. } = &history.requests[request] else { return };
+        // A probe's key may have no date, and so count as new by now.
+        if self.probes.contains(&request) {
+            return;
+        }
         if self.random.one_in(5) {
             let other = history.requests.len();
             let program = Program { request: other, ..program.clone() };
@@ -288,4 +310,9 @@ impl Workload {
         self.planned += 1;
         self.agenda.insert((at, self.planned), action);
     }
+}
+
+fn uuid_v7(date: Time, serial: usize) -> String {
+    let millis = date.as_millis();
+    format!("{:08x}-{:04x}-7000-8000-{serial:012x}", millis >> 16, millis & 0xffff)
 }

@@ -313,7 +313,7 @@ impl Replica {
         let gauges =
             [("disk_bytes", disk_bytes), ("history_bytes", history_bytes), ("ranges", ranges.len() as f64)];
         let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
-        Report { waiting_for, gauges, detail: Detail::Store(self.with_strays(ranges)) }
+        Report { waiting_for, gauges, detail: Detail::Store(self.with_strays(ranges)), ..Report::default() }
     }
 
     /// Adds the whole spans that `reports` leave out: strays, and parts of ranges that are wider in the map than

@@ -71,8 +71,13 @@ impl Machine for Ledger {
                 );
             }
         }
-        let detail =
-            Detail::Ledger(vec![LedgerReport { ledger: 0, epoch: 1, closed: self.closed, whole: true }]);
+        let detail = Detail::Ledger(vec![LedgerReport {
+            ledger: 0,
+            epoch: 1,
+            closed: self.closed,
+            whole: true,
+            refusal: None,
+        }]);
         self.next_tick.min(self.uplink.poll(io, || Report { detail, ..Report::default() }))
     }
 }

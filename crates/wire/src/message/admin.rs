@@ -106,6 +106,8 @@ pub struct Status {
     pub roles: Vec<RoleStatus>,
     pub executors: Vec<ExecutorStatus>,
     pub frontier: Time,
+    /// How long the frontier has stood still.
+    pub frontier_age: std::time::Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

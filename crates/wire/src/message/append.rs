@@ -52,8 +52,18 @@ pub struct Claim {
     pub key: u128,
     /// A hash of the function's name and arguments.
     pub fingerprint: u64,
-    /// The time in the key, if it is a UUIDv7.
-    pub issued: Option<Time>,
+    pub issued: Issued,
+}
+
+/// What a key says of when it was made, by which it is refused once its receipt has been forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Issued {
+    /// The key says nothing, so it counts as new after its receipt's life.
+    Unknown,
+    /// The key is a UUIDv7, with this date from its client's wall clock.
+    Dated(Time),
+    /// A gateway made the key, and every attempt with it is stamped above this cluster time.
+    After(Time),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

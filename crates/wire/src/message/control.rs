@@ -63,6 +63,8 @@ pub struct Heartbeat {
 pub struct Report {
     /// What it cannot go on without, and what an operator can do about that.
     pub waiting_for: Vec<String>,
+    /// What an operator should know of, though the role goes on regardless.
+    pub warnings: Vec<String>,
     /// Named readings, for people.
     pub gauges: Vec<(Text, f64)>,
     pub detail: Detail,
@@ -85,6 +87,8 @@ pub struct LedgerReport {
     pub closed: Time,
     /// This member holds all of the ledger's records and receipts.
     pub whole: bool,
+    /// It leads, and turns writes away for this reason.
+    pub refusal: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,7 +104,7 @@ pub struct RangeReport {
 pub struct Pulse {
     /// Nodes that this controller has not heard from lately. A hint, never a proof.
     pub down: Vec<NodeId>,
-    /// The median of the nodes' wall clocks.
+    /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
     pub wall: Time,
     /// Every range is synced on all its stores up to here, so ledgers may drop those records.
     pub trim: Time,

@@ -59,13 +59,25 @@ pub struct Request {
     pub token: View,
     /// For a mutation: the session's token just as the client sent it (rule 19).
     pub seen: View,
-    /// For a mutation: the client's idempotency key, or one that the gateway made.
-    pub key: Option<Text>,
+    /// A mutation has one, and a query has none.
+    pub key: Option<IdempotencyKey>,
+    /// What most machines' wall clocks said when the call arrived. Zero if the gateway has not heard.
+    pub date: Time,
     /// The version of the gateway's roster.
     pub roster: u64,
     pub time_left: Duration,
     /// Whether the answer is to carry spans.
     pub traced: bool,
+}
+
+/// Names a mutation, in all its attempts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum IdempotencyKey {
+    /// The client sent this one.
+    Client(Text),
+    /// The client sent none. `floor` is the gateway's when it started the request, so every attempt
+    /// is stamped above it.
+    Gateway { nonce: u128, floor: Time },
 }
 
 /// What a function did. For a mutation this is saved, and every retry gets it.

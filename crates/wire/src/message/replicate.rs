@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::append::Claim;
 use super::invoke::Outcome;
+use crate::Dates;
 use crate::map::{Epoch, Member, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -188,15 +189,16 @@ pub struct Horizon {
     pub trimmed: Time,
     /// Receipts up to here have had their life.
     pub forgotten: Time,
-    /// The newest time in the UUIDv7 key of any forgotten receipt.
-    pub issued: Option<Time>,
+    /// Covers the dates in the UUIDv7 keys of all those receipts.
+    pub dates: Dates,
 }
 
 impl Horizon {
     pub fn join(&mut self, other: Horizon) {
         self.trimmed = self.trimmed.max(other.trimmed);
-        self.forgotten = self.forgotten.max(other.forgotten);
-        self.issued = self.issued.max(other.issued);
+        if other.forgotten > self.forgotten {
+            (self.forgotten, self.dates) = (other.forgotten, other.dates);
+        }
     }
 }
 

@@ -1,0 +1,86 @@
+//! What the machines' wall clocks say, taken together. No answer's correctness rests on it.
+
+use std::time::Duration;
+
+use causal::Time;
+use wire::message::control::Report;
+
+/// Wall clocks this close to each other agree.
+const AGREEMENT: Duration = Duration::from_secs(60);
+/// A warning names no more machines than this.
+const MAX_NAMED: usize = 5;
+
+/// One machine's wall clock.
+pub struct Reading<'a> {
+    /// The name of a node on the machine.
+    pub node: &'a str,
+    /// What it shows now, going by its last heartbeat. Zero if there has been none.
+    pub date: Time,
+    /// Whether that heartbeat was recent.
+    pub is_fresh: bool,
+}
+
+/// Every machine's wall clock. A machine has one vote however many nodes it runs.
+pub struct Clocks<'a>(Vec<Reading<'a>>);
+
+impl<'a> Clocks<'a> {
+    pub fn new(mut readings: Vec<Reading<'a>>) -> Clocks<'a> {
+        readings.sort_by_key(|reading| reading.date);
+        Clocks(readings)
+    }
+
+    /// The latest date that most clocks have reached. A machine that has not been heard from counts as slow.
+    pub fn median(&self) -> Time {
+        self.0.get(self.0.len().saturating_sub(1) / 2).map_or(Time::ZERO, |reading| reading.date)
+    }
+
+    /// Whether hearing from the remaining machines could not move the median far.
+    pub fn is_settled(&self) -> bool {
+        let agreeing = self.0.iter().filter(|reading| distance(reading.date, self.median()) < AGREEMENT);
+        self.0.iter().all(|reading| reading.date > Time::ZERO) || 2 * agreeing.count() > self.0.len()
+    }
+
+    /// Reports how far the clocks are from each other and from `cluster_time`, if that is known.
+    /// Every controller gives the gauges, and only one that `leads` the warnings.
+    pub fn report(&self, cluster_time: Option<Time>, leads: bool, report: &mut Report) {
+        let median = self.median();
+        if median == Time::ZERO {
+            return;
+        }
+        let fresh = || self.0.iter().filter(|reading| reading.is_fresh);
+        let wrong: Vec<_> = fresh().filter(|reading| distance(reading.date, median) >= AGREEMENT).collect();
+        let worst = fresh().map(|reading| distance(reading.date, median)).max().unwrap_or_default();
+        let cluster_time = cluster_time.unwrap_or(median);
+        report.gauges.extend([
+            ("wrong_clocks".into(), wrong.len() as f64),
+            ("clock_error_seconds".into(), worst.as_secs_f64()),
+            ("clocks_ahead_seconds".into(), (median.0 as f64 - cluster_time.0 as f64) / 1e6),
+        ]);
+        if leads && !wrong.is_empty() {
+            let named = wrong.iter().take(MAX_NAMED);
+            let named: Vec<_> =
+                named.map(|it| format!("{} is {}", it.node, offset(it.date, median))).collect();
+            report.warnings.push(format!(
+                "the wall clocks of {} of {} machines disagree with the median: {}",
+                wrong.len(),
+                self.0.len(),
+                named.join(", ")
+            ));
+        }
+        if leads && distance(median, cluster_time) >= AGREEMENT {
+            report.warnings.push(format!(
+                "most wall clocks are {}, compared with cluster time: they have jumped, or the cluster has been \
+                 down. ctx.now() follows them, so check that they are right",
+                offset(median, cluster_time)
+            ));
+        }
+    }
+}
+
+fn distance(one: Time, other: Time) -> Duration {
+    one.since(other).max(other.since(one))
+}
+
+fn offset(date: Time, from: Time) -> String {
+    format!("{:.0} s {}", distance(date, from).as_secs_f64(), if date > from { "ahead" } else { "behind" })
+}

@@ -1,0 +1,80 @@
+//! When a receipt is forgotten, and whether a key that has no receipt is surely new.
+//!
+//! **Safety reads no wall clock (rule 23).** A receipt is held for its life by the monotonic clock.
+//! When it goes, the horizon takes over what is needed to know its key again: the date of a client's
+//! UUIDv7, and for a key that a gateway made, the receipt's stamp. Such a key is refused from then on.
+//!
+//! Wall clocks serve only to keep that from hurting new keys. A date that has been forgotten is
+//! refused to everyone, so the ledger takes no key from far ahead, and forgets no date that new keys
+//! may still have. It has two opinions of what those are: the median of the wall clocks, and cluster
+//! time, which does not jump with them. A client that agrees with either is served.
+
+use std::time::Duration;
+
+use causal::{Time, rules};
+use wire::Dates;
+use wire::message::append::{Issued, Verdict};
+use wire::message::replicate::{Horizon, Stretch};
+
+use crate::clock::MAX_DATE_ERROR;
+use crate::context::Context;
+use crate::replica::Replica;
+
+/// Why a key that has no receipt may not be applied, if it may not.
+pub fn objection(issued: Issued, horizon: &Horizon, cx: &mut Context) -> Option<Verdict> {
+    let date = match issued {
+        Issued::Unknown => return None,
+        Issued::After(floor) => {
+            return (rules::holds(23) && floor < horizon.forgotten).then_some(Verdict::KeyExpired);
+        }
+        Issued::Dated(date) => date,
+    };
+    if rules::holds(23) && horizon.dates.contains(date) {
+        return Some(Verdict::KeyExpired);
+    }
+    // Nothing below is needed for safety, so writes do not wait until the date is known.
+    let earliest = cx.clock.earliest_date(cx.now())?;
+    if date + cx.map.settings.receipt_life < earliest {
+        return Some(Verdict::KeyExpired);
+    }
+    let is_early = date > current(cx.date(), cx).through && !current(cx.time(), cx).contains(date);
+    is_early.then_some(Verdict::KeyFromFuture)
+}
+
+/// Moves `horizon` past the oldest receipts, as far as they have had their life.
+pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
+    let life = cx.map.settings.receipt_life;
+    let today = cx.date();
+    for (held_since, through, dates) in replica.receipts.tables_after(horizon.forgotten) {
+        let is_current = |opinion| dates.overlapping(current(opinion, cx)).is_some();
+        if cx.now().since(held_since) < life || is_current(today) || is_current(cx.time()) {
+            break;
+        }
+        horizon.forgotten = through;
+        horizon.dates = cover(horizon.dates.stretches().chain(dates.stretches()), cx);
+    }
+}
+
+/// Forgets receipts up to `through` that are lost, and whose keys may have had any date until then.
+pub fn give_up(horizon: &mut Horizon, through: Time, cx: &Context) {
+    let lost = Stretch { after: Time::ZERO, through: through + cx.date().since(cx.time()) };
+    horizon.forgotten = horizon.forgotten.max(through);
+    horizon.dates = cover(horizon.dates.stretches().chain([lost]), cx);
+}
+
+/// Sums up the dates of keys. Gaps within the spread of clients' clocks are not worth keeping.
+pub fn cover(parts: impl IntoIterator<Item = Stretch>, cx: &Context) -> Dates {
+    Dates::covering(parts, cx.map.settings.receipt_life / 2, cx.date())
+}
+
+/// For how much longer the wall clocks will show dates that forgotten keys have had, if they do now.
+pub fn dates_repeat_for(horizon: &Horizon, cx: &Context) -> Option<Duration> {
+    let today = cx.clock.date(cx.now())?;
+    horizon.dates.overlapping(Dates::point(today)).map(|used| used.through.since(today))
+}
+
+/// The dates that new keys may have, if it is now `today`.
+fn current(today: Time, cx: &Context) -> Stretch {
+    let half_life = cx.map.settings.receipt_life / 2;
+    Stretch { after: today - half_life, through: today + half_life.max(MAX_DATE_ERROR) }
+}

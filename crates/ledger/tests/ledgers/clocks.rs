@@ -1,0 +1,172 @@
+//! Wall clocks that are all wrong. The stand-in controller's clock is their median.
+
+use causal::Time;
+use wire::map::NodeId;
+use wire::message::append::{Attempt, Claim, Issued, Verdict};
+use wire::message::control::Detail;
+
+use crate::cluster::seconds;
+use crate::script::{Script, small, stamp_of};
+
+const DAY: i64 = 86_400;
+const LIFE: u64 = 10;
+
+fn script() -> Script {
+    let mut script = Script::new(3, small());
+    script.edit(|map| map.settings.receipt_life = seconds(LIFE));
+    script
+}
+
+fn set_clocks(script: &mut Script, error: i64) {
+    let controller = script.controller;
+    script.world.set_wall_error(controller, error);
+    script.wait(seconds(1));
+}
+
+fn date(script: &Script, error: i64) -> Time {
+    Time(script.wall().0.saturating_add_signed(error * 1_000_000))
+}
+
+fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
+    let attempt = script.attempt(key);
+    script.ask(Attempt { claim: Claim { issued: Issued::Dated(date), ..attempt.claim }, ..attempt })
+}
+
+/// Saves a key from a client whose clock is off by `error`, and returns its date.
+fn write(script: &mut Script, key: u64, error: i64) -> Time {
+    let date = date(script, error);
+    stamp_of(dated(script, key, date));
+    date
+}
+
+/// Saves a key a second for two lives of a receipt.
+fn keep_writing(script: &mut Script, first_key: u64, error: i64) {
+    for key in first_key..first_key + 2 * LIFE {
+        write(script, key, error);
+        script.wait(seconds(1));
+    }
+}
+
+fn restart_with_clocks(script: &mut Script, error: i64) {
+    (0..3).for_each(|node: NodeId| {
+        let host = script.host(node);
+        script.world.kill(host);
+    });
+    set_clocks(script, error);
+    (0..3).for_each(|node| script.start(node));
+    script.await_next_epoch();
+}
+
+#[test]
+fn a_glitch_does_not_move_cluster_time() {
+    for error in [DAY, -DAY] {
+        let mut script = script();
+        script.write(0);
+        set_clocks(&mut script, error);
+        script.wait(seconds(2));
+        write(&mut script, 1, 0);
+        let leader = script.members()[0];
+        let host = script.host(leader);
+        script.world.kill(host);
+        script.start(leader);
+        script.await_next_epoch();
+        write(&mut script, 2, 0);
+        set_clocks(&mut script, 0);
+        let stamp = script.write(3).time();
+        assert!(stamp.since(script.wall()).max(script.wall().since(stamp)) < seconds(2));
+    }
+}
+
+#[test]
+fn keys_from_a_wrong_date_stay_refused_and_expire_no_others() {
+    for (error, for_long) in [(DAY, false), (DAY, true), (-DAY, false), (-DAY, true)] {
+        let mut script = script();
+        let before = write(&mut script, 0, 0);
+        set_clocks(&mut script, error);
+        let during = write(&mut script, 1, error);
+        assert!(matches!(dated(&mut script, 0, before), Verdict::Earlier { .. }));
+        if for_long {
+            keep_writing(&mut script, 100, error);
+        }
+        set_clocks(&mut script, 0);
+        keep_writing(&mut script, 200, 0);
+        for error in [0, error] {
+            set_clocks(&mut script, error);
+            assert!(matches!(dated(&mut script, 0, before), Verdict::KeyExpired));
+            assert!(matches!(dated(&mut script, 1, during), Verdict::KeyExpired));
+        }
+    }
+}
+
+#[test]
+fn clients_with_either_date_write_after_a_restart_with_other_clocks() {
+    for error in [-DAY, 7 * DAY] {
+        let mut script = script();
+        keep_writing(&mut script, 100, 0);
+        let last = write(&mut script, 0, 0);
+        restart_with_clocks(&mut script, error);
+        assert!(matches!(dated(&mut script, 0, last), Verdict::Earlier { .. }));
+        write(&mut script, 1, 0);
+        keep_writing(&mut script, 200, error);
+        keep_writing(&mut script, 300, 0);
+        assert!(matches!(dated(&mut script, 0, last), Verdict::KeyExpired));
+    }
+}
+
+#[test]
+fn cluster_time_catches_up_with_a_date_that_has_lasted() {
+    let mut script = script();
+    script.write(0);
+    restart_with_clocks(&mut script, 7 * DAY);
+    script.wait(seconds(LIFE + 1));
+    assert!(script.write(1).time() > date(&script, 7 * DAY - 1));
+}
+
+#[test]
+fn a_clock_that_is_set_back_does_not_revive_a_forgotten_key() {
+    let mut script = script();
+    let first = write(&mut script, 0, 0);
+    keep_writing(&mut script, 100, 0);
+    restart_with_clocks(&mut script, -2 * LIFE as i64);
+    assert!(matches!(dated(&mut script, 0, first), Verdict::KeyExpired));
+}
+
+#[test]
+fn one_fast_client_expires_nobody_elses_keys() {
+    let mut script = script();
+    for key in 0..5 * LIFE {
+        write(&mut script, key, 25);
+        write(&mut script, 100 + key, 0);
+        script.wait(seconds(1));
+    }
+}
+
+#[test]
+fn a_gateways_key_is_applied_once_whatever_the_date() {
+    let mut script = script();
+    let floor = script.write(0).time();
+    let attempt = script.attempt(1);
+    let attempt = Attempt { claim: Claim { issued: Issued::After(floor), ..attempt.claim }, ..attempt };
+    stamp_of(script.ask(attempt.clone()));
+    set_clocks(&mut script, DAY);
+    assert!(matches!(script.ask(attempt.clone()), Verdict::Earlier { .. }));
+    set_clocks(&mut script, -DAY);
+    script.wait(seconds(2 * LIFE));
+    assert!(matches!(script.ask(attempt), Verdict::KeyExpired));
+}
+
+#[test]
+fn a_leader_says_when_the_clocks_repeat_forgotten_dates() {
+    let refusal = |script: &Script| {
+        let registry = script.registry.borrow();
+        let Detail::Ledger(ledgers) = &registry.reports[&script.members()[0]].detail else { panic!() };
+        ledgers[0].refusal.clone()
+    };
+    let mut script = script();
+    (0..3).for_each(|round| keep_writing(&mut script, 100 * round, 0));
+    assert_eq!(refusal(&script), None);
+    set_clocks(&mut script, -4 * LIFE as i64);
+    assert!(refusal(&script).is_some_and(|why| why.contains("410")));
+    set_clocks(&mut script, 0);
+    assert_eq!(refusal(&script), None);
+}

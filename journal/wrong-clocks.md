@@ -1,0 +1,52 @@
+# Three kinds of time
+
+## The problem
+
+An independent check set every wall clock a day fast for three seconds. Writes then got 410 for a day, `ctx.now()` stayed a
+day ahead, and `status` said "Serving". A restart with the clocks set back blocked writes too. Our simulation only ever
+set a minority of the clocks wrong. Once it could set them all, 13 of its first 37 seeds failed.
+
+One number was doing three jobs. Cluster time followed the median of the wall clocks up and never down, and was also
+`ctx.now()`. Gateways dated their own keys by that median. And a ledger remembered its forgotten keys by their *newest* date
+alone, so one key from tomorrow expired all of today's.
+
+## What we chose
+
+**Elapsed time, cluster time and the date are kept apart** ([the table](../docs/operating.md#wall-clocks)). `ctx.now()` is the
+date, which the gateway puts in the request. Receipts already aged by the monotonic clock.
+
+**A gateway's key has no date.** It is a nonce and the gateway's floor. Every attempt is stamped above that floor, so its
+receipt can have been forgotten only if the horizon has passed the floor. No clock is involved.
+
+**Forgotten dates are a set**, of at most eight stretches (`wire::Dates`). With right clocks and steady traffic it is one
+stretch, as before. A glitch adds another, which refuses the glitch's own keys and leaves the dates between alone.
+
+A key that is a few seconds early used to be told to try again, lest forgetting it expire others. Now it is taken, and its
+receipt is held until its date has passed.
+
+**Cluster time takes up a jump only once it has lasted for a receipt's life.** Until then it is a second opinion of the date, and
+one that survives a restart of everything, since it is on the ledgers' disks. So clients with right clocks are served during a glitch.
+
+## What we turned down
+
+These were reasoned, not built.
+
+| Option | Why not |
+|---|---|
+| Ignore a median that jumps by more than some limit | A week's outage and a corrected clock look the same as a glitch, and must be believed |
+| Let cluster time go on jumping, and only take `ctx.now()` off it | It would stay a day ahead for 16 days, and could not vouch for any key. A glitch to 2106, the end of unsigned 32-bit time, would leave six years of stamps |
+| Never let cluster time follow a jump | Every outage would put it further behind, and the second opinion would be lost for good |
+| Take any key dated about now, forgotten or not | Clocks that are set back would then apply a late retry twice, where the promise is 410 |
+| Keep the receipts of future dates until those come | A day's receipts on disk, and no help if the clocks were wrong for longer than a receipt's life |
+
+## What cannot be had
+
+If clients' clocks show the same date twice, more than a receipt's life apart, a new key and an expired one look alike, and only
+remembering every key for ever would tell them apart. We refuse both, as that costs time and never a right answer. The leader
+reports it, and `status` says so. Keys without a date are not affected, and the SDK falls back on one.
+
+## What we got wrong
+
+A leader that had not heard the median made older keys wait for it, as it always had. With the clocks far apart and a machine
+gone, a new controller gives no median for 10 s, and one seed in 600 ran out of time. The date protects nothing but other keys'
+availability, so a leader without one now takes any key that is not among the forgotten.
