@@ -196,7 +196,9 @@ impl Office {
         let (now, map) = (io.now(), &self.map);
         self.pulse.down = self.census.down(map, now);
         (self.pulse.wall, self.pulse_taken) = (self.census.wall(map, now), now);
-        self.pulse.trim = placement::trim(map, &self.census.stores(map, now));
+        let stores = self.census.stores(map, now);
+        self.pulse.trim = placement::trim(map, &stores);
+        self.pulse.synced = placement::synced(map, &stores);
         self.placement_due = true;
         if self.controllers_up(now).count() < self.majority() {
             self.fleet.cut_off(now);

@@ -103,7 +103,7 @@ impl Machine for Load {
             Message::Control(Control::Heartbeat(_)) => {
                 io.send(
                     from,
-                    Control::Pulse(Pulse { down: Vec::new(), wall: io.wall(), trim: io.wall() }).into(),
+                    Control::Pulse(Pulse { wall: io.wall(), trim: io.wall(), ..Pulse::default() }).into(),
                 );
                 if self.nodes.insert(from) {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());

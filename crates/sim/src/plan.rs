@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use wire::{Routing, Settings};
+use wire::codec::MAX_FRAME;
+use wire::{Message, Routing, Settings};
 use world::Random;
 
 use crate::workload::{Habits, Mix};
@@ -39,6 +40,12 @@ pub struct Plan {
     pub unattended: bool,
 }
 
+/// Stores with little memory send small pages. Their frames are scaled down to match, so that one
+/// large value fits in a frame and a key that holds a few does not.
+fn small_pages(message: &Message) -> usize {
+    if matches!(message, Message::Survey(_)) { 24 << 10 } else { MAX_FRAME }
+}
+
 impl Plan {
     pub fn draw(random: &mut Random, trace: bool) -> Plan {
         let millis = Duration::from_millis;
@@ -66,6 +73,7 @@ impl Plan {
         let network = world::Config {
             delay: delay / 4..delay,
             timeout: millis(500)..millis(random.pick(&[1000, 8000])),
+            max_frame: if settings.store_memory_bytes <= 1 << 20 { small_pages } else { |_| MAX_FRAME },
             decode: random.one_in(8),
             trace,
             ..world::Config::default()

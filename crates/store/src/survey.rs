@@ -1,6 +1,6 @@
 //! Answering surveys: a span's rows as a fold up to the snapshot would leave them, a page at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +35,10 @@ struct Walk {
     newer: std::iter::Peekable<<Batch as IntoIterator>::IntoIter>,
     from: Bytes,
     to: Bytes,
+    /// Rows of a copy that have been read but not sent, and whether they are the last.
+    unsent: (VecDeque<Row>, bool),
+    /// How much of the first of them has been sent.
+    sent_bytes: usize,
 }
 
 pub struct Paged {
@@ -82,6 +86,8 @@ impl Surveys {
             newer: Batch::new().into_iter().peekable(),
             from,
             to,
+            unsent: Default::default(),
+            sent_bytes: 0,
         };
         self.run(asker, Box::new(walk), workers);
         Ok(())
@@ -96,12 +102,8 @@ impl Surveys {
     fn run(&mut self, asker: (Peer, u64), mut walk: Box<Walk>, workers: &mut Workers) {
         self.running += 1;
         workers.run(Lane::Bulk, move || {
-            let (rows, last) = walk.page()?;
-            Ok(Done::Paged(Paged {
-                asker,
-                content: digest(walk.purpose, rows),
-                walk: (!last).then_some(walk),
-            }))
+            let (content, last) = walk.page()?;
+            Ok(Done::Paged(Paged { asker, content, walk: (!last).then_some(walk) }))
         });
     }
 
@@ -121,8 +123,49 @@ impl Surveys {
 }
 
 impl Walk {
+    /// The next page, and whether it is the last.
+    fn page(&mut self) -> Result<(Content, bool)> {
+        let (rows, last) = match std::mem::take(&mut self.unsent) {
+            (rows, last) if !rows.is_empty() => (Vec::from(rows), last),
+            _ => self.read_rows()?,
+        };
+        let keys = || rows.iter().flat_map(layout::keys_in);
+        let content = match self.purpose {
+            Purpose::Copy => return Ok(self.copied_page(rows.into(), last)),
+            Purpose::Compare => {
+                let hashes = rows.iter().map(layout::hash);
+                Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: keys().count() as u64 }
+            }
+            Purpose::List(wanted) => Content::Ids(
+                keys().filter(|(family, _)| *family == wanted).map(|(_, id)| id.into()).collect(),
+            ),
+        };
+        Ok((content, last))
+    }
+
+    /// A row may be larger than a frame, so its value is cut where the page is full.
+    fn copied_page(&mut self, mut unsent: VecDeque<Row>, last: bool) -> (Content, bool) {
+        let (mut rows, mut unfinished) = (Vec::new(), false);
+        // A large row is in memory already, so small pages would only make it take longer.
+        let first_bytes = unsent.front().map_or(0, |(_, value)| value.len());
+        let mut room = self.page_bytes.max(COPIED_PAGE_BYTES.min(first_bytes / 16));
+        while !unfinished && let Some((key, value)) = unsent.pop_front() {
+            let rest = &value[std::mem::take(&mut self.sent_bytes)..];
+            let (now, later) = rest.split_at(rest.len().min(room));
+            rows.push((ByteBuf::from(&key[..]), ByteBuf::from(now)));
+            room -= now.len();
+            unfinished = !later.is_empty();
+            if unfinished {
+                self.sent_bytes = value.len() - later.len();
+                unsent.push_front((key, value));
+            }
+        }
+        self.unsent = (unsent, last);
+        (Content::Rows { format: layout::FORMAT, rows, unfinished }, last && !unfinished)
+    }
+
     /// The next rows, and whether they are the last.
-    fn page(&mut self) -> Result<(Vec<Row>, bool)> {
+    fn read_rows(&mut self) -> Result<(Vec<Row>, bool)> {
         if let Some(backlog) = self.backlog.take() {
             let mut batch = Batch::new();
             fold(&*self.rows, &[backlog], Time::ZERO, &mut batch)?;
@@ -147,23 +190,6 @@ impl Walk {
                 self.from = layout::successor(&key);
                 return Ok((page, false));
             }
-        }
-    }
-}
-
-fn digest(purpose: Purpose, rows: Vec<Row>) -> Content {
-    let keys = rows.iter().flat_map(layout::keys_in);
-    match purpose {
-        Purpose::Copy => {
-            let rows = rows.iter().map(|(key, value)| (ByteBuf::from(&key[..]), ByteBuf::from(&value[..])));
-            Content::Rows { format: layout::FORMAT, rows: rows.collect() }
-        }
-        Purpose::Compare => {
-            let hashes = rows.iter().map(layout::hash);
-            Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: keys.count() as u64 }
-        }
-        Purpose::List(wanted) => {
-            Content::Ids(keys.filter(|(family, _)| *family == wanted).map(|(_, id)| id.into()).collect())
         }
     }
 }

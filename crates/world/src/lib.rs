@@ -33,7 +33,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use causal::Time;
-use wire::{Address, Io, Machine, Table};
+use wire::{Address, Io, Machine, Message, Table, codec};
 
 pub use host::Host;
 pub use network::{Envelope, Fate};
@@ -57,6 +57,9 @@ pub struct Config {
     pub drift: u64,
     /// A connection with more bytes than this waiting is broken.
     pub max_backlog: usize,
+    /// The largest frame that may carry a message. Sending a larger one is a bug, and panics. A test
+    /// may scale the limit down for the messages whose size it scales down.
+    pub max_frame: fn(&Message) -> usize,
     /// Whether what arrives is decoded from its bytes, or is the sender's own value (faster).
     pub decode: bool,
     /// Whether to print every message and fault.
@@ -70,6 +73,7 @@ impl Default for Config {
             timeout: Duration::from_secs(1)..Duration::from_secs(5),
             drift: 500,
             max_backlog: 128 << 20,
+            max_frame: |_| codec::MAX_FRAME,
             decode: true,
             trace: std::env::var_os("HENCE_TRACE").is_some(),
         }

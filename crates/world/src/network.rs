@@ -129,6 +129,7 @@ impl World {
         let frame = &mut self.network.frame;
         frame.clear();
         codec::encode(&message, frame);
+        assert!(frame.len() <= (self.config.max_frame)(&message), "a frame of {} bytes", frame.len());
         self.hash = xxh3_64_with_seed(frame, self.hash ^ self.schedule.now ^ (u64::from(pipe.0) << 40));
         if self.config.decode {
             message = codec::decode(frame).expect("what is sent can be decoded").expect("a whole frame").0;

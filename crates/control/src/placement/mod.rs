@@ -68,21 +68,36 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
 
 /// The time up to which ledgers may drop records, or zero if that cannot be told just now.
 ///
+/// A replica that is down holds it back, since its disk may come back and the records be its only
+/// way to catch up. One that is up and has no copy does not, as long as another is whole: no log would
+/// make up for the rows that it lacks.
+pub fn trim(map: &Map, stores: &Stores) -> Time {
+    lowest(map, stores, |seen, node, range| seen.released(node, range))
+}
+
+/// A time up to which every replica of every range is whole and synced, or zero.
+pub fn synced(map: &Map, stores: &Stores) -> Time {
+    lowest(map, stores, |seen, node, range| seen.durable(node, range))
+}
+
+/// The lowest of the times that the replicas of all ranges report, less the history that is kept.
+///
 /// It is safe from any controller. Reports only understate what is synced, and a store that has
 /// seen a newer map than this one shows that these may no longer be the replicas.
-pub fn trim(map: &Map, stores: &Stores) -> Time {
+fn lowest(map: &Map, stores: &Stores, reported: fn(&Sightings, NodeId, &Range) -> Option<Time>) -> Time {
     let seen = Sightings::new(map, stores);
     if stores.values().any(|store| store.map_version > map.version) {
         return Time::ZERO;
     }
-    let synced = |range: &Range| {
-        let replicas = range.replicas.iter().map(|&node| seen.durable(node, range));
+    let of_range = |range: &Range| {
+        range.replicas.iter().find_map(|&node| seen.durable(node, range))?;
+        let replicas = range.replicas.iter().map(|&node| reported(&seen, node, range));
         let floor = if causal::rules::holds(9) { replicas.min() } else { replicas.max() }.flatten()?;
         let joiners = range.joining.iter().filter_map(|joining| seen.durable(joining.to, range));
         Some(joiners.fold(floor, Time::min))
     };
     // Running requests may still fetch the records that their tokens refer to.
-    map.ranges.iter().map(synced).min().flatten().map_or(Time::ZERO, |time| time - map.settings.history)
+    map.ranges.iter().map(of_range).min().flatten().map_or(Time::ZERO, |time| time - map.settings.history)
 }
 
 /// What placement cannot mend by itself, for `hence status`.

@@ -72,6 +72,11 @@ impl<'a> Sightings<'a> {
         self.report(node, range)?.durable
     }
 
+    /// `None` unless `node` is up and knows which of the range's records it still needs.
+    pub fn released(&self, node: NodeId, range: &Range) -> Option<Time> {
+        self.report(node, range)?.released
+    }
+
     /// The range's bytes and operations a second, as the mean of its whole replicas.
     pub fn usage(&self, range: &Range) -> (f64, f64) {
         let reports = range.replicas.iter().filter_map(|&node| self.report(node, range));

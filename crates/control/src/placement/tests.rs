@@ -64,6 +64,7 @@ impl Model {
             RangeReport {
                 span: range.span,
                 durable: self.has(node, range.span).then_some(self.now),
+                released: self.has(node, range.span).then_some(self.now),
                 bytes: (self.bytes * range.span.fraction()) as u64,
                 operations_per_second: (self.operations.0 * range.span.fraction() + hot) as u32,
             }

@@ -59,8 +59,12 @@ impl Machine for Controller {
                 self.heard.insert(heartbeat.node, io.now());
                 reports.insert(heartbeat.node, heartbeat.report);
                 let down = self.heard.iter().filter(|(_, heard)| io.now().since(**heard) > seconds(1));
-                let pulse =
-                    Pulse { down: down.map(|(&node, _)| node).collect(), wall: io.wall(), trim: *trim };
+                let pulse = Pulse {
+                    down: down.map(|(&node, _)| node).collect(),
+                    wall: io.wall(),
+                    trim: *trim,
+                    ..Pulse::default()
+                };
                 io.send(from, Control::Pulse(pulse).into());
                 if heartbeat.map_version < map.version {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());

@@ -184,7 +184,7 @@ impl Edit<'_> {
     fn value(&self) -> Option<String> {
         let RunId { request, nonce } = self.run;
         matches!(self.change, Change::Put | Change::PutSeen | Change::PutField { .. } | Change::Append)
-            .then(|| format!("{request}.{nonce}.{}{}", self.tag, "-".repeat(self.tag as usize % 1000)))
+            .then(|| format!("{request}.{nonce}.{}{}", self.tag, "-".repeat(self.tag as usize % 100_000)))
     }
 
     fn amount(&self) -> Option<i64> {

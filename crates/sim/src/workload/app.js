@@ -53,7 +53,7 @@ async function perform(ctx, { run, steps }) {
   const reads = run.version === VERSION && run.now === ctx.now() ? [] : ["another version or time"];
   for (const step of steps) {
     const family = families[step.family];
-    const value = `${run.request}.${run.nonce}.${step.tag}` + "-".repeat(step.tag % 1000);
+    const value = `${run.request}.${run.nonce}.${step.tag}` + "-".repeat(step.tag % 100000);
     switch (step.kind) {
       case "Read":
         reads.push(await Promise.all(step.ids.map((id) => read(ctx, family, id, step.part))));

@@ -5,6 +5,9 @@ use world::Random;
 
 use super::program::{Call, Change, Family, Function, Part, Program, Step};
 
+/// More than a store's page or block, when those are scaled down.
+const LARGE_PADDING: u32 = 12_000;
+
 /// One seed's taste in programs.
 #[derive(Clone, Debug)]
 pub struct Mix {
@@ -17,6 +20,8 @@ pub struct Mix {
     pub calls_one_in: usize,
     /// Values are up to this much longer than they need be.
     pub padding: usize,
+    /// Whether one value in four is large.
+    pub large_values: bool,
 }
 
 impl Mix {
@@ -40,7 +45,8 @@ impl Mix {
             names,
             functions,
             calls_one_in: random.pick(&[3, 8, 40]),
-            padding: random.pick(&[0, 0, 0, 0, 60, 1000]),
+            padding: random.pick(&[0, 0, 0, 0, 60, 999]),
+            large_values: random.one_in(6),
         }
     }
 
@@ -170,12 +176,9 @@ impl Generator<'_> {
             (Family::Feed, _) => Change::Append,
         };
         self.writes += 1;
-        Step::Write {
-            family,
-            ids,
-            change,
-            tag: 1000 * self.writes + self.random.below(self.mix.padding) as u32,
-        }
+        let large = self.mix.large_values && self.random.one_in(4);
+        let padding = if large { LARGE_PADDING } else { self.random.below(self.mix.padding) as u32 };
+        Step::Write { family, ids, change, tag: 100_000 * self.writes + padding }
     }
 
     fn family(&mut self) -> Family {

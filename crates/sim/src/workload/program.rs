@@ -31,7 +31,7 @@ pub enum Step {
         ids: Vec<Text>,
         part: Part,
     },
-    /// A value that it writes is the text `request.nonce.tag`, then `tag % 1000` dashes.
+    /// A value that it writes is the text `request.nonce.tag`, then `tag % 100_000` dashes.
     Write {
         family: Family,
         ids: Vec<Text>,

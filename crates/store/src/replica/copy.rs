@@ -56,6 +56,8 @@ struct Transfer {
     rows: Vec<Row>,
     bytes: usize,
     from: Option<Bytes>,
+    /// The start of a value that is spread over pages.
+    partial: Vec<u8>,
 }
 
 impl Copy {
@@ -97,14 +99,20 @@ impl Copy {
         let expected =
             |transfer: &&mut Transfer| transfer.asked && (transfer.source, transfer.id) == (from, *id);
         let Some(transfer) = self.transfer.as_mut().filter(expected) else { return false };
-        let Survey::Page { content: Content::Rows { format: layout::FORMAT, rows }, last, .. } = message
+        let Survey::Page {
+            content: Content::Rows { format: layout::FORMAT, rows, unfinished }, last, ..
+        } = message
         else {
             (self.transfer, self.due) = (None, now + RETRY);
             return false;
         };
-        for (key, value) in rows {
-            transfer.bytes += key.len() + value.len();
-            transfer.rows.push((key[..].into(), value[..].into()));
+        for (index, (key, value)) in rows.iter().enumerate() {
+            transfer.partial.extend_from_slice(value);
+            if !unfinished || index + 1 < rows.len() {
+                let value = std::mem::take(&mut transfer.partial);
+                transfer.bytes += key.len() + value.len();
+                transfer.rows.push((key[..].into(), value.into()));
+            }
         }
         (transfer.asked, transfer.ended) = (false, *last);
         transfer.patience = LONGEST_SILENCE.min(transfer.patience + Duration::from_millis(50));
@@ -180,6 +188,7 @@ impl Copy {
             rows: Vec::new(),
             bytes: 0,
             from,
+            partial: Vec::new(),
         });
         self.due = io.now() + SILENCE;
     }

@@ -220,8 +220,7 @@ impl Replica {
     }
 
     pub fn poll(&mut self, pulse: &Pulse, workers: &mut Workers, io: &mut dyn Io) -> Moment {
-        // Ledgers may trim only while every replica of every range is whole.
-        if !self.strays.is_empty() && pulse.trim > self.strays_found {
+        if !self.strays.is_empty() && pulse.synced > self.strays_found {
             self.strays = Spans::default();
             self.adopt(self.map.clone());
         }
@@ -292,11 +291,18 @@ impl Replica {
         let disk_bytes = newest.map_or(0, |newest| newest.rows.bytes()) as f64;
         let whole: f64 =
             newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
+        let released = newest.filter(|_| self.advanced.is_some()).map(|newest| newest.base);
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
             let newest = newest.filter(|newest| self.advanced.is_some() && newest.whole.covers(span));
             // Places are hashes, so bytes are spread evenly over them but for the odd huge key.
             let bytes = newest.map_or(0.0, |_| disk_bytes * span.fraction() / whole) as u64;
-            RangeReport { span, durable: newest.map(|newest| newest.base), bytes, operations_per_second }
+            RangeReport {
+                span,
+                durable: newest.map(|newest| newest.base),
+                released,
+                bytes,
+                operations_per_second,
+            }
         });
         let ranges: Vec<RangeReport> = ranges.collect();
 
@@ -329,6 +335,7 @@ impl Replica {
         let durable = Some(newest.base);
         reports.extend(unlisted.iter().map(|span| RangeReport {
             span,
+            released: durable,
             durable,
             bytes: 0,
             operations_per_second: 0,

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Stamp, Time, View};
 use follow::{Identity, Uplink};
-use lattice::{Place, Record, Span};
+use lattice::{Origin, Place, Record, Span, Write};
 use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
 use wire::message::admin::{Admin, Command, Edit, Reply, Status};
 use wire::message::control::{Detail, LedgerReport, Report};
@@ -26,6 +26,8 @@ pub struct Ledger {
     pub closed: Time,
     pub trimmed: Time,
     pub stalled: bool,
+    /// Each is published in a record of its own, which has seen no other. The model does not know of them.
+    pub extra_writes: Vec<Write>,
     records: VecDeque<Arc<Record>>,
     streams: BTreeMap<Peer, (u64, Time, Vec<Span>)>,
     next_tick: Moment,
@@ -52,6 +54,10 @@ impl Machine for Ledger {
             if !self.stalled {
                 self.records.push_back(self.model.record(Time(self.closed.0 + 1 + io.random() % 9999)));
                 self.closed = self.closed + TICK;
+                self.records.extend(self.extra_writes.pop().map(|write| {
+                    let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
+                    Arc::new(Record { origin, writes: vec![write] })
+                }));
             }
             self.trimmed = self.trimmed.max(self.uplink.pulse().trim);
             self.records.retain(|record| record.stamp().time() > self.trimmed);
@@ -143,6 +149,7 @@ impl Cluster {
             closed: world::GENESIS,
             trimmed: Time::ZERO,
             stalled: false,
+            extra_writes: Vec::new(),
             records: VecDeque::new(),
             streams: BTreeMap::new(),
             next_tick: Moment(0),

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use lattice::{Key, Kind, Selector, Span};
+use lattice::{Family, Key, Kind, Op, Selector, Span, Write};
+use wire::Message;
 use wire::message::read::Want;
+use wire::message::survey::Survey;
+use world::Fate;
 
 use super::cluster::Cluster;
 use super::model::family;
@@ -79,6 +82,47 @@ fn snapshots_stay_readable_while_the_frontier_stands_and_a_wiped_store_is_filled
     cluster.start(0);
     cluster.with_ledger(|ledger| ledger.stalled = false);
     cluster.run(seconds(2));
+    assert_eq!(cluster.problems(), NONE);
+}
+
+#[test]
+fn a_key_larger_than_a_frame_is_copied_compared_and_listed() {
+    let mut cluster = Cluster::new(7, 3, 3);
+    let family = Family::new("test", "huge", Kind::Versions);
+    let value = format!("\"{}\"", "x".repeat(7_000_000));
+    let put = Write { family, op: Op::Revise(value.as_str().into()), ids: ["key".into()].into() };
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![put; 12]);
+    cluster.run(seconds(4));
+
+    cluster.world.kill(cluster.stores[0].0);
+    cluster.stores[0].1.wipe();
+    cluster.start(0);
+    cluster.run(seconds(4));
+    assert_eq!(cluster.problems(), NONE);
+    assert!(cluster.stores[0].1.bytes() > 84_000_000);
+    let status = cluster.status();
+    assert_eq!(cluster.operate(List::new(&status, family, 9), List::outcome).unwrap(), ["key"]);
+}
+
+#[test]
+fn ledgers_trim_past_a_copy_that_never_ends_but_wait_for_a_store_that_is_down() {
+    let mut cluster = Cluster::new(8, 3, 3);
+    let untrimmed = |cluster: &Cluster| cluster.ledger().closed.since(cluster.ledger().trimmed);
+    cluster.world.kill(cluster.stores[0].0);
+    cluster.run(seconds(6));
+    assert!(untrimmed(&cluster) > seconds(6), "its disk may yet come back");
+
+    cluster.stores[0].1.wipe();
+    cluster.world.set_filter(|envelope| match envelope.message {
+        Message::Survey(Survey::Page { .. }) => Fate::Break,
+        _ => Fate::Deliver,
+    });
+    cluster.start(0);
+    assert_eq!(cluster.run(seconds(6)), 0);
+    assert!(untrimmed(&cluster) < seconds(4));
+
+    cluster.world.set_filter(|_| Fate::Deliver);
+    cluster.run(seconds(6));
     assert_eq!(cluster.problems(), NONE);
 }
 

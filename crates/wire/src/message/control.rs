@@ -96,6 +96,9 @@ pub struct RangeReport {
     pub span: Span,
     /// Everything up to here is synced on this store. `None` while it is being copied.
     pub durable: Option<Time>,
+    /// The store will never ask a ledger for the range's records up to here: it has synced them, or
+    /// must get them in a copy anyway. `None` until it knows whether the ledgers can bring it up to date.
+    pub released: Option<Time>,
     pub bytes: u64,
     pub operations_per_second: u32,
 }
@@ -106,8 +109,10 @@ pub struct Pulse {
     pub down: Vec<NodeId>,
     /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
     pub wall: Time,
-    /// Every range is synced on all its stores up to here, so ledgers may drop those records.
+    /// No store needs the records up to here, so ledgers may drop them.
     pub trim: Time,
+    /// Every replica of every range is whole, and synced up to here. Zero if one is not.
+    pub synced: Time,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -47,6 +47,8 @@ pub enum Content {
     Rows {
         format: u8,
         rows: Vec<(ByteBuf, ByteBuf)>,
+        /// The last row's value did not fit, and goes on in the first row of the next page.
+        unfinished: bool,
     },
     /// The wrapping sum of the rows' hashes, and how many keys they make up.
     Digest {
