@@ -29,7 +29,8 @@ All by reading; each has a script that failed first. The simulator had found non
 One more is beyond the promise. With two members' disks destroyed, one bad bit in the third's last segment made it
 look like a shorter log, and the ledger went on without a word. Loading now passes over a damaged frame whose
 length leads to a sound one, which the argument above makes safe. The loss is then one frame, and the ledger stops
-and says so. Damage to a length, or to two frames in a row, still hides the rest of the file.
+and says so. Damage to a length, or to two frames in a row, still hid the rest of the file, until
+[unreadable-files](unreadable-files.md).
 
 ## Scrubbing
 

@@ -75,6 +75,10 @@ impl Disk for MeteredDisk {
         self.disk.commit(name, offset, bytes)
     }
 
+    fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.disk.write_unsynced(name, bytes)
+    }
+
     fn queue(&mut self, chore: Chore) {
         self.disk.queue(chore);
     }

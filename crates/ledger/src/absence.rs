@@ -13,8 +13,8 @@
 //!
 //! - **A wiped disk** has a new id, so it is not the disk that the epoch names, and is not counted.
 //! - **A damaged disk** that has lost the middle of its log still says where the log ends, and copies
-//!   the rest like any gap. One that has lost the end is an old disk, and the other member outvotes it.
-//!   It is not counted if its log stops short of where the epoch began.
+//!   the rest like any gap. One that has lost the end takes a new id (rule 20), or at worst is an old
+//!   disk, which the other member outvotes. Nor is it counted if it stops short of where the epoch began.
 //! - **The third member comes back.** Before the next epoch is recorded, it joins the recovery like any
 //!   member. Afterwards it cuts its log where that epoch says. What it cuts was missing from a sound
 //!   disk, so it was never saved, answered or published.

@@ -46,8 +46,9 @@ mod seat;
 mod tuning;
 
 pub use audit::Auditor;
-pub use disk::{Chore, Disk, FolderDisk, Image, Inspection, MemoryDisk};
+pub use disk::{Chore, Damage, Disk, FolderDisk, Image, Inspection, MemoryDisk};
 pub use node::LedgerNode;
+pub use replica::folder_format;
 #[doc(hidden)]
 pub use replica::fuzz;
 pub use tuning::Tuning;

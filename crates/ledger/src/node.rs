@@ -46,7 +46,8 @@ enum State {
     /// Only the map can say whether the disk is this cluster's.
     AwaitingMap(Box<dyn Disk>),
     Running {
-        me: Member,
+        /// Random, and new each time the node starts.
+        run: u64,
         files: Box<Files>,
         seats: Vec<Seat>,
     },
@@ -68,9 +69,10 @@ impl LedgerNode {
         }
     }
 
-    /// This process as an epoch would name it. `None` unless it has opened its disk and is running.
-    pub fn member(&self) -> Option<Member> {
-        if let State::Running { me, .. } = self.state { Some(me) } else { None }
+    /// This process as an epoch of `ledger` would name it. `None` unless it has opened its disk and is running.
+    pub fn member(&self, ledger: LedgerId) -> Option<Member> {
+        let State::Running { run, files, .. } = &self.state else { return None };
+        Some(Member { node: self.uplink.node(), disk: files.disk_id(ledger), run: *run })
     }
 
     /// After a failed sync nothing is known of what the disk holds, so the node goes no further.
@@ -92,7 +94,7 @@ impl LedgerNode {
             clock,
             patience,
             knock,
-            state: State::Running { me, files, seats },
+            state: State::Running { run, files, seats },
             ..
         } = self
         else {
@@ -103,7 +105,7 @@ impl LedgerNode {
             seat,
             &mut Context {
                 ledger,
-                me: *me,
+                me: Member { node: uplink.node(), disk: files.disk_id(ledger), run: *run },
                 io,
                 files,
                 clock,
@@ -129,18 +131,19 @@ impl LedgerNode {
             return Ok(());
         };
         let (mut files, names) = Files::open(disk, &map.secret, io)?;
-        let me = Member { node: self.uplink.node(), disk: files.disk_id(), run: io.random() };
+        let run = io.random();
         let mut seats = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
             let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut patience, ref mut knock, .. } =
                 *self;
+            let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run };
             let mut cx =
                 Context { ledger, me, io, files: &mut files, clock, patience, knock, uplink, map, tuning };
             seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
         }
         self.patrol = Patrol::first_due(io.now() + map.settings.scrub_rest);
-        self.state = State::Running { me, files: Box::new(files), seats };
+        self.state = State::Running { run, files: Box::new(files), seats };
         Ok(())
     }
 
@@ -243,6 +246,15 @@ impl LedgerNode {
         if let State::Running { files, .. } = &self.state {
             report.gauges.push(("scrubs".into(), self.patrol.passes as f64));
             report.gauges.push(("damaged_files".into(), files.damaged as f64));
+            let kept = files.kept();
+            report.gauges.push(("kept_files".into(), kept.len() as f64));
+            report.warnings.extend(kept.first().map(|first| {
+                format!(
+                    "its ledger folder has been damaged, and {} files are kept, such as {first}; once \
+                     `hence verify` passes, check the disk and delete those that end in .damaged",
+                    kept.len()
+                )
+            }));
         }
         Report { detail: Detail::Ledger(ledgers), ..report }
     }

@@ -41,6 +41,7 @@ impl Patrol {
                 Duration::ZERO
             }
             Progress::Finished => {
+                cx.files.forget_removed()?;
                 (self.scrub, self.ledger, self.passes) = (None, 0, self.passes + 1);
                 cx.map.settings.scrub_rest
             }

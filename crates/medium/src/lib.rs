@@ -2,11 +2,17 @@
 //!
 //! A scrub needs this twice over. The kernel's copy of a file stays sound while the disk's rots, and
 //! reading everything through its cache would push out what requests are using.
+//!
+//! It also has the [`Format`] mark that every data folder carries.
+
+mod format;
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+
+pub use format::Format;
 
 /// Direct reads must be aligned to this, in memory and in the file.
 const BLOCK_BYTES: usize = 4096;

@@ -17,6 +17,8 @@ use wire::message::invoke::Bundle;
 
 use crate::{Backend, document};
 
+/// The version of the folder's layout. Each document in it has a version and a checksum of its own.
+const FOLDER_FORMAT: u32 = 1;
 const MAP: &str = "map";
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 const DRAFT_PREFIX: &str = "draft-";
@@ -29,15 +31,18 @@ pub struct Folder(PathBuf);
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Folder> {
-        fs::create_dir_all(path)?;
+        medium::Format::new(FOLDER_FORMAT).claim(path)?;
         let path = path.canonicalize()?;
         File::open(path.parent().unwrap_or(&path))?.sync_all()?;
         Ok(Folder(path))
     }
 
     fn load<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
-        match fs::read(self.0.join(name)) {
-            Ok(bytes) => document::decode(&bytes).map(Some),
+        let path = self.0.join(name);
+        let with_path =
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        match fs::read(&path) {
+            Ok(bytes) => document::decode(&bytes).map(Some).map_err(with_path),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }

@@ -33,3 +33,7 @@ mod workers;
 pub use client::{Findings, List, Lookup, Verify};
 pub use engine::{DiskImage, MemoryDisk};
 pub use machine::Store;
+
+/// The version of everything in a store's folder. A node refuses a folder of any other, so raise
+/// this with each change that an earlier or later build would misread.
+pub const FOLDER_FORMAT: u32 = 1;

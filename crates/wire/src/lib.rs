@@ -10,6 +10,7 @@ mod machine;
 pub mod map;
 pub mod message;
 mod settings;
+pub mod shape;
 
 pub use dates::Dates;
 pub use machine::{Address, Io, Machine, Moment, Peer};

@@ -20,6 +20,16 @@ pub fn complaints(status: &Status) -> Vec<String> {
     complaints
 }
 
+/// Returns what the nodes that are up want an operator to know, though they go on regardless.
+pub fn warnings(status: &Status) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for role in status.roles.iter().filter(|role| role.up) {
+        let name = &status.map.nodes[&role.node].name;
+        warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
+    }
+    warnings
+}
+
 /// Why a request might not be answered yet. Once the frontier has passed `since`, every ledger has
 /// shown that it works.
 pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {

@@ -7,7 +7,7 @@ use wire::map::Role;
 use wire::message::admin;
 
 use super::ledger;
-use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing};
+use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing, warnings};
 use crate::local::{Condition, Local, Slot};
 use crate::node::role_name;
 use crate::terminal::{print, table};
@@ -30,6 +30,7 @@ pub struct Report {
     leaders: Vec<Option<String>>,
     serving: bool,
     waiting_for: Vec<String>,
+    warnings: Vec<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -140,6 +141,7 @@ impl From<&admin::Status> for Report {
                 .chain(complaints(status))
                 .chain(ledger::advice(status))
                 .collect(),
+            warnings: warnings(status),
         }
     }
 }
@@ -224,5 +226,6 @@ impl Report {
             "\nNot serving".into()
         });
         self.waiting_for.iter().for_each(|what| print(format!("  - {what}")));
+        self.warnings.iter().for_each(|what| print(format!("Warning: {what}")));
     }
 }

@@ -79,6 +79,7 @@ impl Up {
         let local = Local::of(&cluster)?;
         let (was_running, dead) = (local.is_running(), local.startable(&local.plan.nodes)?);
         if !was_running {
+            local.plan.nodes(dir).try_for_each(|node| crate::node::check_formats(&node))?;
             // Executors that outlived their agents would hold the ports of their successors.
             local.stop_all()?;
             self.register(&local, is_new)?;

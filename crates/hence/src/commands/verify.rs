@@ -4,12 +4,12 @@ use anyhow::{Result, ensure};
 use wire::message::admin::Status;
 use wire::message::control::Detail;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, warnings};
 use crate::terminal::{print, spinner};
 
 pub fn run(cluster: &Cluster) -> Result<()> {
     let (spinner, status) = (spinner("Comparing the stores and the ledgers"), cluster.status()?);
-    let map = status.map.clone();
+    let (map, warnings) = (status.map.clone(), warnings(&status));
     // At the same time, so that the verdict is about one moment however long the stores take.
     let (findings, audit) = std::thread::scope(|scope| {
         let audit = scope.spawn(|| cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()));
@@ -18,6 +18,7 @@ pub fn run(cluster: &Cluster) -> Result<()> {
     let (findings, audit) = (findings?, audit?);
     let problems = [findings.problems, audit].concat();
     drop(spinner);
+    warnings.iter().for_each(|what| print(format!("Warning: {what}")));
     problems.iter().for_each(print);
     ensure!(
         problems.is_empty(),

@@ -57,6 +57,23 @@ pub fn role_name(role: Role) -> &'static str {
     }
 }
 
+/// Fails if any of a node's data is in a format that this build cannot read. It writes nothing.
+pub fn check_formats(node: &Node) -> std::io::Result<()> {
+    data_folders(node).try_for_each(|(folder, format)| format.check(&folder))
+}
+
+/// Returns the folders in which a node's roles keep data, and the format of each.
+fn data_folders(node: &Node) -> impl Iterator<Item = (PathBuf, medium::Format)> {
+    node.roles.keys().filter_map(|&role| {
+        let format = match role {
+            Role::Ledger => ledger::folder_format(),
+            Role::Store => medium::Format::new(store::FOLDER_FORMAT),
+            _ => return None,
+        };
+        Some((Path::new(&node.dir).join(role_name(role)), format))
+    })
+}
+
 pub fn cores() -> u32 {
     std::thread::available_parallelism().map_or(1, |count| count.get() as u32)
 }
@@ -72,6 +89,10 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     }
     huge_pages::use_for_code();
     let _folder = lock_folder(Path::new(&config.node.dir))?;
+    check_formats(&config.node)?;
+    for (folder, format) in data_folders(&config.node) {
+        format.claim(&folder)?;
+    }
     let locally = |address: Address| {
         let everywhere = if address.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
         if config.listen_everywhere { Address::new(everywhere, address.port()) } else { address }

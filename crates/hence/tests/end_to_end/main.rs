@@ -9,6 +9,7 @@ mod calls;
 mod deploys;
 mod developing;
 mod families;
+mod formats;
 mod functions;
 mod harness;
 mod hostile;

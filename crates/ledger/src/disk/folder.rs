@@ -10,6 +10,8 @@ use wire::Table;
 
 use super::{Chore, Disk, Inspection};
 
+/// Where a `Put` is written before it gets its name. A crash may leave one for the next to overwrite.
+const DRAFT: &str = "draft";
 const OPEN_FILES: usize = 64;
 /// A commit may have to wait for whatever a chore has written and not synced.
 const SYNC_EVERY: u64 = 512 << 10;
@@ -17,7 +19,7 @@ const SYNC_EVERY: u64 = 512 << 10;
 /// A real folder, with a thread for its chores.
 pub struct FolderDisk {
     folder: PathBuf,
-    /// The files that were last committed to.
+    /// The files that were last written to.
     open: Table<String, File>,
     worker: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
     progress: Arc<Progress>,
@@ -54,6 +56,22 @@ impl FolderDisk {
         })?;
         Ok(FolderDisk { folder, open: Table::default(), worker: Some((sender, thread)), progress })
     }
+
+    fn open_file(&mut self, name: &str, sync_name: bool) -> io::Result<&File> {
+        if !self.open.contains_key(name) {
+            let path = self.folder.join(name);
+            let is_new = !path.exists();
+            let file = writable(&path)?;
+            if is_new && sync_name {
+                sync(&self.folder)?;
+            }
+            if self.open.len() >= OPEN_FILES {
+                self.open.clear();
+            }
+            self.open.insert(name.into(), file);
+        }
+        Ok(&self.open[name])
+    }
 }
 
 impl Disk for FolderDisk {
@@ -70,25 +88,20 @@ impl Disk for FolderDisk {
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if !self.open.contains_key(name) {
-            let path = self.folder.join(name);
-            let is_new = !path.exists();
-            let file = writable(&path)?;
-            if is_new {
-                sync(&self.folder)?;
-            }
-            if self.open.len() >= OPEN_FILES {
-                self.open.clear();
-            }
-            self.open.insert(name.into(), file);
-        }
-        let file = &self.open[name];
+        let file = self.open_file(name, true)?;
         file.write_all_at(bytes, offset)?;
         file.sync_data()
     }
 
+    fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.open_file(name, false)?.write_all_at(bytes, 0)
+    }
+
     fn queue(&mut self, chore: Chore) {
-        if let Chore::Remove { name } | Chore::Prepare { reuse: Some(name), .. } = &chore {
+        if let Chore::Remove { name }
+        | Chore::Rename { name, .. }
+        | Chore::Prepare { reuse: Some(name), .. } = &chore
+        {
             self.open.remove(name);
         }
         if let Some((sender, _)) = &self.worker {
@@ -117,9 +130,10 @@ impl Drop for FolderDisk {
 fn perform(folder: &Path, chore: Chore) -> io::Result<()> {
     match chore {
         Chore::Put { name, bytes } => {
-            let file = File::create(folder.join(name))?;
+            let file = File::create(folder.join(DRAFT))?;
             file.write_all_at(&bytes, 0)?;
             file.sync_data()?;
+            fs::rename(folder.join(DRAFT), folder.join(name))?;
         }
         Chore::Prepare { name, length, reuse } => {
             let path = folder.join(name);
@@ -139,6 +153,7 @@ fn perform(folder: &Path, chore: Chore) -> io::Result<()> {
             file.sync_data()?;
         }
         Chore::Remove { name } => fs::remove_file(folder.join(name))?,
+        Chore::Rename { name, to } => fs::rename(folder.join(name), folder.join(to))?,
         Chore::Inspect(inspections) => return inspections.into_iter().try_for_each(|it| inspect(folder, it)),
     }
     sync(folder)

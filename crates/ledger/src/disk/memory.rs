@@ -1,8 +1,9 @@
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::{Chore, Disk};
+use super::{Chore, Damage, Disk};
+use crate::replica::Name;
 
 /// A disk for simulations. Clones are handles on the same disk: give one to the node, and keep one
 /// to do it harm. Every method that takes a `draw` wants a random number.
@@ -20,17 +21,25 @@ struct State {
     done: u64,
     /// Chores take a few turns each, so that crashes find some unfinished.
     turns: u64,
+    unsynced: BTreeSet<String>,
     failing: Option<u64>,
     commits: u64,
 }
 
 impl MemoryDisk {
-    /// Call this between a node's death and its next start, whether or not the power went: all
-    /// that is not synced is lost or torn. A disk that was failing works again.
+    /// Call this between a node's death and its next start, whether or not the power went.
+    /// Chores are lost, and after `fail` unsynced writes may be torn. A disk that was failing works again.
     pub fn crash(&self, draw: u64) {
         let mut state = self.state();
-        if let Some(Chore::Put { name, bytes }) = state.chores.pop_front() {
-            state.files.write(&name, 0, torn(&bytes, draw));
+        if let Some(Chore::Put { name, bytes }) = state.chores.pop_front()
+            && draw.is_multiple_of(2)
+        {
+            state.files.write(&name, 0, &bytes);
+        }
+        if state.failing.is_some() {
+            for name in std::mem::take(&mut state.unsynced) {
+                state.files.0.entry(name).and_modify(|bytes| *bytes = torn(bytes, draw).to_vec());
+            }
         }
         *state =
             State { files: std::mem::take(&mut state.files), commits: state.commits, ..State::default() };
@@ -59,12 +68,24 @@ impl MemoryDisk {
     /// Flips a bit in one file. The node may be running.
     pub fn corrupt(&self, draw: u64) {
         let mut state = self.state();
-        let count = state.files.0.len().max(1);
-        if let Some(file) = state.files.0.values_mut().nth(draw as usize % count) {
+        let in_use = state.files.0.iter_mut().filter(|(name, _)| !name.ends_with(".damaged"));
+        let mut files: Vec<_> = in_use.map(|(_, bytes)| bytes).collect();
+        let count = files.len().max(1);
+        if let Some(file) = files.get_mut(draw as usize % count) {
             let used = file.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
             if used > 0 {
                 file[(draw >> 16) as usize % used] ^= 1 << (draw >> 61);
             }
+        }
+    }
+
+    /// Harms a file from one of its frames on, counting back from the last. The node must be down.
+    pub fn damage(&self, file: &str, damage: Damage, frame: usize) {
+        let files = &mut self.state().files.0;
+        if let Some(name) = Name::parse(file)
+            && let Some(left) = files.remove(file).and_then(|bytes| damage.apply(name, bytes, frame))
+        {
+            files.insert(file.into(), left);
         }
     }
 
@@ -107,6 +128,10 @@ impl Image {
                 self.0.insert(name, stale.unwrap_or_default());
             }
             Chore::Remove { name } => drop(self.take(&name)?),
+            Chore::Rename { name, to } => {
+                let bytes = self.take(&name)?;
+                self.0.insert(to, bytes);
+            }
             Chore::Inspect(inspections) => {
                 for inspection in inspections {
                     let bytes = self.0.get(&inspection.name).ok_or_else(|| missing(&inspection.name))?;
@@ -140,6 +165,13 @@ impl Disk for MemoryDisk {
         let failing = state.failing;
         state.files.write(name, offset, failing.map_or(bytes, |draw| torn(bytes, draw)));
         failing.map_or(Ok(()), |_| Err(io::ErrorKind::StorageFull.into()))
+    }
+
+    fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.state();
+        state.files.write(name, 0, bytes);
+        state.unsynced.insert(name.into());
+        Ok(())
     }
 
     fn queue(&mut self, chore: Chore) {

@@ -3,12 +3,14 @@
 //! Only a commit waits for the disk. Everything else is a [`Chore`], done behind the node's back
 //! but strictly in order, so "write the receipts, then remove the records" needs no bookkeeping.
 
+mod damage;
 mod folder;
 mod memory;
 
 use std::io;
 use std::sync::Arc;
 
+pub use damage::Damage;
 pub use folder::FolderDisk;
 pub use memory::{Image, MemoryDisk};
 
@@ -21,8 +23,11 @@ pub trait Disk: Send {
     /// Makes the file if need be, writes, and syncs. After an error any part may have been written.
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Makes the file if need be, and writes at its start. A loss of power may undo or tear this.
+    fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
     /// Each chore is synced before the next begins. A crash drops those that are left, and may
-    /// leave one half done.
+    /// leave a `Prepare` half done.
     fn queue(&mut self, chore: Chore);
 
     /// How many chores have been finished, or the error that stopped them.
@@ -30,6 +35,7 @@ pub trait Disk: Send {
 }
 
 pub enum Chore {
+    /// Makes a file whole or not at all, so that any flaw in it is damage.
     Put {
         name: String,
         bytes: Arc<Vec<u8>>,
@@ -43,6 +49,10 @@ pub enum Chore {
     },
     Remove {
         name: String,
+    },
+    Rename {
+        name: String,
+        to: String,
     },
     Inspect(Vec<Inspection>),
 }

@@ -1,10 +1,9 @@
-//! The disk format. Every file is a run of frames: a length, a checksum, then a value in postcard.
+//! A node's disk, seen as the files of its ledgers, and what is done about those that are damaged.
 //!
-//! A checksum is seeded with its file's name, and no name is used twice. So whatever a reused file
-//! still holds reads as the end of it, just as a torn or damaged frame does.
+//! Rule 20: a file that could not be read is never deleted or reused. When it is no longer needed it
+//! is **set aside**, under its name and `.damaged`, and is reported until an operator removes it.
 
-use std::collections::VecDeque;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,128 +11,44 @@ use std::sync::Arc;
 use causal::LedgerId;
 use serde::{Deserialize, Serialize};
 use wire::Io;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use wire::message::replicate::{Batch, Receipt};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::frames::{Framing, Kind, Name, decode};
+use super::table::Summary;
 use crate::clock::Timings;
 use crate::disk::{Chore, Disk, Inspection};
 use crate::laggards::Slowest;
 
-/// The version of everything in the folder. It is the first byte of the label.
-const FORMAT: u8 = 1;
+/// The version of the files and their frames. A change to the types inside them needs no new one.
+const LAYOUT: u32 = 2;
 const LABEL: &str = "label";
-const FRAME_HEADER: usize = 12;
+const SET_ASIDE: &str = ".damaged";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    /// A segment of the log: batches, as they came.
-    Log,
-    /// Older entries, copied from another node.
-    Copy,
-    Receipts,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Name {
-    pub ledger: LedgerId,
-    pub kind: Kind,
-    sequence: u64,
-    /// The sequence alone could repeat, on a disk that was rolled back.
-    salt: u32,
-}
-
-impl Kind {
-    const ALL: [Kind; 3] = [Kind::Log, Kind::Copy, Kind::Receipts];
-
-    fn extension(self) -> &'static str {
-        ["log", "copy", "receipts"][self as usize]
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:08}-{:08x}.{}", self.ledger, self.sequence, self.salt, self.kind.extension())
-    }
-}
-
-impl Name {
-    pub(super) fn parse(text: &str) -> Option<Name> {
-        let (stem, extension) = text.split_once('.')?;
-        let mut numbers = stem.split('-');
-        let name = Name {
-            ledger: numbers.next()?.parse().ok()?,
-            kind: Kind::ALL.into_iter().find(|kind| kind.extension() == extension)?,
-            sequence: numbers.next()?.parse().ok()?,
-            salt: u32::from_str_radix(numbers.next()?, 16).ok()?,
-        };
-        (name.to_string() == text).then_some(name)
-    }
-
-    fn seed(self) -> u64 {
-        self.sequence << 32 | u64::from(self.salt)
-    }
-
-    /// Appends `value` as a frame of this file.
-    pub fn frame(self, value: &impl Serialize, bytes: &mut Vec<u8>) {
-        frame(self.seed(), value, bytes);
-    }
-
-    /// Where each frame lies and what it holds, as far as the first that is not sound.
-    pub fn frames(self, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, &[u8])> {
-        frames(self.seed(), bytes)
-    }
-
-    /// Likewise, but it passes over a damaged frame whose length leads to a sound one. A torn frame
-    /// is the last that was written, so that one has rotted.
-    pub fn frames_past_rot(self, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, &[u8])> {
-        let sound_at = move |start: usize| {
-            let (range, body) = self.frames(bytes.get(start..)?).next()?;
-            Some((start as u64..start as u64 + range.end, body))
-        };
-        let next_from = move |start: usize| {
-            let length = u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize;
-            sound_at(start).or_else(|| sound_at(start + FRAME_HEADER + length))
-        };
-        std::iter::successors(next_from(0), move |(range, _)| next_from(range.end as usize))
-    }
-}
-
-fn frame(seed: u64, value: &impl Serialize, bytes: &mut Vec<u8>) {
-    let start = bytes.len();
-    bytes.extend_from_slice(&[0; FRAME_HEADER]);
-    postcard::to_io(value, &mut *bytes).expect("values serialize, and a Vec takes every write");
-    let (header, body) = bytes[start..].split_at_mut(FRAME_HEADER);
-    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&xxh3_64_with_seed(body, seed).to_le_bytes());
-}
-
-fn frames(seed: u64, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, &[u8])> {
-    let mut end = 0;
-    std::iter::from_fn(move || {
-        let (length, rest) = bytes[end..].split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-        if xxh3_64_with_seed(body, seed) != u64::from_le_bytes(*checksum) {
-            return None;
-        }
-        let start = end;
-        end += FRAME_HEADER + body.len();
-        Some((start as u64..end as u64, body))
-    })
+/// Returns the format of a ledger node's folder: its layout, and the shape of all that is kept there.
+pub fn folder_format() -> medium::Format {
+    let shape = wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
+    medium::Format::new(format!("{LAYOUT}-{shape:016x}"))
 }
 
 /// Says whose disk this is.
 #[derive(Serialize, Deserialize)]
 struct Label {
-    format: u8,
     cluster: u64,
     disk: u64,
+    /// The ledgers to which this is another disk, since it lost the end of their logs.
+    replaced: BTreeMap<LedgerId, u64>,
 }
 
 impl Label {
     fn bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        frame(0, self, &mut bytes);
+        Framing::new(0).append(self, &mut bytes);
         bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Label> {
+        decode(Framing::new(0).frames(bytes).next()?.1)
     }
 }
 
@@ -153,8 +68,12 @@ pub struct Files {
     unwritten: VecDeque<(Ticket, Name, Arc<Vec<u8>>)>,
     pub syncs: Timings,
     pub slowest: Slowest,
-    /// How many files scrubs have found damaged.
+    /// How often this process has found a file damaged.
     pub damaged: u64,
+    /// The files that are still in use, and are to be set aside rather than removed.
+    to_keep: BTreeSet<Name>,
+    /// The files that have been set aside, and the chores that do so.
+    set_aside: BTreeMap<String, Ticket>,
 }
 
 impl Files {
@@ -165,18 +84,15 @@ impl Files {
         io: &mut dyn Io,
     ) -> io::Result<(Files, Vec<Name>)> {
         let listing = disk.list()?;
-        let mut label = Label { format: FORMAT, cluster: xxh3_64(secret), disk: io.random() };
-        if listing.iter().any(|name| name == LABEL)
-            && let Some((_, body)) = frames(0, &disk.read(LABEL, 0, 4096)?).next()
-        {
-            let refusal = |reason| io::Error::new(ErrorKind::InvalidData, reason);
-            if body.first() != Some(&FORMAT) {
-                return Err(refusal("it was written by another version of Hence"));
-            }
-            let found =
-                postcard::from_bytes::<Label>(body).ok().filter(|found| found.cluster == label.cluster);
-            label = found.ok_or_else(|| refusal("it belongs to another cluster"))?;
+        let cluster = xxh3_64(secret);
+        let is_labelled = listing.iter().any(|name| name == LABEL);
+        let found = if is_labelled { Label::decode(&disk.read(LABEL, 0, u32::MAX as usize)?) } else { None };
+        if found.as_ref().is_some_and(|found| found.cluster != cluster) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "it belongs to another cluster"));
         }
+        let is_label_lost = found.is_none();
+        let label = found.unwrap_or(Label { cluster, disk: io.random(), replaced: BTreeMap::new() });
+        let set_aside = listing.iter().filter(|name| name.ends_with(SET_ASIDE));
         let mut names: Vec<Name> = listing.iter().filter_map(|name| Name::parse(name)).collect();
         names.sort();
         let mut files = Files {
@@ -190,13 +106,34 @@ impl Files {
             syncs: Timings::default(),
             slowest: Slowest::default(),
             damaged: 0,
+            to_keep: BTreeSet::new(),
+            set_aside: set_aside.map(|name| (name.clone(), Ticket(0))).collect(),
         };
-        files.write_label()?;
+        // With no other file, the label was the last write and may be torn.
+        if is_label_lost && !names.is_empty() {
+            files.replace_damaged_label()?;
+        } else {
+            files.write_label()?;
+        }
         Ok((files, names))
     }
 
-    pub fn write_label(&mut self) -> io::Result<()> {
+    fn write_label(&mut self) -> io::Result<()> {
         self.disk.commit(LABEL, 0, &self.label.bytes())
+    }
+
+    /// Writes the label again, and keeps whatever was in its place.
+    pub fn replace_damaged_label(&mut self) -> io::Result<()> {
+        self.damaged += 1;
+        let name = format!("{LABEL}-{:08x}-{}{SET_ASIDE}", self.salt, self.damaged);
+        tracing::warn!("the ledgers' {LABEL} is damaged or missing; what is left is kept as {name}");
+        let left = match self.disk.read(LABEL, 0, u32::MAX as usize) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        self.disk.commit(&name, 0, &left)?;
+        self.set_aside.insert(name, Ticket(0));
+        self.write_label()
     }
 
     /// Tells whether the label is sound. If not, a restart would take this for another disk.
@@ -205,9 +142,49 @@ impl Files {
         Inspection::new(LABEL, label.len() as u64, move |bytes| tell(bytes == label))
     }
 
-    /// Random, and new whenever the disk is found empty.
-    pub fn disk_id(&self) -> u64 {
-        self.label.disk
+    /// Returns what a ledger knows this disk by. It is random, and new whenever the disk is found
+    /// empty or has lost the end of that ledger's log.
+    pub fn disk_id(&self, ledger: LedgerId) -> u64 {
+        *self.label.replaced.get(&ledger).unwrap_or(&self.label.disk)
+    }
+
+    /// Makes this a new disk to one ledger, so that its log is no longer evidence of what was saved.
+    pub fn replace_disk_id(&mut self, ledger: LedgerId, io: &mut dyn Io) -> io::Result<()> {
+        self.label.replaced.insert(ledger, io.random());
+        self.write_label()
+    }
+
+    /// Logs and counts damage to a file, and sees to it that the file is kept.
+    pub fn note_damage(&mut self, name: Name, what: impl std::fmt::Display) {
+        tracing::warn!(
+            "{name} is damaged: {what}; it will be kept, and what it held copied from other nodes"
+        );
+        self.damaged += 1;
+        self.keep(name);
+    }
+
+    /// Has `remove` set this file aside instead.
+    pub fn keep(&mut self, name: Name) {
+        self.to_keep.insert(name);
+    }
+
+    /// Tells whether a file must be neither deleted nor reused.
+    pub fn must_keep(&self, name: Name) -> bool {
+        self.to_keep.contains(&name)
+    }
+
+    /// Returns the names of the files that are being kept because of damage.
+    pub fn kept(&self) -> Vec<String> {
+        self.to_keep.iter().map(Name::to_string).chain(self.set_aside.keys().cloned()).collect()
+    }
+
+    /// Stops reporting the files that were set aside and that an operator has since removed.
+    pub fn forget_removed(&mut self) -> io::Result<()> {
+        if !self.set_aside.is_empty() {
+            let listing = self.disk.list()?;
+            self.set_aside.retain(|name, ticket| *ticket > self.done || listing.contains(name));
+        }
+        Ok(())
     }
 
     pub fn new_name(&mut self, ledger: LedgerId, kind: Kind) -> Name {
@@ -225,6 +202,25 @@ impl Files {
         self.syncs.add(now.since(began));
         self.slowest.add(now.since(began), now);
         Ok(())
+    }
+
+    /// Records that a segment has been synced as far as `length`. The record itself is not synced: it
+    /// may come to say less than is true, but never more.
+    pub fn write_watermark(&mut self, segment: Name, length: u64) -> io::Result<()> {
+        let (name, mut bytes) = (segment.with_kind(Kind::Watermark), Vec::with_capacity(32));
+        name.framing().append(&length.to_le_bytes(), &mut bytes);
+        self.disk.write_unsynced(&name.to_string(), &bytes)
+    }
+
+    /// Returns the length in a watermark, or zero if it is torn.
+    pub fn read_watermark(&mut self, name: Name) -> io::Result<u64> {
+        let bytes = self.read_whole(name)?;
+        Ok(name
+            .framing()
+            .frames(&bytes)
+            .next()
+            .and_then(|(_, body)| decode(body))
+            .map_or(0, u64::from_le_bytes))
     }
 
     pub fn read(&mut self, name: Name, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -249,8 +245,15 @@ impl Files {
         self.queue(Chore::Prepare { name: name.to_string(), length, reuse: reuse.map(|old| old.to_string()) })
     }
 
+    /// Deletes a file, or sets it aside if it must be kept.
     pub fn remove(&mut self, name: Name) {
-        self.queue(Chore::Remove { name: name.to_string() });
+        if self.to_keep.remove(&name) {
+            let to = format!("{name}{SET_ASIDE}");
+            let ticket = self.queue(Chore::Rename { name: name.to_string(), to: to.clone() });
+            self.set_aside.insert(to, ticket);
+        } else {
+            self.queue(Chore::Remove { name: name.to_string() });
+        }
     }
 
     pub fn inspect(&mut self, inspections: Vec<Inspection>) -> Ticket {

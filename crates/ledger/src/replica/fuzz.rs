@@ -3,7 +3,7 @@
 use wire::Moment;
 use wire::message::replicate::Receipt;
 
-use super::files::Name;
+use super::frames::Name;
 use super::log::batches;
 use super::table::{Hashed, Table};
 
@@ -15,7 +15,7 @@ pub fn file(bodies: &[&[u8]], bit: usize) {
     for body in bodies {
         _ = str::from_utf8(body).map(Name::parse);
         _ = postcard::from_bytes::<Vec<Receipt>>(body);
-        name.frame(&Verbatim(body), &mut bytes);
+        name.framing().append(&Verbatim(body), &mut bytes);
     }
     for (_, batch) in batches(name, &bytes) {
         batch.entries.iter().for_each(|entry| _ = (entry.weight(), entry.record.origin.token()));
@@ -27,9 +27,9 @@ pub fn file(bodies: &[&[u8]], bit: usize) {
     }
 
     let damaged = bit / 8 % bytes.len();
-    let sound = name.frames(&bytes).filter(|(range, _)| range.end <= damaged as u64).count();
+    let sound = name.framing().frames(&bytes).filter(|(range, _)| range.end <= damaged as u64).count();
     bytes[damaged] ^= 1 << (bit % 8);
-    assert!(name.frames(&bytes).map(|(_, body)| body).eq(bodies[..sound].iter().copied()));
+    assert!(name.framing().frames(&bytes).map(|(_, body)| body).eq(bodies[..sound].iter().copied()));
 }
 
 /// Bytes that serialize as themselves, with no length before them.

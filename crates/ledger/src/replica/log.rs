@@ -7,18 +7,25 @@
 //! Damage loses a frame or the rest of a file, and perhaps a batch that cut the log. The void entries
 //! stay void: no time is stamped twice, so the next batch that is read cannot follow one of them.
 //! It follows an earlier entry, and cuts them again, or a later one, and a gap drops whatever was
-//! not known to be saved. If no batch follows, the disk is merely an old one.
+//! not known to be saved.
+//!
+//! If no batch follows, the log has lost its end, and must not pass for a shorter one (rule 20). A
+//! torn last write looks much the same, but was never acknowledged. Three things show that bytes were
+//! synced, and so tell damage from a torn write: a checksum that holds, a sound frame further on, and
+//! the segment's **watermark**, which is written after each sync and before each acknowledgement. A
+//! disk that has lost the end of a log takes a new id, and recovery then treats it as a replacement.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Time, rules};
 use wire::message::replicate::{Batch, Entry, Marks, Stretch};
 
-use super::files::{Files, Kind, Name};
+use super::files::Files;
+use super::frames::{self, Kind, Name};
 use super::segments::Segments;
 use super::{above, gaps};
 use crate::context::Context;
@@ -44,6 +51,8 @@ pub struct Log {
     recent_bytes: usize,
     /// Known to have no gap above the horizon.
     complete: bool,
+    /// Loading found that the log once went further.
+    pub has_lost_its_end: bool,
 }
 
 /// Where the entries of a stretch are.
@@ -55,23 +64,18 @@ struct Extent {
 }
 
 impl Log {
+    /// Reads a log from those of `names` that are its files, and removes any that add nothing to it.
     pub fn load(names: &[Name], cx: &mut Context) -> io::Result<Log> {
-        let mut log = Log::default();
-        for &name in names.iter().filter(|name| name.kind != Kind::Receipts) {
-            let bytes = cx.files.read_whole(name)?;
-            let mut used = false;
-            for (range, batch) in name.frames_past_rot(&bytes).map_while(decode) {
-                let end = range.end;
-                if name.kind == Kind::Log {
-                    log.apply(&batch, name, range, cx.tuning.recent_bytes);
-                } else if !log.apply_copy(&batch, name, range) {
-                    break;
-                }
-                log.segments.note(name, &batch, end);
-                used = true;
+        let (mut log, mut unused) = (Log::default(), Vec::new());
+        let segments = names.iter().filter(|name| matches!(name.kind, Kind::Log | Kind::Watermark));
+        for segment in segments.map(|name| name.with_kind(Kind::Log)).collect::<BTreeSet<_>>() {
+            if !log.load_segment(segment, names, cx)? {
+                unused.extend([segment, segment.with_kind(Kind::Watermark)]);
             }
-            if !used {
-                cx.files.remove(name);
+        }
+        for &copy in names.iter().filter(|name| name.kind == Kind::Copy) {
+            if !log.load_copy(copy, cx.files)? {
+                unused.push(copy);
             }
         }
         // Only saved entries can be copied again. A log that has lost others ends before them, or
@@ -80,8 +84,76 @@ impl Log {
         if !gaps(unsaved, log.held(unsaved)).is_empty() {
             log.cut(unsaved.after);
             log.last = unsaved.after;
+            log.has_lost_its_end = true;
+        }
+        // This comes before anything is removed, so that no crash can hide the loss.
+        if log.has_lost_its_end && rules::holds(20) {
+            tracing::warn!(
+                "ledger {} has lost the end of its log here, and relies on other nodes",
+                cx.ledger
+            );
+            cx.files.replace_disk_id(cx.ledger, cx.io)?;
+        }
+        for name in unused.into_iter().filter(|name| names.contains(name)) {
+            // What lies beyond the end that is left may be the last copy of it.
+            if log.has_lost_its_end && name.kind == Kind::Copy {
+                cx.files.keep(name);
+            }
+            cx.files.remove(name);
         }
         Ok(log)
+    }
+
+    /// Replays every batch of a segment that can be read, and returns whether there were any.
+    fn load_segment(&mut self, name: Name, names: &[Name], cx: &mut Context) -> io::Result<bool> {
+        let watermark = name.with_kind(Kind::Watermark);
+        let mut synced = if names.contains(&watermark) { cx.files.read_watermark(watermark)? } else { 0 };
+        let exists = names.contains(&name);
+        let bytes = if exists { cx.files.read_whole(name)? } else { Vec::new() };
+        let (mut end, mut damaged_at) = (0, None);
+        for (range, body) in name.framing().frames_past_damage(&bytes) {
+            synced = synced.max(range.end);
+            let Some(batch) = decode(body) else { continue };
+            if range.start > end {
+                damaged_at.get_or_insert(end);
+            }
+            end = range.end;
+            self.apply(&batch, name, range, cx.tuning.recent_bytes);
+            self.segments.note(name, &batch, end);
+            self.has_lost_its_end = false;
+        }
+        if end < synced {
+            damaged_at.get_or_insert(end);
+            self.has_lost_its_end = true;
+        }
+        match damaged_at {
+            Some(at) if exists => {
+                cx.files.note_damage(name, format_args!("byte {at} of {synced} is unreadable"))
+            }
+            Some(_) => {
+                cx.files.note_damage(watermark, format_args!("its segment of {synced} bytes is missing"))
+            }
+            None => {}
+        }
+        // A crash may have come between a sync and its watermark. That batch counts from now on.
+        if end > 0 {
+            cx.files.write_watermark(name, synced)?;
+        }
+        Ok(end > 0)
+    }
+
+    /// Takes the entries of a copy, and returns whether any were lacking.
+    fn load_copy(&mut self, name: Name, files: &mut Files) -> io::Result<bool> {
+        let Some((range, batch)) = batches(name, &files.read_whole(name)?).next() else {
+            files.note_damage(name, "its records are unreadable");
+            return Ok(false);
+        };
+        let end = range.end;
+        let is_used = self.apply_copy(&batch, name, range);
+        if is_used {
+            self.segments.note(name, &batch, end);
+        }
+        Ok(is_used)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -146,7 +218,7 @@ impl Log {
         let marks = Marks { saved: stretch.through, ..Marks::default() };
         let batch = Batch { epoch: self.epoch, after: stretch.after, entries, marks };
         let (name, mut bytes) = (cx.files.new_name(cx.ledger, Kind::Copy), Vec::new());
-        name.frame(&batch, &mut bytes);
+        name.framing().append(&batch, &mut bytes);
         if self.apply_copy(&batch, name, 0..bytes.len() as u64) {
             self.segments.note(name, &batch, bytes.len() as u64);
             cx.files.put(name, bytes);
@@ -174,7 +246,7 @@ impl Log {
     /// Writes again whatever a restart could lose by stopping at byte `end` of `file`, knowing only
     /// that entries through `saved` were saved. What cannot be read any more becomes a gap.
     pub fn rescue(&mut self, file: Name, end: u64, saved: Time, cx: &mut Context) -> io::Result<()> {
-        tracing::warn!("{file} is damaged at byte {end}; what follows will be written again");
+        cx.files.note_damage(file, format_args!("byte {end} is unreadable"));
         self.segments.end_at(file, end, cx.files);
         if file.kind == Kind::Log {
             let entries: Vec<_> = self.unsaved().cloned().collect();
@@ -249,7 +321,7 @@ impl Log {
                 return Ok((entries, reached));
             };
             let Some(found) = extent.read(files)? else {
-                tracing::warn!("{} is damaged; its records will be copied from another node", extent.file);
+                files.note_damage(extent.file, format_args!("bytes {:?} are unreadable", extent.bytes));
                 self.extents.remove(&extent.stretch.through);
                 self.complete = false;
                 return Ok((entries, reached));
@@ -317,10 +389,17 @@ impl Extent {
     }
 }
 
+/// Returns a file's batches and where they lie, as far as the first that cannot be read.
 pub(super) fn batches(name: Name, bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, Batch)> {
-    name.frames(bytes).map_while(decode)
+    name.framing().frames(bytes).map_while(|(range, body)| Some((range, decode(body)?)))
 }
 
-fn decode((range, body): (Range<u64>, &[u8])) -> Option<(Range<u64>, Batch)> {
-    Some((range, postcard::from_bytes(body).ok()?))
+fn decode(body: &[u8]) -> Option<Batch> {
+    frames::decode(body).filter(is_in_order)
+}
+
+/// Tells whether a batch's entries each come after the one before, as every leader's do.
+pub fn is_in_order(batch: &Batch) -> bool {
+    let times = batch.entries.iter().map(|entry| entry.time());
+    std::iter::once(batch.after).chain(times).is_sorted_by(|earlier, later| earlier < later)
 }

@@ -3,6 +3,7 @@
 //! Either may have gaps. A replica that has none above the horizon is **whole**.
 
 mod files;
+mod frames;
 pub mod fuzz;
 mod log;
 mod receipts;
@@ -17,7 +18,8 @@ use std::time::Duration;
 
 use causal::{Stamp, Time, rules};
 use files::Ticket;
-pub use files::{Files, Name};
+pub use files::{Files, folder_format};
+pub use frames::{FRAME_HEADER, Name};
 use lattice::Record;
 use log::Log;
 use receipts::Receipts;
@@ -43,7 +45,7 @@ impl Replica {
     pub fn load(names: &[Name], cx: &mut Context) -> io::Result<Replica> {
         let log = Log::load(names, cx)?;
         let Marks { saved, horizon, .. } = log.marks;
-        let mut replica = Replica { receipts: Receipts::load(names, saved, cx)?, log, ..Replica::default() };
+        let mut replica = Replica { receipts: Receipts::load(names, &log, cx)?, log, ..Replica::default() };
         let needed = Stretch { after: horizon.forgotten, through: saved };
         for gap in gaps(needed, replica.receipts.held(needed)) {
             replica.take_receipts(gap, cx)?;

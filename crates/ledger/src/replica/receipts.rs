@@ -13,7 +13,9 @@ use wire::message::append::{Claim, Issued};
 use wire::message::replicate::{Entry, Receipt, Stretch};
 use wire::{Dates, Moment};
 
-use super::files::{Files, Kind, Name};
+use super::files::Files;
+use super::frames::{Kind, Name};
+use super::log::Log;
 use super::table::{Hashed, Summary, Table};
 use super::{above, gaps};
 use crate::context::Context;
@@ -42,13 +44,21 @@ struct Open {
 }
 
 impl Receipts {
-    pub fn load(names: &[Name], saved: Time, cx: &mut Context) -> io::Result<Receipts> {
+    /// Reads the tables among `names`, and removes those that do not go with `log`.
+    pub fn load(names: &[Name], log: &Log, cx: &mut Context) -> io::Result<Receipts> {
         let mut receipts = Receipts::default();
         for &name in names.iter().filter(|name| name.kind == Kind::Receipts) {
-            match Table::load(name, cx)?.filter(|table| receipts.fits(table.summary.stretch, saved)) {
-                Some(table) => receipts.insert(table),
-                None => cx.files.remove(name),
+            match Table::load(name, cx)? {
+                Some(table) if receipts.fits(table.summary.stretch, log.marks.saved) => {
+                    receipts.insert(table);
+                    continue;
+                }
+                // What lies beyond the end that is left may be the last copy of it.
+                Some(_) if log.has_lost_its_end => cx.files.keep(name),
+                Some(_) => {}
+                None => cx.files.note_damage(name, "its receipts are unreadable"),
             }
+            cx.files.remove(name);
         }
         Ok(receipts)
     }
@@ -192,7 +202,7 @@ impl Receipts {
 
     fn drop_damaged(&mut self, end: Time, files: &mut Files) {
         if let Some(table) = self.tables.remove(&end) {
-            tracing::warn!("{} is damaged; its receipts will be copied from another node", table.name);
+            files.note_damage(table.name, "its receipts are unreadable");
             files.remove(table.name);
             self.complete = false;
         }

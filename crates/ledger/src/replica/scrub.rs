@@ -9,11 +9,11 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use causal::Time;
-use wire::Moment;
-use wire::message::replicate::Batch;
 
 use super::Replica;
-use super::files::{Kind, Name, Ticket};
+use super::files::Ticket;
+use super::frames::{Kind, Name};
+use super::log::batches;
 use super::table::Table;
 use crate::context::Context;
 use crate::disk::Inspection;
@@ -112,7 +112,7 @@ impl Scrub {
         self.saved = self.saved.max(finding.saved);
         let Some(at) = finding.damaged_at else { return Ok(()) };
         match subject {
-            Subject::Label => cx.files.write_label()?,
+            Subject::Label => cx.files.replace_damaged_label()?,
             Subject::Batches(name) if replica.log.lengths().get(&name).is_some_and(|&length| at < length) => {
                 replica.log.rescue(name, at, self.saved, cx)?;
                 // The log was the only copy of these on the disk.
@@ -125,7 +125,6 @@ impl Scrub {
             Subject::Batches(_) | Subject::Table(..) => return Ok(()),
         }
         (self.found_damage, replica.last_copy) = (true, cx.files.last_ticket());
-        cx.files.damaged += 1;
         Ok(())
     }
 }
@@ -147,7 +146,7 @@ impl Subject {
                 (Inspection::new(name, length, move |bytes| tell(judge_batches(name, length, bytes))), length)
             }
             Subject::Table(end, name) => {
-                let judge = move |bytes: &[u8]| tell(whole(Table::decode(name, bytes, Moment(0)).is_some()));
+                let judge = move |bytes: &[u8]| tell(whole(Table::is_readable(name, bytes)));
                 (Inspection::new(name, u64::MAX, judge), replica.receipts.size_of(end, name)?)
             }
         })
@@ -155,10 +154,10 @@ impl Subject {
 }
 
 fn judge_batches(name: Name, length: u64, bytes: &[u8]) -> Finding {
-    let (range, body) = name.frames(bytes).last().unwrap_or_default();
-    let last = postcard::from_bytes::<Batch>(body).ok().filter(|_| name.kind == Kind::Log);
+    let last = batches(name, bytes).last();
+    let end = last.as_ref().map_or(0, |(range, _)| range.end);
     Finding {
-        damaged_at: (range.end < length).then_some(range.end),
-        saved: last.map_or(Time::ZERO, |batch| batch.marks.saved),
+        damaged_at: (end < length).then_some(end),
+        saved: last.filter(|_| name.kind == Kind::Log).map_or(Time::ZERO, |(_, batch)| batch.marks.saved),
     }
 }

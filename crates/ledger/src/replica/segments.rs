@@ -1,4 +1,6 @@
 //! The files of one log: which is being written, which comes next, and which can go.
+//!
+//! Each segment that holds batches has a watermark, which is removed before the segment is.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +9,8 @@ use std::ops::Range;
 use causal::Time;
 use wire::message::replicate::Batch;
 
-use super::files::{Files, Kind, Name, Ticket};
+use super::files::{Files, Ticket};
+use super::frames::{Kind, Name};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -73,10 +76,11 @@ impl Segments {
 
         self.buffer.clear();
         self.buffer.shrink_to(2 * cx.tuning.batch_bytes);
-        active.name.frame(batch, &mut self.buffer);
+        active.name.framing().append(batch, &mut self.buffer);
         let (name, start) = (active.name, active.length);
         cx.files.commit(name, start, &self.buffer, cx.io)?;
         active.length += self.buffer.len() as u64;
+        cx.files.write_watermark(name, active.length)?;
 
         if self.next.is_none() && active.length >= active.capacity / 2 {
             let name = cx.files.new_name(cx.ledger, Kind::Log);
@@ -95,7 +99,9 @@ impl Segments {
         let done: Vec<Name> = done.map(|(name, _)| name).collect();
         for &name in &done {
             self.lengths.remove(&name);
-            let unwanted = if name.kind == Kind::Log { self.spare.replace(name) } else { Some(name) };
+            remove_watermark(name, files);
+            let is_reusable = name.kind == Kind::Log && !files.must_keep(name);
+            let unwanted = if is_reusable { self.spare.replace(name) } else { Some(name) };
             unwanted.into_iter().for_each(|name| files.remove(name));
         }
         done
@@ -104,7 +110,17 @@ impl Segments {
     pub fn discard(self, files: &mut Files) {
         let (logs, copies): (Vec<_>, Vec<_>) =
             self.newest.into_keys().partition(|name| name.kind == Kind::Log);
-        let names = copies.into_iter().chain(self.next.map(|(name, _)| name)).chain(self.spare).chain(logs);
-        names.for_each(|name| files.remove(name));
+        let others = copies.into_iter().chain(self.next.map(|(name, _)| name)).chain(self.spare);
+        others.for_each(|name| files.remove(name));
+        for name in logs {
+            remove_watermark(name, files);
+            files.remove(name);
+        }
+    }
+}
+
+fn remove_watermark(name: Name, files: &mut Files) {
+    if name.kind == Kind::Log {
+        files.remove(name.with_kind(Kind::Watermark));
     }
 }

@@ -11,7 +11,8 @@ use wire::message::replicate::{Receipt, Stretch};
 use wire::{Dates, Moment};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::files::{Files, Kind, Name};
+use super::files::Files;
+use super::frames::{Kind, Name, decode};
 use crate::context::Context;
 use crate::expiry;
 
@@ -78,7 +79,7 @@ impl Table {
         let name = cx.files.new_name(cx.ledger, Kind::Receipts);
         let (mut bytes, mut offsets) = (Vec::with_capacity(weight), vec![0]);
         for block in &blocks {
-            name.frame(block, &mut bytes);
+            name.framing().append(block, &mut bytes);
             offsets.push(bytes.len() as u64);
         }
         let dates = receipts.iter().filter_map(|receipt| match receipt.claim.issued {
@@ -86,26 +87,32 @@ impl Table {
             Issued::Unknown | Issued::After(_) => None,
         });
         let summary = Summary { stretch, dates: expiry::cover(dates, cx), offsets, filter };
-        name.frame(&summary, &mut bytes);
+        name.framing().append(&summary, &mut bytes);
         // A last, empty frame: a file that ends with it was written to the end.
-        name.frame(&(), &mut bytes);
+        name.framing().append(&(), &mut bytes);
         cx.files.put(name, bytes);
         Table { name, held_since: cx.now(), summary }
     }
 
-    /// `None` if any of the file is torn or damaged.
+    /// `None` if any of the file is damaged.
     pub fn load(name: Name, cx: &mut Context) -> io::Result<Option<Table>> {
         let bytes = cx.files.read_whole(name)?;
         Ok(Table::decode(name, &bytes, cx.now()))
     }
 
     pub(super) fn decode(name: Name, bytes: &[u8], now: Moment) -> Option<Table> {
-        let frames: Vec<&[u8]> = name.frames(bytes).map(|(_, body)| body).collect();
+        let frames: Vec<&[u8]> = name.framing().frames(bytes).map(|(_, body)| body).collect();
         let [.., summary, []] = frames[..] else { return None };
-        let summary: Summary = postcard::from_bytes(summary).ok()?;
+        let summary: Summary = decode(summary)?;
         let in_file = matches!(summary.offsets[..], [0, .., end] if end <= bytes.len() as u64);
         let sound = in_file && summary.offsets.is_sorted() && !summary.filter.is_empty();
         sound.then_some(Table { name, held_since: now, summary })
+    }
+
+    /// Tells whether a file would load, and every receipt in it could then be read.
+    pub fn is_readable(name: Name, bytes: &[u8]) -> bool {
+        let Some(table) = Table::decode(name, bytes, Moment(0)) else { return false };
+        blocks(name, &bytes[..table.size() as usize]).count() == table.summary.offsets.len() - 1
     }
 
     /// That of its blocks.
@@ -141,8 +148,11 @@ impl Table {
     fn read(&self, offsets: &[u64], files: &mut Files) -> io::Result<Option<Vec<Receipt>>> {
         let count = offsets.len() - 1;
         let bytes = files.read(self.name, offsets[0]..offsets[count])?;
-        let blocks = self.name.frames(&bytes).map_while(|(_, body)| postcard::from_bytes(body).ok());
-        let blocks: Vec<Vec<Receipt>> = blocks.collect();
+        let blocks: Vec<_> = blocks(self.name, &bytes).collect();
         Ok((blocks.len() == count).then(|| blocks.into_iter().flatten().collect()))
     }
+}
+
+fn blocks(name: Name, bytes: &[u8]) -> impl Iterator<Item = Vec<Receipt>> {
+    name.framing().frames(bytes).map_while(|(_, body)| decode(body))
 }

@@ -232,6 +232,11 @@ impl Cluster {
         problems
     }
 
+    /// What a node last warned the controller of.
+    pub fn warnings(&self, node: NodeId) -> Vec<String> {
+        self.registry.borrow().reports[&node].warnings.clone()
+    }
+
     pub fn waiting_for(&self) -> Vec<String> {
         let registry = self.registry.borrow();
         let running = (0..).zip(&self.hosts).filter(|(_, host)| self.world.is_up(**host));

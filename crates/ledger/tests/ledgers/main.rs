@@ -14,3 +14,4 @@ mod script;
 mod seeded;
 mod service;
 mod streams;
+mod unreadable;

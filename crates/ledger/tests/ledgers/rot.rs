@@ -26,7 +26,7 @@ impl Frame {
         for file in disk.list().unwrap() {
             let (bytes, mut offset) = (disk.read(&file, 0, usize::MAX).unwrap(), 0);
             while let Some(length) = bytes.get(offset..).and_then(<[u8]>::first_chunk) {
-                let length = 12 + u32::from_le_bytes(*length) as usize;
+                let length = 16 + u32::from_le_bytes(*length) as usize;
                 frames.push(Frame { file: file.clone(), offset, length });
                 offset += length;
             }
@@ -36,7 +36,7 @@ impl Frame {
 
     /// Flips a bit of its checksum.
     fn rot(&self, mut disk: MemoryDisk) {
-        let at = self.offset as u64 + 4;
+        let at = self.offset as u64 + 8;
         let byte = disk.read(&self.file, at, 1).unwrap()[0];
         disk.commit(&self.file, at, &[byte ^ 1]).unwrap();
     }

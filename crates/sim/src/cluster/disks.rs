@@ -1,6 +1,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use ledger::{Damage, Disk};
+
 /// A storage node's disks. Clones are handles on the same ones.
 #[derive(Clone, Default)]
 pub struct Disks {
@@ -48,6 +50,18 @@ impl Disks {
         self.ledger.corrupt(draw);
         if draw.is_multiple_of(3) {
             self.store.corrupt();
+        }
+    }
+
+    /// Makes part of one of the ledgers' files unreadable, or removes the file. The node must be down.
+    pub fn make_unreadable(&self, draw: u64) {
+        self.damaged.set(true);
+        let names = self.ledger.clone().list().expect("a disk in memory can be listed");
+        // Half the time it is the newest segment of some ledger, whose loss nothing later shows.
+        let newest = names.iter().rfind(|name| name.ends_with(".log")).filter(|_| draw.is_multiple_of(2));
+        if let Some(name) = newest.or(names.get((draw >> 8) as usize % names.len().max(1))) {
+            let damage = Damage::ALL[(draw >> 32) as usize % Damage::ALL.len()];
+            self.ledger.damage(name, damage, (draw >> 58) as usize);
         }
     }
 

@@ -14,17 +14,17 @@ impl Cluster {
     pub fn rightly_waits(&self, away: &[usize], unsound: &[usize]) -> bool {
         let excuses = self.excuses().concat();
         (0..).zip(&self.map().ledgers).any(|(ledger, epoch): (u16, _)| {
-            self.is_stranded(epoch, away, unsound)
+            self.is_stranded(ledger, epoch, away, unsound)
                 && excuses.contains(&format!("`hence ledger recover {ledger}` goes on"))
         })
     }
 
-    fn is_stranded(&self, epoch: &Epoch, away: &[usize], unsound: &[usize]) -> bool {
+    fn is_stranded(&self, ledger: u16, epoch: &Epoch, away: &[usize], unsound: &[usize]) -> bool {
         let map = self.map();
         let present = |was: &Member| {
             let node = self.node_with_id(was.node).filter(|_| map.nodes.contains_key(&was.node))?;
             let process = self.world.inspect::<LedgerNode>(self.nodes[node].roles[&Role::Ledger])?;
-            Some((node, *was, process.member().filter(|_| !away.contains(&node))?))
+            Some((node, *was, process.member(ledger).filter(|_| !away.contains(&node))?))
         };
         let present: Vec<_> = epoch.members.iter().filter_map(present).collect();
         let never_stopped = present.iter().any(|(_, was, is)| was.run == is.run);

@@ -26,10 +26,11 @@ type Fault = fn(&mut Nemesis, &mut Cluster) -> Option<()>;
 const ROT: &str = "disk rot";
 const DESTROY: &str = "destroy";
 const CORRUPT: &str = "corrupt disk";
+const UNREADABLE: &str = "unreadable files";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 34] = [
+const KINDS: [(&str, Fault); 35] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -43,6 +44,7 @@ const KINDS: [(&str, Fault); 34] = [
     ("wiped disk", Nemesis::wipe_disks),
     (OLD_DISK, Nemesis::roll_back_disks),
     (CORRUPT, Nemesis::corrupt_disks),
+    (UNREADABLE, Nemesis::make_files_unreadable),
     (ROT, Nemesis::rot_disks),
     (DESTROY, Nemesis::destroy),
     ("clock jump", Nemesis::jump_clocks),
@@ -112,7 +114,7 @@ impl Nemesis {
         let names: Vec<&str> = kinds.iter().map(|(name, _)| *name).collect();
         cluster.world.note(format_args!("a round of {names:?}; the victims are computers {victims:?}"));
         let mut unsound = victims.clone();
-        if ![OLD_DISK, CORRUPT, ROT].iter().any(|kind| names.contains(kind)) {
+        if ![OLD_DISK, CORRUPT, UNREADABLE, ROT].iter().any(|kind| names.contains(kind)) {
             unsound.clear();
         } else if !plan.settings.recover_after.is_zero() {
             unsound.truncate(1);

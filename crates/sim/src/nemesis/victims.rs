@@ -65,6 +65,11 @@ impl Nemesis {
         self.tamper(node, cluster, |disks| disks.corrupt(draw))
     }
 
+    pub(super) fn make_files_unreadable(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let (node, draws) = (self.victim(cluster)?, [(); 3].map(|()| self.random.bits()));
+        self.tamper(node, cluster, |disks| draws.into_iter().for_each(|draw| disks.make_unreadable(draw)))
+    }
+
     /// The node is not restarted, so it finds out only when it next reads that part.
     pub(super) fn rot_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
         let node = self.choose(self.unsound.clone())?;
