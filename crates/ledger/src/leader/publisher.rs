@@ -78,6 +78,13 @@ impl Publisher {
         }
     }
 
+    /// Serves the streams that have stopped at a gap, which may just have been filled.
+    pub fn resume(&mut self) {
+        for stream in self.streams.values_mut().filter(|stream| stream.can_take(self.closed)) {
+            (stream.owed, self.owing) = (true, true);
+        }
+    }
+
     pub fn lost(&mut self, peer: Peer) {
         self.streams.remove(&peer);
     }

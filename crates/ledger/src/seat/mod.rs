@@ -239,10 +239,10 @@ impl Seat {
         if matches!(self.duty, Duty::Apprentice { until } if cx.now() >= until) {
             self.duty = Duty::aside(cx);
         }
-        let mut next = Moment::NEVER;
+        // Work comes first, so that any damage that it finds is asked for in the same turn.
+        let mut next = self.work(cx)?;
         if let Some(epoch) = self.epoch.as_ref().filter(|_| self.is_refilling()) {
-            next = self.refill.poll(epoch, &mut self.replica, cx);
-            next = next.min(self.work(cx)?);
+            next = next.min(self.refill.poll(epoch, &mut self.replica, cx));
         }
         if let Duty::Sealed(_) = self.duty {
             next = self.recover(cx);

@@ -93,6 +93,7 @@ impl Seat {
             }
             Step::Copy(piece, horizon) if self.is_refilling() => {
                 self.refill.copied(node, piece, horizon, &mut self.replica, cx);
+                self.leader().into_iter().for_each(|leader| leader.publisher.resume());
             }
             Step::Copy(..) => {}
         }
