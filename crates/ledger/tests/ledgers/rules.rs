@@ -171,6 +171,8 @@ fn rule_8_a_remove_that_saw_references_on_a_very_old_snapshot_runs_again() {
 
     newer.join(&View::at(script.wall()));
     assert!(matches!(ask(&mut script, &remove, &newer), Verdict::Saved(_)), "it has run again");
+    let confined = Op::RemoveSeen("member".into(), Box::new(by_reference.clone()));
+    assert!(matches!(ask(&mut script, &confined, &newer), Verdict::Behind(_)), "its token is as stale");
     assert!(matches!(ask(&mut script, &remove, &View::at(snapshot)), Verdict::Saved(_)), "no references");
     let add = Op::Insert("member".into());
     assert!(matches!(ask(&mut script, &add, &by_reference), Verdict::Saved(_)), "it removes nothing");
