@@ -43,3 +43,7 @@ to go, and ranges stayed on one or two disks for good while draining stores stoo
 Placement now suspends an operator's drains while the other stores, spares included, are too few for three copies in two zones. It
 says so in `hence status`, and resumes them when stores return. We did not instead let only repair use a draining store: moves to
 draining stores are called off, and replicas on them moved away, so each of those would have needed an exception.
+
+With that fixed, 20,000 new seeds passed, and 8,000 more at 8f693d2. The widened simulation does see the original stall: with the
+setting on but made to do nothing, 24 of 200 seeds fail. Of 44 final restarts that we counted, 21 ended in a wait that the promise
+allows, so about half of those trials test the explanation and the member's return, and not service without it.
