@@ -65,9 +65,9 @@ function showNodes({ nodes }) {
     );
   const card = (zone) => {
     const here = nodes.filter((node) => node.zone === zone);
-    const rows = here.filter((node) => !node.app).map(({ id, up, draining, roles, ledgers, ranges }) => {
+    const rows = here.filter((node) => !node.app).map(({ id, up, draining, spare, roles, ledgers, ranges }) => {
       const holds = [ledgers.length > 0 && `ledger ${ledgers.join(", ")}`, ranges > 0 && counted(ranges, "range")];
-      return row(id, up, [!up && "down", draining && "draining", roles.join(", "), ...holds]);
+      return row(id, up, [!up && "down", draining && "draining", spare && "spare", roles.join(", "), ...holds]);
     });
     const executors = here.filter((node) => node.app && node.up);
     const apps = [...new Set(executors.map((node) => node.app))];

@@ -156,7 +156,13 @@ impl Census {
                 Some(Detail::Store(ranges)) => &ranges[..],
                 _ => &[],
             };
-            Sighting { silent: now.since(heard), map_version: self.map_version(node, Role::Store), ranges }
+            let space = attendee.and_then(|attendee| attendee.heartbeat.report.space);
+            Sighting {
+                silent: now.since(heard),
+                map_version: self.map_version(node, Role::Store),
+                ranges,
+                space,
+            }
         };
         map.with_role(Role::Store).map(|(node, _)| (node, sighting(node))).collect()
     }

@@ -14,7 +14,7 @@ use wire::map::{Map, NodeId, Role};
 use wire::message::admin::Status;
 use wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use wire::message::invoke::Invoke;
-use wire::{Io, Moment, Peer};
+use wire::{Io, Moment, Peer, Room};
 
 use crate::census::Census;
 use crate::collector::Collector;
@@ -199,6 +199,13 @@ impl Office {
         let stores = self.census.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);
         self.pulse.synced = placement::synced(map, &stores);
+        let room = placement::room(map, &stores);
+        match room {
+            _ if room == self.pulse.room => {}
+            Room::Ample => tracing::info!("the stores have room again"),
+            _ => tracing::warn!(?room, "the stores are full, so writes will be refused"),
+        }
+        self.pulse.room = room;
         self.placement_due = true;
         if self.controllers_up(now).count() < self.majority() {
             self.fleet.cut_off(now);
@@ -277,14 +284,21 @@ impl Office {
                 .waiting_for
                 .push("most controllers to be up: `hence node start` those that are not".into());
         }
+        let stores = self.census.stores(&self.map, now);
         if self.leads(now) {
             report.waiting_for.extend(self.fleet.shortfalls());
-            report.waiting_for.extend(placement::waiting_for(&self.map, &self.census.stores(&self.map, now)));
+            report.waiting_for.extend(placement::waiting_for(&self.map, &stores));
+            report.warnings.extend(placement::disk_warning(&self.map, &stores, self.pulse.room));
         }
         let frontier = self.leases.frontier();
         let lag = self.follower.highest_closed().since(frontier).max(now.since(self.advanced));
         report.gauges = vec![
             ("leads".into(), f64::from(self.leads(now))),
+            ("storage_full".into(), f64::from(self.pulse.room != Room::Ample)),
+            (
+                "fullest_disk_ratio".into(),
+                placement::fullest(&self.map, &stores).map_or(0.0, |(_, share)| share),
+            ),
             ("lease_holders".into(), self.leases.holders() as f64),
             ("frontier_lag_seconds".into(), lag.as_secs_f64()),
             ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),

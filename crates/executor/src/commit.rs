@@ -123,6 +123,7 @@ impl Executor {
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
+            Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
             Verdict::KeyExpired => return self.refuse(id, Refusal::KeyExpired, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };

@@ -23,6 +23,7 @@ pub enum Problem {
     NoExecutor,
     Unavailable,
     TimedOut,
+    StorageFull,
 }
 
 impl Problem {
@@ -62,6 +63,7 @@ impl Problem {
             NoExecutor => (503, "no_executor", "no executor of the app can be reached"),
             Unavailable => (503, "unavailable", "no executor could finish the call: see `hence status`"),
             TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
+            StorageFull => (507, "storage_full", "the cluster's disks are too full for this write: delete data, or add storage"),
         }
     }
 }

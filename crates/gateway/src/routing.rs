@@ -144,6 +144,7 @@ impl Router {
                 return self.try_again(ticket, at);
             }
             Err(Refusal::Unavailable) => Err(Problem::Unavailable),
+            Err(Refusal::StorageFull) => Err(Problem::StorageFull),
             Err(Refusal::TimedOut) => Err(Problem::TimedOut),
             Err(Refusal::KeyReused) => Err(Problem::KeyReused),
             // The client sent no key. An earlier attempt at this same call may have been applied.

@@ -59,6 +59,11 @@ impl Op {
         stamp == origin.stamp || self.covered(origin).contains(stamp)
     }
 
+    /// Whether this only takes data away. Such ops are still saved when storage is full.
+    pub fn deletes(&self) -> bool {
+        matches!(self, Op::Assign(None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None))
+    }
+
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
         let json = match self {

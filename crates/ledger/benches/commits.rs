@@ -86,6 +86,10 @@ impl Disk for MeteredDisk {
     fn chores_done(&mut self) -> io::Result<u64> {
         self.disk.chores_done()
     }
+
+    fn free_space(&mut self) -> hence_ledger::FreeSpace {
+        self.disk.free_space()
+    }
 }
 
 /// The registry and the writer in one.

@@ -46,7 +46,7 @@ mod seat;
 mod tuning;
 
 pub use audit::Auditor;
-pub use disk::{Chore, Damage, Disk, FolderDisk, Image, Inspection, MemoryDisk};
+pub use disk::{Chore, Damage, Disk, FolderDisk, FreeSpace, Image, Inspection, MemoryDisk};
 pub use node::LedgerNode;
 pub use replica::folder_format;
 #[doc(hidden)]

@@ -239,6 +239,10 @@ impl LedgerNode {
 
     fn report(&mut self, io: &mut dyn Io) -> Report {
         let (mut report, mut ledgers) = (Report::default(), Vec::new());
+        if let (State::Running { files, .. }, Some(map)) = (&mut self.state, self.uplink.map()) {
+            files.measure_room(map.settings.disk_reserve_bytes);
+            report.gauges.push(("disk_short".into(), f64::from(files.room != wire::Room::Ample)));
+        }
         self.each_seat(io, |seat, cx| {
             ledgers.extend(seat.report(&mut report, cx));
             Ok(())

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::LedgerId;
+use wire::Room;
 use wire::map::{Map, NodeId, Role};
+use wire::message::replicate::Health;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Three members, the leader first.
@@ -14,10 +16,11 @@ pub type Trio = [NodeId; 3];
 /// A disk that syncs in less than this is never called slow.
 pub const SLOW_SYNC: Duration = Duration::from_millis(15);
 
-/// The nodes whose disks are slow, and far slower than another's.
-pub fn slow(syncs: impl Iterator<Item = (NodeId, Duration)> + Clone) -> Vec<NodeId> {
-    let quickest = syncs.clone().map(|(_, sync)| sync).min().unwrap_or_default();
-    syncs.filter(|&(_, sync)| sync > SLOW_SYNC.max(5 * quickest)).map(|(node, _)| node).collect()
+/// The nodes whose disks are short of room, or are slow and far slower than another's.
+pub fn slow_or_full(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
+    let quickest = disks.clone().map(|(_, health)| health.sync).min().unwrap_or_default();
+    let is_unfit = |health: &Health| health.room != Room::Ample || health.sync > SLOW_SYNC.max(5 * quickest);
+    disks.filter(|(_, health)| is_unfit(health)).map(|(node, _)| node).collect()
 }
 
 /// The ledger nodes as one ledger sees them.

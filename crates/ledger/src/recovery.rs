@@ -261,8 +261,9 @@ impl Recovery {
     fn choose(&self, cx: &Context) -> Option<Trio> {
         let available: Vec<NodeId> =
             self.answers.keys().copied().filter(|&node| cx.peer(node).is_some()).collect();
-        let slow =
-            placement::slow(self.answers.iter().map(|(&node, answer)| (node, answer.standing.health.sync)));
+        let slow = placement::slow_or_full(
+            self.answers.iter().map(|(&node, answer)| (node, answer.standing.health)),
+        );
         let preference = |node| {
             let wished = self.wish.is_some_and(|wish| wish.contains(&node));
             (!wished, slow.contains(&node), self.epoch.members.iter().all(|member| member.node != node))

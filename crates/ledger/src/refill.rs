@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::map::{Epoch, NodeId, Role};
 use wire::message::replicate::{Horizon, Part, Piece, Step};
-use wire::{Moment, Peer};
+use wire::{Moment, Peer, Room};
 
 use crate::context::Context;
 use crate::expiry;
@@ -34,6 +34,9 @@ impl Refill {
         }
         if self.asked.is_some() {
             self.failed(now);
+        }
+        if cx.files.room == Room::Exhausted {
+            return now + PAUSE;
         }
         if replica.is_writing_a_copy(cx.files) {
             return now + DISK_PAUSE;

@@ -1,11 +1,14 @@
-//! Reads what a disk holds, rather than what the kernel remembers of it.
+//! What roles need to know of a real disk: how much room it has (`space`), and what it holds, rather
+//! than what the kernel remembers of it.
 //!
-//! A scrub needs this twice over. The kernel's copy of a file stays sound while the disk's rots, and
+//! A scrub needs the second twice over. The kernel's copy of a file stays sound while the disk's rots, and
 //! reading everything through its cache would push out what requests are using.
 //!
 //! It also has the [`Format`] mark that every data folder carries.
 
 mod format;
+
+mod space;
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -13,6 +16,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 pub use format::Format;
+pub use space::{Ballast, Volume, folder_bytes, is_full, wait_for_room};
 
 /// Direct reads must be aligned to this, in memory and in the file.
 const BLOCK_BYTES: usize = 4096;

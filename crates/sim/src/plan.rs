@@ -36,6 +36,8 @@ pub struct Plan {
     pub rounds: Vec<Duration>,
     /// Whether the run ends with one lasting fault, through which service must go on.
     pub trial: bool,
+    /// About how large the disks are during a round, if the workload may fill them. Healing adds room.
+    pub disk_bytes: Option<u64>,
     /// Whether the cluster must recover with no operator's help, wherever the documents promise that.
     pub unattended: bool,
 }
@@ -66,6 +68,7 @@ impl Plan {
             store_memory_bytes: random.pick(&[16 << 10, 64 << 10, 1 << 20, 1 << 30]),
             store_operations: random.pick(&[100, 400_000, 400_000, 400_000]),
             range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
+            disk_reserve_bytes: 2 << 10,
             routing: random.pick(&[Routing::Global, Routing::Local]),
             ..Settings::default()
         };
@@ -104,6 +107,7 @@ impl Plan {
             trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
             hubs: random.one_in(2),
+            disk_bytes: random.one_in(4).then(|| random.pick(&[16 << 10, 64 << 10, 256 << 10])),
             unattended: random.one_in(2),
         };
         if plan.unattended && random.one_in(2) {

@@ -1,5 +1,7 @@
 //! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
 
+mod full_disks;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,6 +82,9 @@ impl Simulation {
         if self.plan.unattended && self.plan.slow_motion == 1 {
             self.trial(Self::restart_all_but_some)?;
         }
+        if self.plan.disk_bytes.is_some() && self.plan.slow_motion == 1 {
+            self.fill_every_disk()?;
+        }
         let history = self.cluster.history.borrow();
         check::all(&history)?;
         Ok(Summary {
@@ -94,6 +99,11 @@ impl Simulation {
 
     fn round(&mut self, length: Duration) -> Result<(), Failure> {
         self.workload.start(self.now());
+        if let Some(bytes) = self.plan.disk_bytes {
+            self.cluster
+                .disks()
+                .for_each(|disks| disks.volume.resize(self.random.within(bytes / 2..2 * bytes)));
+        }
         self.nemesis = Some(Nemesis::new(self.random.fork(), &self.plan, &self.cluster));
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");

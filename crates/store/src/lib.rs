@@ -24,6 +24,7 @@ mod ration;
 mod replica;
 mod scrub;
 mod serve;
+mod space;
 mod spans;
 mod survey;
 #[cfg(test)]

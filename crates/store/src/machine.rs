@@ -14,6 +14,7 @@ use crate::layout::Manifest;
 use crate::replica::Replica;
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
+use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::Surveys;
 use crate::workers::{Done, Workers};
 
@@ -34,6 +35,9 @@ pub struct Store {
     server: Server,
     surveys: Surveys,
     scrub: Scrub,
+    space: DiskSpace,
+    /// When to try again, if the disk was too full to be opened.
+    reopen: Moment,
     damages: u32,
 }
 
@@ -60,6 +64,8 @@ impl Store {
             server: Server::default(),
             surveys: Surveys::default(),
             scrub: Scrub::default(),
+            space: DiskSpace::default(),
+            reopen: Moment::NEVER,
             damages: 0,
         }
     }
@@ -113,6 +119,7 @@ impl Store {
                 Done::Written(written) => {
                     self.replica.as_mut().expect("a replica outlives its writes").written(written, now);
                 }
+                Done::Measured(capacity) => self.space.measured(capacity, now),
                 Done::Paged(paged) => self.surveys.paged(paged, io),
                 Done::Answered(to, answer) => self.server.answered(to, answer, io),
                 Done::Scrubbed(pass) => {
@@ -121,24 +128,30 @@ impl Store {
                 }
             }
         }
+        if now >= self.reopen {
+            self.reopen = Moment::NEVER;
+            self.may_open = self.replica.is_none();
+        }
         if std::mem::take(&mut self.may_open)
             || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now))
         {
             self.open()?;
         }
         self.surveys.prune(None, now, &mut self.workers);
-        let Some(engine) = &self.engine else { return Ok(Moment::NEVER) };
+        let Some(engine) = &self.engine else { return Ok(self.reopen) };
         let next = self.scrub.poll(&**engine, &mut self.workers, now);
+        let next = next.min(self.space.poll(engine, &mut self.workers, now));
+        let settings = &self.uplink.map().expect("the engine was opened with one").settings;
+        let is_full = self.space.update(self.replica.as_ref(), settings).is_some_and(wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next) };
         replica.advance(now);
         let next = next.min(self.server.poll(replica, &mut self.workers, io)?);
-        Ok(next.min(replica.poll(self.uplink.pulse(), &mut self.workers, io)))
+        Ok(next.min(replica.poll(self.uplink.pulse(), is_full, &mut self.workers, io)))
     }
 
     /// Carries on as a store with an empty disk.
     fn start_afresh(&mut self, damage: Fault) -> Result<()> {
-        self.damages += 1;
-        if self.damages > MOST_DAMAGES {
+        if self.damages >= MOST_DAMAGES {
             return Err(Fault::Failed(format!("again and again, {damage}")));
         }
         tracing::error!("{damage}; it is set aside, and will be copied from other replicas");
@@ -146,7 +159,8 @@ impl Store {
         self.workers.discard((self.engine.take(), self.replica.take(), std::mem::take(&mut self.surveys)));
         self.workers.discard(std::mem::take(&mut self.scrub));
         (self.server, self.may_open) = (Server::default(), true);
-        self.disk.set_aside()
+        self.space = DiskSpace::default();
+        self.disk.set_aside().map(|()| self.damages += 1)
     }
 }
 
@@ -184,6 +198,12 @@ impl Machine for Store {
             other => other,
         };
         let next = next.unwrap_or_else(|fault| {
+            if let Fault::Full(_) = fault {
+                self.space.cannot_open();
+                self.may_open = false;
+                self.reopen = io.now() + RETRY_WHEN_FULL;
+                return self.reopen;
+            }
             io.halt(fault.to_string());
             Moment::NEVER
         });
@@ -195,6 +215,7 @@ impl Machine for Store {
                 report.waiting_for.push("a map that has ranges, and is no older than its disk".into());
                 report.detail = Detail::AwaitsMap(self.disk_version);
             }
+            self.space.report(&mut report);
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
             report.gauges.push(("keys_read".into(), self.server.keys_read as f64));
             report.gauges.push(("keys_read_by_workers".into(), self.server.keys_handed_off as f64));

@@ -35,6 +35,8 @@ pub enum Done {
     Nothing,
     Written(Written),
     Paged(Paged),
+    /// What the engine's files could grow to.
+    Measured(u64),
     Answered(Peer, Read),
     /// The pass, unless it is over.
     Scrubbed(Option<Box<dyn Pass>>),

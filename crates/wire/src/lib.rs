@@ -11,11 +11,13 @@ pub mod map;
 pub mod message;
 mod settings;
 pub mod shape;
+mod space;
 
 pub use dates::Dates;
 pub use machine::{Address, Io, Machine, Moment, Peer};
 pub use message::Message;
 pub use settings::{Routing, Settings};
+pub use space::{Room, Space};
 
 /// Hash tables whose order is the same in every run, as a replayed seed needs.
 pub use rustc_hash::{FxHashMap as Table, FxHashSet as TableSet};

@@ -35,9 +35,11 @@ pub struct Settings {
     pub push_limit: u8,
     /// Each store's caches and recent history.
     pub store_memory_bytes: u64,
-    /// What one store should hold at most. Spares are brought in as stores near it.
+    /// The most of its disk that a store counts as its own. With zero, only the file system limits it.
     pub store_disk_bytes: u64,
-    /// The keys that one store should read and write in a second, at most. Likewise.
+    /// What stores leave free on their disks. A ledger member with less than this takes only deletes.
+    pub disk_reserve_bytes: u64,
+    /// The keys that one store should read and write in a second, at most.
     pub store_operations: u32,
     /// A larger range is split.
     pub range_bytes: u64,
@@ -71,7 +73,8 @@ impl Default for Settings {
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
             store_memory_bytes: 1 << 30,
-            store_disk_bytes: 256 << 30,
+            store_disk_bytes: 0,
+            disk_reserve_bytes: 64 << 20,
             store_operations: 400_000,
             range_bytes: 4 << 30,
             routing: Routing::Global,

@@ -8,12 +8,15 @@
 //!    could answer for.
 //!
 //! So a copy is given up only while three others are known to be whole. Repair, draining, spreading
-//! over failure domains and balancing differ only in why a move begins.
+//! over failure domains and balancing differ only in why a move begins, which `planner` decides by
+//! the one measure in `cost`. When no store has room for a range, `room` has writes refused.
 
+mod cost;
 mod moves;
+mod planner;
+mod room;
 mod shape;
 mod sightings;
-mod spares;
 mod strays;
 #[cfg(test)]
 mod tests;
@@ -22,7 +25,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
+use planner::Planner;
+pub use room::{disk_warning, fullest, room};
 use sightings::Sightings;
+use wire::Space;
 use wire::map::{Map, NodeId, Range};
 use wire::message::control::RangeReport;
 
@@ -37,6 +43,8 @@ pub struct Sighting<'a> {
     /// Zero if there has been none.
     pub map_version: u64,
     pub ranges: &'a [RangeReport],
+    /// `None` until it has measured its disk.
+    pub space: Option<Space>,
 }
 
 pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
@@ -45,25 +53,33 @@ pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
 pub fn improve(map: &mut Map, stores: &Stores) -> bool {
     let seen = Sightings::new(map, stores);
     let mut ranges = map.ranges.clone();
+    let (mut brought_in, mut let_go) = (Vec::new(), None);
     if ranges.is_empty() {
         ranges = shape::found(&seen);
+        brought_in = shape::spares_to_found_with(&seen);
     } else {
         ranges.iter_mut().for_each(|range| moves::settle(range, &seen));
         strays::reclaim(&mut ranges, &seen);
         // Moves are chosen by size and load, which are not known of new halves until they report.
         if !shape::split(&mut ranges, &seen) {
-            moves::begin(&mut ranges, &seen);
+            let mut planner = Planner::new(&ranges, &seen);
+            planner.begin_moves(&mut ranges);
+            let_go = planner.unneeded_spare(&ranges);
+            brought_in = planner.brought_in;
         }
     }
-    if ranges != map.ranges {
-        map.ranges = ranges;
-        return true;
+    let changed = ranges != map.ranges || !brought_in.is_empty() || let_go.is_some();
+    map.ranges = ranges;
+    for (id, node) in &mut map.nodes {
+        if brought_in.contains(id) {
+            tracing::info!("the spare {} is brought in", node.name);
+            node.draining = false;
+        } else if let_go == Some(*id) {
+            tracing::info!("the spare {} is no longer needed, and gives up its ranges", node.name);
+            node.draining = true;
+        }
     }
-    let spares = spares::to_toggle(&seen);
-    for (_, node) in map.nodes.iter_mut().filter(|(id, _)| spares.contains(id)) {
-        node.draining = !node.draining;
-    }
-    !spares.is_empty()
+    changed
 }
 
 /// The time up to which ledgers may drop records, or zero if that cannot be told just now.
@@ -121,7 +137,8 @@ pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
     }
     if cramped > lost {
         let cramped = cramped - lost;
-        waiting.push(format!("a store to take a copy of {cramped} ranges: start a dead node, or add one"));
+        waiting
+            .push(format!("a store with room for a copy of {cramped} ranges: start a dead node, or add one"));
     }
     waiting
 }

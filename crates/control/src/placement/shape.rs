@@ -3,6 +3,7 @@
 use lattice::{Place, Span};
 use wire::map::{NodeId, Range};
 
+use super::cost::Demand;
 use super::sightings::Sightings;
 use super::{COPIES, LEAST_ZONES};
 
@@ -45,6 +46,15 @@ pub fn found(seen: &Sightings) -> Vec<Range> {
     (0..).zip(sets).map(|(index, replicas)| Range::new(span(index), replicas)).collect()
 }
 
+/// The spares to bring in, if a new cluster has too few other stores. Those that it can do without
+/// are let go again later.
+pub fn spares_to_found_with(seen: &Sightings) -> Vec<NodeId> {
+    let others: Vec<NodeId> = seen.all().filter(|&node| !seen.gone(node) && !seen.draining(node)).collect();
+    let are_enough = others.len() >= COPIES && seen.map.zones(&others) >= LEAST_ZONES;
+    let is_standby = |node: NodeId| seen.map.nodes[&node].spare && seen.draining(node) && seen.up(node);
+    seen.all().filter(|&node| !are_enough && is_standby(node)).collect()
+}
+
 /// Halves the ranges that are too wide, large or hot. No data moves. Returns whether there were any.
 pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
     let settings = &seen.map.settings;
@@ -52,7 +62,7 @@ pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
     for mut range in std::mem::take(ranges) {
         // The part of one store's fair share that this range is.
         let part = range.span.fraction() * seen.groups() as f64;
-        let (bytes, operations) = seen.usage(&range);
+        let Demand { bytes, operations, .. } = seen.demand(&range);
         let wide = part * RANGES_A_STORE as f64 > 1.5;
         // Stores reckon a range's bytes from its width, so one huge key does not split it for ever.
         let large = bytes > settings.range_bytes as f64;

@@ -1,9 +1,11 @@
 use std::time::Duration;
 
 use causal::Time;
+use wire::Space;
 use wire::map::{Map, NodeId, Range, Role};
 use wire::message::control::RangeReport;
 
+use super::cost::Demand;
 use super::{COPIES, LEAST_ZONES, Sighting, Stores};
 
 /// A report older than this may be of a disk that has since been lost.
@@ -77,16 +79,32 @@ impl<'a> Sightings<'a> {
         self.report(node, range)?.released
     }
 
-    /// The range's bytes and operations a second, as the mean of its whole replicas.
-    pub fn usage(&self, range: &Range) -> (f64, f64) {
+    /// `None` unless `node` is up and has measured its disk.
+    pub fn space(&self, node: NodeId) -> Option<Space> {
+        self.sighting(node)?.space
+    }
+
+    /// The part of all places that `node` has whole copies of.
+    pub fn whole_width(&self, node: NodeId) -> f64 {
+        let reports = self.sighting(node).into_iter().flat_map(|store| store.ranges);
+        reports.filter(|report| report.durable.is_some()).map(|report| report.span.fraction()).sum()
+    }
+
+    /// What the range asks of each store, as its whole copies tell. Its bytes are the least that any
+    /// reports, because a store counts in what it has yet to compact or sweep.
+    pub fn demand(&self, range: &Range) -> Demand {
         let reports = range.replicas.iter().filter_map(|&node| self.report(node, range));
-        let (mut bytes, mut operations, mut count) = (0.0, 0.0, 0.0_f64);
+        let (mut bytes, mut operations, mut count) = (f64::INFINITY, 0.0, 0.0_f64);
         for report in reports.filter(|report| report.durable.is_some()) {
             let part = range.span.fraction() / report.span.fraction();
-            bytes += report.bytes as f64 * part;
+            bytes = bytes.min(report.bytes as f64 * part);
             operations += f64::from(report.operations_per_second) * part;
             count += 1.0;
         }
-        (bytes / count.max(1.0), operations / count.max(1.0))
+        Demand {
+            bytes: if count > 0.0 { bytes } else { 0.0 },
+            operations: operations / count.max(1.0),
+            width: range.span.fraction(),
+        }
     }
 }

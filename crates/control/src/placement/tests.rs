@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use lattice::{Place, Span};
 use wire::map::{Node, Role};
-use wire::{Address, Settings};
+use wire::{Address, Room, Settings};
 
 use super::*;
 
 const ROUND: Duration = Duration::from_millis(250);
+const DISK: f64 = 256e9;
 
 struct Model {
     map: Map,
@@ -18,6 +19,8 @@ struct Model {
     /// Each store's whole copies.
     copies: BTreeMap<NodeId, Vec<Span>>,
     bytes: f64,
+    /// The disks that are not of the usual size.
+    disks: BTreeMap<NodeId, f64>,
     /// Operations a second that are spread evenly, and those on one key.
     operations: (f64, f64),
     moves: usize,
@@ -34,9 +37,9 @@ impl Model {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
         };
-        let (dead, copies) = Default::default();
+        let (dead, copies, disks) = Default::default();
         let now = Time::from_millis(1_000_000);
-        let mut model = Model { map, now, dead, copies, bytes: 1e6, operations: (0.0, 0.0), moves: 0 };
+        let mut model = Model { map, now, dead, copies, disks, bytes: 1e6, operations: (0.0, 0.0), moves: 0 };
         (1..=stores).for_each(|node| model.add(node, node % zones, false));
         assert!(model.round());
         for range in &model.map.ranges {
@@ -72,14 +75,28 @@ impl Model {
         self.map.ranges.iter().filter(|range| range.involves(node)).map(report).collect()
     }
 
+    fn space(&self, node: NodeId) -> Space {
+        let width: f64 = self.copies.get(&node).into_iter().flatten().map(|span| span.fraction()).sum();
+        Space {
+            used: (self.bytes * width) as u64,
+            capacity: *self.disks.get(&node).unwrap_or(&DISK) as u64,
+            is_blocked: false,
+        }
+    }
+
+    fn room(&mut self) -> Room {
+        self.with_stores(|map, stores| room(map, stores))
+    }
+
     fn with_stores<T>(&mut self, act: impl FnOnce(&mut Map, &Stores) -> T) -> T {
         let reports: Vec<_> = self.map.nodes.keys().map(|&node| (node, self.reports(node))).collect();
         let map_version = self.map.version;
         let silent = |node| self.dead.get(node).map_or(Duration::ZERO, |&died| self.now.since(died));
-        let stores = reports
-            .iter()
-            .map(|(node, ranges)| (*node, Sighting { silent: silent(node), map_version, ranges }));
-        act(&mut self.map, &stores.collect())
+        let stores = reports.iter().map(|(node, ranges)| {
+            (*node, Sighting { silent: silent(node), map_version, ranges, space: Some(self.space(*node)) })
+        });
+        let stores = stores.collect();
+        act(&mut self.map, &stores)
     }
 
     fn round(&mut self) -> bool {
@@ -92,7 +109,11 @@ impl Model {
                 kept.push(range);
                 self.moves += 1;
             }
+            let before = self.space(node);
             self.copies.insert(node, kept.iter().map(|range| range.span).collect());
+            let after = self.space(node);
+            let has_grown = after.used > before.used + 1000;
+            assert!(!has_grown || after.share() < Space::COPY_LIMIT, "{node} is filled to {after:?}");
         }
         let founded = !self.map.ranges.is_empty();
         let changed = self.with_stores(improve);
@@ -235,10 +256,88 @@ fn spares_come_and_go_with_the_load() {
     let serving = |model: &Model| (1..=12).filter(|&node| model.holds(node) > 0.0).count();
     model.settle();
     assert_eq!(serving(&model), 3);
-    model.operations.0 = 850e3;
+    model.operations.0 = 500e3;
     model.settle();
     assert_eq!(serving(&model), 9);
     model.operations.0 = 0.0;
     model.settle();
     assert_eq!(serving(&model), 3);
+}
+
+#[test]
+fn a_lost_store_is_made_up_for_by_a_replacement_and_a_spare() {
+    for (zone, spare) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut model = Model::new(6, 3);
+        model.bytes = 2.0 * 0.54 * DISK;
+        model.settle();
+        model.add(7, zone, spare);
+        model.dead = [(6, model.now)].into();
+        model.settle();
+        assert_eq!(model.holds(6), 0.0);
+        assert!(model.holds(7) > 0.25 && !model.map.nodes[&7].draining);
+        assert_eq!(model.room(), Room::Ample);
+    }
+}
+
+#[test]
+fn a_repair_that_fits_nowhere_waits_for_storage() {
+    let mut model = Model::new(6, 3);
+    model.bytes = 2.0 * 0.67 * DISK;
+    model.settle();
+    model.dead = [(6, model.now)].into();
+    model.settle();
+    assert!(model.holds(6) > 0.0);
+    assert!(model.with_stores(|map, stores| waiting_for(map, stores))[0].contains("with room"));
+    let warning = model.with_stores(|map, stores| disk_warning(map, stores, Room::Ample));
+    assert!(warning.unwrap().contains("add storage"));
+
+    model.add(7, 0, false);
+    model.settle();
+    assert_eq!(model.holds(6), 0.0);
+}
+
+#[test]
+fn one_full_store_sheds_its_ranges_and_stops_no_write() {
+    let mut model = Model::new(6, 3);
+    model.bytes = 0.4 * DISK;
+    model.settle();
+    model.disks.insert(1, 0.0);
+    for _ in 0..400 {
+        assert_eq!(model.room(), Room::Ample);
+        model.round();
+    }
+    assert_eq!(model.holds(1), 0.0);
+}
+
+#[test]
+fn a_full_cluster_takes_only_deletes_until_storage_is_added() {
+    let mut model = Model::new(3, 3);
+    model.bytes = 0.76 * DISK;
+    model.settle();
+    assert_eq!(model.room(), Room::ForDeletes);
+    model.add(4, 1, false);
+    model.settle();
+    assert_eq!(model.room(), Room::Ample);
+}
+
+#[test]
+fn a_small_disk_gets_less() {
+    for bytes in [1e6, 0.5 * DISK] {
+        let mut model = Model::new(6, 3);
+        model.bytes = bytes;
+        model.disks.insert(1, DISK / 4.0);
+        model.settle();
+        assert!((0.1..0.3).contains(&model.holds(1)), "it holds {}", model.holds(1));
+    }
+}
+
+#[test]
+fn spares_come_and_go_with_disk_use() {
+    let mut model = Model::new(3, 3);
+    (4..=12).for_each(|node| model.add(node, node % 3, true));
+    for (disks_worth, serving) in [(0.5, 3), (0.6, 6), (0.4, 6), (0.3, 3)] {
+        model.bytes = disks_worth * DISK;
+        model.settle();
+        assert_eq!((1..=12).filter(|&node| model.holds(node) > 0.0).count(), serving, "at {disks_worth}");
+    }
 }

@@ -12,7 +12,6 @@ struct Unit<T>(fn(u32) -> T, fn(T) -> u128);
 const COUNT: Unit<u32> = Unit(|count| count, u128::from);
 const SMALL_COUNT: Unit<u8> = Unit(|count| count.try_into().unwrap_or(u8::MAX), u128::from);
 const MEGABYTES: Unit<u64> = Unit(|count| u64::from(count) << 20, |bytes| (bytes >> 20).into());
-const GIGABYTES: Unit<u64> = Unit(|count| u64::from(count) << 30, |bytes| (bytes >> 30).into());
 const MILLISECONDS: Unit<Duration> =
     Unit(|count| Duration::from_millis(count.into()), |span| span.as_millis());
 const SECONDS: Unit<Duration> = Unit(|count| Duration::from_secs(count.into()), |span| span.as_secs().into());
@@ -72,8 +71,9 @@ flags! {
     relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "Each relay's or hub's cache";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
     store_memory_mb: store_memory_bytes in MEGABYTES, 1.., "Each store's caches and recent history";
-    store_disk_gb: store_disk_bytes in GIGABYTES, 1.., "What a store should hold; spares come in as stores near it";
-    store_operations: store_operations in COUNT, 1.., "Keys that a store should read and write a second; likewise";
+    store_disk_mb: store_disk_bytes in MEGABYTES, 0.., "The most of its disk that a store counts as its own; 0 is all";
+    disk_reserve_mb: disk_reserve_bytes in MEGABYTES, 0.., "What is left free on each storage disk, for the ledgers";
+    store_operations: store_operations in COUNT, 1.., "Keys that a store should read and write a second, at most";
     range_mb: range_bytes in MEGABYTES, 1.., "A larger range is split";
     tick_ms: tick in MILLISECONDS, 1.., "How often ledgers close a time: freshness against messages";
     request_limit_s: request_limit in SECONDS, 1.., "How long a request may take";

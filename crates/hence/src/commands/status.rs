@@ -44,7 +44,10 @@ struct Process {
     addresses: Vec<wire::Address>,
     /// For an executor.
     app: Option<String>,
+    /// An operator is emptying it.
     draining: bool,
+    /// It is in reserve, and holds data only while the controllers find that the others need help.
+    spare: bool,
     /// The ledgers that it is a member of, and how many ranges it answers for.
     ledgers: Vec<usize>,
     ranges: usize,
@@ -154,7 +157,8 @@ impl From<&wire::map::Node> for Process {
             zone: node.zone.clone(),
             dir: Some(node.dir.clone()),
             addresses: node.roles.values().copied().collect(),
-            draining: node.draining,
+            draining: node.draining && !node.spare,
+            spare: node.spare,
             ..Process::default()
         }
     }
@@ -198,9 +202,15 @@ impl Report {
 
     fn show(&self) {
         let headings = |words: &str| vec![words.split(' ').map(String::from).collect::<Vec<_>>()];
-        let mut nodes = headings("NODE ZONE ROLES STATE PID LEDGERS RANGES");
+        let mut nodes = headings("NODE ZONE ROLES STATE PID LEDGERS RANGES DISK");
         for node in self.nodes.iter().filter(|node| node.app.is_none()) {
-            let state = if node.up { ["up", "draining"][usize::from(node.draining)] } else { "DOWN" };
+            let state = match node {
+                Process { up: false, .. } => "DOWN",
+                Process { spare: true, .. } => "spare",
+                Process { draining: true, .. } => "draining",
+                _ => "up",
+            };
+            let disk = node.gauges.get("store.disk_used_ratio").and_then(serde_json::Value::as_f64);
             nodes.push(vec![
                 node.id.clone(),
                 node.zone.clone(),
@@ -209,6 +219,7 @@ impl Report {
                 node.pid.map(|pid| pid.to_string()).unwrap_or_default(),
                 node.ledgers.iter().map(usize::to_string).collect::<Vec<_>>().join(","),
                 if node.ranges > 0 { node.ranges.to_string() } else { String::new() },
+                disk.map(|share| format!("{:.0}%", 100.0 * share)).unwrap_or_default(),
             ]);
         }
         table(&nodes);

@@ -48,7 +48,10 @@ pub fn enrol(cluster: &Cluster, node: &Node) -> Result<Identity> {
         std::thread::sleep(pause.mul_f32(0.5 + f32::from(crate::random::<1>()[0]) / 256.0));
         pause = (2 * pause).min(LONGEST_PAUSE);
     };
-    write_json(&path, &Owner::of(node, &map))?;
+    match write_json(&path, &Owner::of(node, &map)) {
+        Err(error) if error.downcast_ref().is_some_and(medium::is_full) => tracing::warn!("{error:#}"),
+        outcome => outcome?,
+    }
     if cluster.description.local.is_none() {
         cluster.remember_controllers(&map);
         let cluster = Cluster::open(&cluster.dir)?;

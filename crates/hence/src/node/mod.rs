@@ -91,7 +91,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     let _folder = lock_folder(Path::new(&config.node.dir))?;
     check_formats(&config.node)?;
     for (folder, format) in data_folders(&config.node) {
-        format.claim(&folder)?;
+        medium::wait_for_room(|| format.claim(&folder))?;
     }
     let locally = |address: Address| {
         let everywhere = if address.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
@@ -220,7 +220,7 @@ pub fn bind<L>(address: Address, how: fn(Address) -> std::io::Result<L>) -> Resu
 }
 
 fn lock_folder(dir: &Path) -> Result<File> {
-    let folder = std::fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = medium::wait_for_room(|| std::fs::create_dir_all(dir)).and_then(|()| File::open(dir));
     let folder = folder.with_context(|| format!("cannot use the folder {}", dir.display()))?;
     crate::terminal::wait("Locking the node's folder", Duration::from_secs(5), || {
         Ok(folder.try_lock().err().map(|_| format!("another node is using {}", dir.display())))
@@ -230,7 +230,10 @@ fn lock_folder(dir: &Path) -> Result<File> {
 
 /// To be called before there is a second thread.
 fn prepare_process(descriptors: libc::c_int) {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_thread_names(true).init();
+    let log =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_thread_names(true);
+    // The log may be on a full disk, and complaining of that to the same log would panic.
+    log.log_internal_errors(false).init();
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);

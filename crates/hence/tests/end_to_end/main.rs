@@ -10,6 +10,7 @@ mod deploys;
 mod developing;
 mod families;
 mod formats;
+mod full_disks;
 mod functions;
 mod harness;
 mod hostile;

@@ -6,15 +6,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
+use medium::Ballast;
 use wire::Table;
 
-use super::{Chore, Disk, Inspection};
+use super::{Chore, Disk, FreeSpace, Inspection};
 
 /// Where a `Put` is written before it gets its name. A crash may leave one for the next to overwrite.
 const DRAFT: &str = "draft";
 const OPEN_FILES: usize = 64;
 /// A commit may have to wait for whatever a chore has written and not synced.
 const SYNC_EVERY: u64 = 512 << 10;
+/// Enough for the batches that are in flight when a disk fills, and for hours of empty ones.
+const BALLAST_BYTES: u64 = 32 << 20;
 
 /// A real folder, with a thread for its chores.
 pub struct FolderDisk {
@@ -23,6 +26,7 @@ pub struct FolderDisk {
     open: Table<String, File>,
     worker: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
     progress: Arc<Progress>,
+    ballast: Arc<Ballast>,
 }
 
 #[derive(Default)]
@@ -36,7 +40,7 @@ impl FolderDisk {
     pub fn open(folder: impl Into<PathBuf>) -> io::Result<FolderDisk> {
         let folder = std::path::absolute(folder.into())?;
         let existing = folder.ancestors().position(Path::exists).unwrap_or(0);
-        fs::create_dir_all(&folder)?;
+        medium::wait_for_room(|| fs::create_dir_all(&folder))?;
         // A process that was killed may have left writes that can be read but are not yet synced.
         for file in fs::read_dir(&folder)? {
             sync(&file?.path())?;
@@ -45,25 +49,26 @@ impl FolderDisk {
 
         let (sender, chores) = mpsc::channel();
         let progress = Arc::new(Progress::default());
-        let (place, report) = (folder.clone(), progress.clone());
+        let ballast = Arc::new(Ballast::open(&folder, BALLAST_BYTES)?);
+        let (place, report, its_ballast) = (folder.clone(), progress.clone(), ballast.clone());
         let thread = thread::Builder::new().name("ledger-chores".into()).spawn(move || {
             for chore in chores {
-                if let Err(error) = perform(&place, chore) {
+                if let Err(error) = perform(&place, &its_ballast, chore) {
                     return drop(report.error.set(error));
                 }
                 report.done.fetch_add(1, Ordering::Release);
             }
         })?;
-        Ok(FolderDisk { folder, open: Table::default(), worker: Some((sender, thread)), progress })
+        Ok(FolderDisk { folder, open: Table::default(), worker: Some((sender, thread)), progress, ballast })
     }
 
     fn open_file(&mut self, name: &str, sync_name: bool) -> io::Result<&File> {
         if !self.open.contains_key(name) {
             let path = self.folder.join(name);
             let is_new = !path.exists();
-            let file = writable(&path)?;
+            let file = self.ballast.insist(|| writable(&path))?;
             if is_new && sync_name {
-                sync(&self.folder)?;
+                self.ballast.insist(|| sync(&self.folder))?;
             }
             if self.open.len() >= OPEN_FILES {
                 self.open.clear();
@@ -76,7 +81,10 @@ impl FolderDisk {
 
 impl Disk for FolderDisk {
     fn list(&mut self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.folder)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
+        let name = |file: io::Result<fs::DirEntry>| Ok(file?.file_name().to_string_lossy().into_owned());
+        let mut names = fs::read_dir(&self.folder)?.map(name).collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != Ballast::NAME);
+        Ok(names)
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -88,13 +96,16 @@ impl Disk for FolderDisk {
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let ballast = self.ballast.clone();
         let file = self.open_file(name, true)?;
-        file.write_all_at(bytes, offset)?;
-        file.sync_data()
+        // A sync that fails may drop what it could not write, so each try writes it all again.
+        ballast.insist(|| file.write_all_at(bytes, offset).and_then(|()| file.sync_data()))
     }
 
     fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.open_file(name, false)?.write_all_at(bytes, 0)
+        let ballast = self.ballast.clone();
+        let file = self.open_file(name, false)?;
+        ballast.insist(|| file.write_all_at(bytes, 0))
     }
 
     fn queue(&mut self, chore: Chore) {
@@ -116,6 +127,12 @@ impl Disk for FolderDisk {
             None => Ok(self.progress.done.load(Ordering::Acquire)),
         }
     }
+
+    fn free_space(&mut self) -> FreeSpace {
+        // If the disk cannot be asked, the next commit finds out why.
+        let bytes = self.ballast.free_bytes().unwrap_or(u64::MAX);
+        FreeSpace { bytes, ballast_held: self.ballast.held(), ballast_wanted: BALLAST_BYTES }
+    }
 }
 
 impl Drop for FolderDisk {
@@ -127,36 +144,42 @@ impl Drop for FolderDisk {
     }
 }
 
-fn perform(folder: &Path, chore: Chore) -> io::Result<()> {
+fn perform(folder: &Path, ballast: &Ballast, chore: Chore) -> io::Result<()> {
     match chore {
-        Chore::Put { name, bytes } => {
+        Chore::Put { name, bytes } => ballast.insist(|| {
             let file = File::create(folder.join(DRAFT))?;
             file.write_all_at(&bytes, 0)?;
             file.sync_data()?;
-            fs::rename(folder.join(DRAFT), folder.join(name))?;
-        }
+            fs::rename(folder.join(DRAFT), folder.join(&name))
+        })?,
         Chore::Prepare { name, length, reuse } => {
             let path = folder.join(name);
             if let Some(old) = reuse {
-                fs::rename(folder.join(old), &path)?;
+                ballast.insist(|| fs::rename(folder.join(&old), &path))?;
             }
-            let file = writable(&path)?;
-            // A page at a time: larger writes make large folios, which every commit would then
-            // write back whole.
-            let zeros = [0; 4096];
-            for offset in (file.metadata()?.len()..length).step_by(zeros.len()) {
-                file.write_all_at(&zeros, offset)?;
-                if offset.is_multiple_of(SYNC_EVERY) {
-                    file.sync_data()?;
-                }
+            match fill_with_zeros(&ballast.insist(|| writable(&path))?, length) {
+                // It only saves time. Commits will make the file longer as they need to.
+                Err(error) if medium::is_full(&error) => {}
+                outcome => outcome?,
             }
-            file.sync_data()?;
         }
         Chore::Remove { name } => fs::remove_file(folder.join(name))?,
-        Chore::Rename { name, to } => fs::rename(folder.join(name), folder.join(to))?,
+        Chore::Rename { name, to } => ballast.insist(|| fs::rename(folder.join(&name), folder.join(&to)))?,
         Chore::Inspect(inspections) => return inspections.into_iter().try_for_each(|it| inspect(folder, it)),
     }
-    sync(folder)
+    ballast.insist(|| sync(folder))
+}
+
+fn fill_with_zeros(file: &File, length: u64) -> io::Result<()> {
+    // A page at a time: larger writes make large folios, which every commit would then write back whole.
+    let zeros = [0; 4096];
+    for offset in (file.metadata()?.len()..length).step_by(zeros.len()) {
+        file.write_all_at(&zeros, offset)?;
+        if offset.is_multiple_of(SYNC_EVERY) {
+            file.sync_data()?;
+        }
+    }
+    file.sync_data()
 }
 
 fn inspect(folder: &Path, inspection: Inspection) -> io::Result<()> {

@@ -2,13 +2,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::{Chore, Damage, Disk};
+use medium::Volume;
+
+use super::{Chore, Damage, Disk, FreeSpace};
 use crate::replica::Name;
+
+/// How far a disk may overdraw a full volume. A real one would then wait, and this one cannot.
+const BALLAST_BYTES: u64 = 512 << 10;
 
 /// A disk for simulations. Clones are handles on the same disk: give one to the node, and keep one
 /// to do it harm. Every method that takes a `draw` wants a random number.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk {
+    state: Arc<Mutex<State>>,
+    volume: Volume,
+}
 
 /// What a disk held at one moment.
 #[derive(Clone, Default)]
@@ -27,6 +35,11 @@ struct State {
 }
 
 impl MemoryDisk {
+    /// An empty disk that shares `volume`.
+    pub fn on(volume: Volume) -> MemoryDisk {
+        MemoryDisk { state: Arc::default(), volume }
+    }
+
     /// Call this between a node's death and its next start, whether or not the power went.
     /// Chores are lost, and after `fail` unsynced writes may be torn. A disk that was failing works again.
     pub fn crash(&self, draw: u64) {
@@ -59,6 +72,7 @@ impl MemoryDisk {
     pub fn restore(&self, image: Image) {
         self.crash(0);
         self.state().files = image;
+        self.volume.set_used("ledger", self.bytes() as u64);
     }
 
     pub fn wipe(&self) {
@@ -99,7 +113,7 @@ impl MemoryDisk {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics while it holds the disk")
+        self.state.lock().expect("nothing panics while it holds the disk")
     }
 }
 
@@ -164,7 +178,7 @@ impl Disk for MemoryDisk {
         state.commits += 1;
         let failing = state.failing;
         state.files.write(name, offset, failing.map_or(bytes, |draw| torn(bytes, draw)));
-        failing.map_or(Ok(()), |_| Err(io::ErrorKind::StorageFull.into()))
+        failing.map_or(Ok(()), |_| Err(io::Error::other("simulated input/output error")))
     }
 
     fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -188,5 +202,12 @@ impl Disk for MemoryDisk {
             state.done += 1;
         }
         Ok(state.done)
+    }
+
+    fn free_space(&mut self) -> FreeSpace {
+        self.volume.set_used("ledger", self.bytes() as u64);
+        let free = self.volume.free();
+        let ballast_held = BALLAST_BYTES.saturating_add_signed(free.min(0));
+        FreeSpace { bytes: free.max(0) as u64, ballast_held, ballast_wanted: BALLAST_BYTES }
     }
 }

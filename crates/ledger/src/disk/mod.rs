@@ -13,7 +13,10 @@ use std::sync::Arc;
 pub use damage::Damage;
 pub use folder::FolderDisk;
 pub use memory::{Image, MemoryDisk};
+use wire::Room;
 
+/// Running out of space is not one of a disk's errors. It keeps a ballast to write into, and when
+/// that is gone it waits for room, which to the other members is a node that has paused.
 pub trait Disk: Send {
     fn list(&mut self) -> io::Result<Vec<String>>;
 
@@ -32,6 +35,33 @@ pub trait Disk: Send {
 
     /// How many chores have been finished, or the error that stopped them.
     fn chores_done(&mut self) -> io::Result<u64>;
+
+    /// How much more can be written. It does not wait for the disk.
+    fn free_space(&mut self) -> FreeSpace;
+}
+
+/// What is left of a disk.
+#[derive(Clone, Copy)]
+pub struct FreeSpace {
+    /// The bytes that are free on the file system.
+    pub bytes: u64,
+    /// The bytes of the ballast that are left, and its full size.
+    pub ballast_held: u64,
+    pub ballast_wanted: u64,
+}
+
+impl FreeSpace {
+    /// Which mutations there is room for, if `reserve` bytes are to stay free. Deletes may use the
+    /// reserve and half of the ballast. The other half is for the empty batches that keep time moving.
+    pub fn room(self, reserve: u64) -> Room {
+        if self.bytes > reserve {
+            Room::Ample
+        } else if self.bytes + self.ballast_held >= self.ballast_wanted / 2 {
+            Room::ForDeletes
+        } else {
+            Room::Exhausted
+        }
+    }
 }
 
 pub enum Chore {

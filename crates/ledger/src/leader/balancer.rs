@@ -1,4 +1,4 @@
-//! Moving members when nothing has failed: off slow or draining nodes, into a third zone, onto new
+//! Moving members when nothing has failed: off slow, full or draining nodes, into a third zone, onto new
 //! nodes. This decides on a move, and `plan` makes it.
 //!
 //! First the newcomer serves as an **apprentice**: it copies the
@@ -10,11 +10,12 @@ use std::time::Duration;
 use causal::Time;
 use wire::Moment;
 use wire::map::{Epoch, Member, NodeId};
-use wire::message::replicate::{Batch, Health, Marks, Standing, Step};
+use wire::message::replicate::{Batch, Health, Standing, Step};
 
 use crate::context::Context;
 use crate::laggards::laggards;
 use crate::placement::{self, Trio};
+use crate::replica::Replica;
 
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
 const TURN: Duration = Duration::from_millis(500);
@@ -59,7 +60,7 @@ impl Balancer {
         &mut self,
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
-        marks: Marks,
+        replica: &Replica,
         cx: &mut Context,
     ) -> Option<Vec<Member>> {
         if cx.now() < self.next_look {
@@ -67,7 +68,7 @@ impl Balancer {
         }
         self.next_look = cx.now() + LOOK;
         let apprentice = self.apprentice.as_ref().and_then(|it| it.standing).map(|it| it.member);
-        let mut trio = self.look(epoch, health, marks, cx)?;
+        let mut trio = self.look(epoch, health, replica, cx)?;
         // Only a whole member can lead at once.
         trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
         let process = |node| epoch.members.iter().copied().chain(apprentice).find(|it| it.node == node);
@@ -78,16 +79,16 @@ impl Balancer {
         &mut self,
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
-        marks: Marks,
+        replica: &Replica,
         cx: &mut Context,
     ) -> Option<Trio> {
-        let now = cx.now();
+        let (now, marks) = (cx.now(), replica.marks());
         let disks = health.iter().map(|(&node, &health)| (node, health));
-        let slow = slow_or_lagging(disks.clone());
+        let slow = unfit(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole) && !cx.patience.is_troubled(now);
-        // A slow member holds up every write, so unlike a laggard it waits neither for a turn nor for the copying.
-        let urgent = !placement::slow(disks.clone().map(|(node, health)| (node, health.sync))).is_empty();
+        // A slow or full member holds up every write, so unlike a laggard it waits neither for a turn nor for the copying.
+        let urgent = !placement::slow_or_full(disks.clone()).is_empty();
         let may_act = urgent || (calm && has_the_turn(cx));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let for_balance = idle || cx.patience.is_settled(SETTLING * cx.tuning.calm, now);
@@ -104,7 +105,7 @@ impl Balancer {
 
         let apprentice = self.apprentice.as_mut()?;
         let Apprentice { node, goal, told, heard, standing } = *apprentice;
-        let is_slow = |it: Standing| slow_or_lagging(disks.chain([(node, it.health)])).contains(&node);
+        let is_slow = |it: Standing| unfit(disks.chain([(node, it.health)])).contains(&node);
         if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
             self.shunned.insert(node, now + SHUN);
             self.apprentice = None;
@@ -118,14 +119,14 @@ impl Balancer {
         }
         (apprentice.goal, apprentice.told) = (standing.and(Some(told)), marks.saved);
         let saved = Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks };
-        cx.send(node, Step::CatchUp(saved));
+        cx.send(node, Step::CatchUp { saved, log_bytes: replica.log.bytes() });
         None
     }
 }
 
-fn slow_or_lagging(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
-    let slow = placement::slow(disks.clone().map(|(node, health)| (node, health.sync)));
-    [slow, laggards(disks.map(|(node, health)| (node, health.stalls)))].concat()
+fn unfit(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
+    [placement::slow_or_full(disks.clone()), laggards(disks.map(|(node, health)| (node, health.stalls)))]
+        .concat()
 }
 
 /// The end of each turn is left free, for a move to reach the map before the next ledger looks.

@@ -27,7 +27,7 @@ use round::{REDIAL, Round};
 use wire::map::{Epoch, Member, NodeId};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Step};
-use wire::{Moment, Peer};
+use wire::{Moment, Peer, Room};
 
 use crate::clock::{Timings, on_tick};
 use crate::context::Context;
@@ -146,6 +146,16 @@ impl Leader {
         self.health.values().all(|health| health.whole)
     }
 
+    /// A member whose disk is short of room, if there is any.
+    pub fn short_of_room(&self) -> Option<NodeId> {
+        self.health.iter().find(|(_, health)| health.room != Room::Ample).map(|(&node, _)| node)
+    }
+
+    /// Which mutations both the stores and all the members have room for.
+    fn room(&self, cx: &Context) -> Room {
+        self.health.values().map(|health| health.room).fold(cx.uplink.pulse().room, Room::max)
+    }
+
     pub fn typical_round(&self) -> Duration {
         self.rounds.quickest()
     }
@@ -202,7 +212,7 @@ impl Leader {
         self.close(time, tick);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
         if self.plan.is_none()
-            && let Some(members) = self.balancer.poll(&self.epoch, &self.health, replica.marks(), cx)
+            && let Some(members) = self.balancer.poll(&self.epoch, &self.health, replica, cx)
         {
             tracing::info!(ledger = cx.ledger, epoch = self.epoch.number, "moving");
             self.guests.extend(members.iter().filter(|member| !self.epoch.members.contains(member)));
@@ -302,6 +312,7 @@ impl Leader {
         cx: &mut Context,
     ) -> io::Result<(Docket, Vec<(Asker, Verdict)>)> {
         let (mut docket, mut verdicts) = (Docket::default(), Vec::new());
+        let room = self.room(cx);
         // The clock has heard the ceiling of every view in the queue, so these are above them all.
         let mut time = cx.time().max(self.closed).max(replica.log.last);
         if self.to_overtake.is_some() && time < self.reserved {
@@ -317,6 +328,10 @@ impl Leader {
             match docket.judge(&attempt, replica, cx)? {
                 Ruling::Now(verdict) => asker.tell(verdict, cx.io),
                 Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
+                // Rule 26. This comes after judging, so that a retry is still told its first outcome.
+                Ruling::Accept if rules::holds(26) && !room.admits(&attempt.writes) => {
+                    asker.tell(Verdict::StorageFull, cx.io);
+                }
                 Ruling::Accept => {
                     time.0 += 1;
                     let stamp = Stamp::new(time, cx.ledger);

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use causal::LedgerId;
 use serde::{Deserialize, Serialize};
-use wire::Io;
 use wire::message::replicate::{Batch, Receipt};
+use wire::{Io, Room};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::frames::{Framing, Kind, Name, decode};
@@ -74,6 +74,8 @@ pub struct Files {
     to_keep: BTreeSet<Name>,
     /// The files that have been set aside, and the chores that do so.
     set_aside: BTreeMap<String, Ticket>,
+    /// Which mutations the disk had room for when it was last measured.
+    pub room: Room,
 }
 
 impl Files {
@@ -108,6 +110,7 @@ impl Files {
             damaged: 0,
             to_keep: BTreeSet::new(),
             set_aside: set_aside.map(|name| (name.clone(), Ticket(0))).collect(),
+            room: Room::Ample,
         };
         // With no other file, the label was the last write and may be torn.
         if is_label_lost && !names.is_empty() {
@@ -221,6 +224,23 @@ impl Files {
             .next()
             .and_then(|(_, body)| decode(body))
             .map_or(0, u64::from_le_bytes))
+    }
+
+    /// Whether the disk would still have ample room after `bytes` more.
+    pub fn has_room_for(&mut self, bytes: u64, reserve: u64) -> bool {
+        self.disk.free_space().room(reserve.saturating_add(bytes)) == Room::Ample
+    }
+
+    /// Brings `room` up to date.
+    pub fn measure_room(&mut self, reserve: u64) {
+        let room = self.disk.free_space().room(reserve);
+        match room {
+            _ if room == self.room => {}
+            Room::Ample => tracing::info!("the ledgers' disk has room again"),
+            Room::ForDeletes => tracing::warn!("the ledgers' disk has room only for deletes"),
+            Room::Exhausted => tracing::warn!("the ledgers' disk has no room for any mutation"),
+        }
+        self.room = room;
     }
 
     pub fn read(&mut self, name: Name, range: Range<u64>) -> io::Result<Vec<u8>> {

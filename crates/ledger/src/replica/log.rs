@@ -243,6 +243,11 @@ impl Log {
         self.segments.lengths()
     }
 
+    /// The size of its files, less what is only prepared.
+    pub fn bytes(&self) -> u64 {
+        self.lengths().values().sum()
+    }
+
     /// Writes again whatever a restart could lose by stopping at byte `end` of `file`, knowing only
     /// that entries through `saved` were saved. What cannot be read any more becomes a gap.
     pub fn rescue(&mut self, file: Name, end: u64, saved: Time, cx: &mut Context) -> io::Result<()> {

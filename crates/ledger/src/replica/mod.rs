@@ -61,6 +61,7 @@ impl Replica {
     /// Returns once the batch is synced.
     pub fn append(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<()> {
         self.log.append(batch, cx)?;
+        cx.files.measure_room(cx.map.settings.disk_reserve_bytes);
         self.mark_saved(batch.marks.saved, cx)?;
         // Files go only now, when the marks that excuse them are on disk.
         if cx.now() >= self.next_tidy {
@@ -159,6 +160,7 @@ impl Replica {
             whole: self.gap().is_none() && !self.is_writing_a_copy(files),
             sync: files.syncs.expected(),
             stalls: files.slowest.best(),
+            room: files.room,
         }
     }
 
@@ -200,6 +202,7 @@ impl Replica {
             Piece::Receipts(stretch, receipts) => self.receipts.fill(stretch, &receipts, cx),
         }
         self.last_copy = cx.files.last_ticket();
+        cx.files.measure_room(cx.map.settings.disk_reserve_bytes);
     }
 
     /// The end of the log goes last, so that whatever a crash leaves still says what it belongs to.

@@ -90,7 +90,12 @@ impl Seat {
 
     /// Why it turns writes away, if it leads and does.
     fn refusal(&mut self, cx: &Context) -> Option<String> {
-        self.leader()?;
+        if let Some(node) = self.leader()?.short_of_room().and_then(|node| cx.map.nodes.get(&node)) {
+            return Some(format!("the disk of {} is full; make room on it, or add storage", node.name));
+        }
+        if cx.uplink.pulse().room != wire::Room::Ample {
+            return Some("the stores are full".into());
+        }
         if !self.replica.has_all_receipts() {
             return Some("it is copying the receipts that it lacks".into());
         }

@@ -28,7 +28,7 @@ impl Seat {
             // This disk has a later epoch than the registry, which the recovery must hear of (rule 22).
             Step::Seal { .. } if self.epoch.is_none() => cx.reply(peer, Step::Standing(self.standing(cx))),
             Step::Batch(Batch { epoch, .. })
-            | Step::CatchUp(Batch { epoch, .. })
+            | Step::CatchUp { saved: Batch { epoch, .. }, .. }
             | Step::Tail(Batch { epoch, .. })
             | Step::Handover(Batch { epoch, .. })
             | Step::AskTail { epoch, .. }
@@ -48,7 +48,12 @@ impl Seat {
                 }
             }
             Step::Probe => cx.reply(peer, Step::Standing(self.standing(cx))),
-            Step::CatchUp(saved) => self.catch_up(peer, saved, cx)?,
+            Step::CatchUp { saved, log_bytes } => {
+                let lacking = log_bytes.saturating_sub(self.replica.log.bytes());
+                if cx.files.has_room_for(lacking, cx.map.settings.disk_reserve_bytes) {
+                    self.catch_up(peer, saved, cx)?;
+                }
+            }
             Step::Enlist { member, .. } => {
                 if member == cx.me
                     && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. } | Duty::Courted)

@@ -182,14 +182,14 @@ fn after_an_audit_a_disk_that_had_rotted_is_enough_by_itself() {
 }
 
 #[test]
-fn a_node_whose_disk_is_full_stops_and_says_why() {
+fn a_node_whose_disk_fails_stops_and_says_why() {
     let mut script = Script::new(4, Tuning::default());
     let [leader, ..] = script.members();
     script.disk(leader).fail(5);
     script.write(1);
     let halts = script.world.take_halts();
     assert!(
-        matches!(&halts[..], [(host, why)] if *host == script.host(leader) && why.contains("no storage space"))
+        matches!(&halts[..], [(host, why)] if *host == script.host(leader) && why.contains("input/output error"))
     );
 }
 

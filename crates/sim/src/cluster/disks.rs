@@ -2,10 +2,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use ledger::{Damage, Disk};
+use medium::Volume;
 
 /// A storage node's disks. Clones are handles on the same ones.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Disks {
+    /// The file system that both are on.
+    pub volume: Volume,
     pub ledger: ledger::MemoryDisk,
     pub store: store::MemoryDisk,
     failing: Rc<Cell<bool>>,
@@ -15,7 +18,30 @@ pub struct Disks {
 #[derive(Clone)]
 pub struct DisksImage(ledger::Image, store::DiskImage);
 
+impl Default for Disks {
+    fn default() -> Disks {
+        let volume = Volume::default();
+        Disks {
+            ledger: ledger::MemoryDisk::on(volume.clone()),
+            store: store::MemoryDisk::on(volume.clone()),
+            volume,
+            failing: Rc::default(),
+            damaged: Rc::default(),
+        }
+    }
+}
+
 impl Disks {
+    /// Something else takes up the free space, all but `left` bytes.
+    pub fn fill(&self, left: u64) {
+        self.volume.resize(self.volume.used() + left);
+    }
+
+    /// They are made so large that they never fill.
+    pub fn add_room(&self) {
+        self.volume.resize(Volume::ENDLESS);
+    }
+
     /// For a node that is about to start: what its last run had not synced is lost or torn.
     pub fn reopen(&self, draw: u64) {
         self.ledger.crash(draw);

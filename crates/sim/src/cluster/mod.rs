@@ -225,6 +225,7 @@ impl Cluster {
         self.world.heal();
         self.clocks.heal(self.world.now());
         self.restore_registry();
+        self.disks().for_each(Disks::add_room);
         self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));
         for node in 0..self.nodes.len() {
             if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) {
@@ -256,6 +257,11 @@ impl Cluster {
         self.nodes.iter().position(|node| node.id == Some(id))
     }
 
+    /// The disks of every storage node.
+    pub fn disks(&self) -> impl Iterator<Item = &Disks> {
+        self.nodes.iter().flat_map(|node| &node.disks)
+    }
+
     pub fn computers(&self) -> Vec<usize> {
         BTreeSet::from_iter(self.nodes.iter().map(|node| node.computer)).into_iter().collect()
     }
@@ -278,7 +284,7 @@ impl Cluster {
         self.hosts_on(&self.computers()).into_iter().filter(|host| !these.contains(host)).collect()
     }
 
-    /// A node's only good reason to stop is a bad disk.
+    /// A node's only good reason to stop is a bad disk. A full one is no reason.
     fn halted(&mut self, host: Host, reason: String) {
         match self.nodes.iter().position(|node| node.host == host) {
             Some(node) if self.nodes[node].disks.as_ref().is_some_and(Disks::excuse_a_halt) => {

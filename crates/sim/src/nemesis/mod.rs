@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use world::{Host, Random};
 
-use crate::cluster::{Cluster, DisksImage};
+use crate::cluster::{Cluster, Disks, DisksImage};
 use crate::plan::Plan;
 pub use trials::{begin_trial, stop_all_but_some};
 
@@ -30,7 +30,7 @@ const UNREADABLE: &str = "unreadable files";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 35] = [
+const KINDS: [(&str, Fault); 36] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -41,6 +41,7 @@ const KINDS: [(&str, Fault); 35] = [
     ("power loss in a commit", Nemesis::cut_power_in_commit),
     (POWER_LOSS_EVERYWHERE, Nemesis::cut_power_everywhere),
     ("disk errors", Nemesis::fail_disks),
+    ("full disk", Nemesis::fill_disks),
     ("wiped disk", Nemesis::wipe_disks),
     (OLD_DISK, Nemesis::roll_back_disks),
     (CORRUPT, Nemesis::corrupt_disks),
@@ -73,6 +74,7 @@ enum Action {
     Start(usize),
     Resume(Host),
     Recover(usize),
+    AddRoom(usize),
     Heal,
     Flap { side: Vec<Host>, times: u32 },
     RegistryUp,
@@ -166,6 +168,7 @@ impl Nemesis {
                 Action::Start(node) => cluster.start(node),
                 Action::Resume(host) => cluster.world.resume(host),
                 Action::Recover(node) => cluster.set_pace(node, None),
+                Action::AddRoom(node) => cluster.nodes[node].disks.iter().for_each(Disks::add_room),
                 Action::Heal => cluster.world.heal(),
                 Action::Flap { side, times } => self.flap(side, times, cluster),
                 Action::RegistryUp => cluster.restore_registry(),

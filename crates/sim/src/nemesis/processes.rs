@@ -73,6 +73,20 @@ impl Nemesis {
         self.undo(cluster, Action::Start(node))
     }
 
+    /// One node's disks, or everyone's.
+    pub(super) fn fill_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let nodes = if self.random.one_in(4) {
+            cluster.nodes_with(Role::Store)
+        } else {
+            vec![self.any_node(cluster)]
+        };
+        for node in nodes {
+            cluster.nodes[node].disks.as_ref()?.fill(self.random.pick(&[0, 0, 1 << 10, 8 << 10]));
+            self.undo(cluster, Action::AddRoom(node));
+        }
+        Some(())
+    }
+
     fn restartable(&mut self, cluster: &Cluster) -> Option<usize> {
         let node = self.any_node(cluster);
         let neighbours = cluster.nodes_on(&[cluster.nodes[node].computer]);

@@ -22,6 +22,7 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
         "off",
         "cut off",
         "slow",
+        "full disks",
         "frozen executor",
         "no way to a leader",
         "no registry",
@@ -37,6 +38,11 @@ pub fn begin_trial(random: &mut Random, cluster: &mut Cluster) {
             cluster
                 .set_pace(node, Some((random.pick(&roles), Duration::from_millis(random.pick(&[100, 700])))));
         }),
+        // Data does not go to nodes that an operator is draining, so they would be no help.
+        "full disks" if cluster.map().nodes.values().all(|node| !node.draining) => nodes
+            .into_iter()
+            .flat_map(|node| &cluster.nodes[node].disks)
+            .for_each(|disks| disks.volume.keep_full()),
         "frozen executor" => {
             cluster.executors().into_iter().take(1).for_each(|host| cluster.world.pause(host))
         }

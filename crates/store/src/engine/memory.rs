@@ -13,6 +13,7 @@ use super::{Batch, Bytes, Disk, Engine, Fault, Pass, Result, Row, Rows};
 pub struct MemoryDisk {
     volume: Arc<Mutex<Arc<Volume>>>,
     failing: Arc<AtomicBool>,
+    file_system: medium::Volume,
 }
 
 /// What a disk held at some moment.
@@ -30,12 +31,18 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl MemoryDisk {
+    /// An empty disk that shares `file_system`.
+    pub fn on(file_system: medium::Volume) -> MemoryDisk {
+        MemoryDisk { file_system, ..MemoryDisk::default() }
+    }
+
     pub fn image(&self) -> DiskImage {
         lock(&lock(&self.volume).image).clone()
     }
 
     /// Puts back an old disk, while its store is not running.
     pub fn restore(&self, image: DiskImage) {
+        self.file_system.set_used("store", image.bytes());
         *lock(&self.volume) = Arc::new(Volume { image: Mutex::new(image), damaged: false.into() });
     }
 
@@ -70,6 +77,7 @@ impl DiskImage {
 struct Mounted {
     volume: Arc<Volume>,
     failing: Arc<AtomicBool>,
+    file_system: medium::Volume,
 }
 
 impl Mounted {
@@ -84,7 +92,11 @@ impl Mounted {
 
 impl Disk for MemoryDisk {
     fn open(&self, _cache_bytes: u64) -> Result<Arc<dyn Engine>> {
-        let mounted = Mounted { volume: lock(&self.volume).clone(), failing: self.failing.clone() };
+        let mounted = Mounted {
+            volume: lock(&self.volume).clone(),
+            failing: self.failing.clone(),
+            file_system: self.file_system.clone(),
+        };
         mounted.check()?;
         Ok(Arc::new(mounted))
     }
@@ -104,6 +116,11 @@ impl Engine for Mounted {
     fn commit(&self, batch: Batch) -> Result<()> {
         assert!(batch.is_sorted_by(|(a, _), (b, _)| a < b));
         self.check()?;
+        // A manifest alone, and deletes, fit in a real engine's ballast.
+        let sizes = batch.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
+        if sizes.clone().count() > 1 && sizes.sum::<usize>() as i64 > self.file_system.free() {
+            return Err(Fault::Full("no space left on a simulated device".into()));
+        }
         let mut image = lock(&self.volume.image);
         let rows = Arc::make_mut(&mut image.0);
         for (key, value) in batch {
@@ -112,7 +129,12 @@ impl Engine for Mounted {
                 None => rows.remove(&key),
             };
         }
+        self.file_system.set_used("store", image.bytes());
         Ok(())
+    }
+
+    fn capacity(&self) -> Result<u64> {
+        Ok(lock(&self.volume.image).bytes() + self.file_system.free().max(0) as u64)
     }
 
     fn least_batch_bytes(&self) -> usize {

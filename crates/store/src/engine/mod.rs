@@ -15,6 +15,9 @@ pub enum Fault {
     /// The rows are set aside, and copied afresh from other replicas.
     #[error("the store's data is damaged: {0}")]
     Damaged(String),
+    /// Nothing was written. It is tried again later, and reads go on meanwhile.
+    #[error("the store's disk is full: {0}")]
+    Full(String),
     /// The node stops.
     #[error("the store cannot use its disk: {0}")]
     Failed(String),
@@ -48,6 +51,9 @@ pub trait Engine: Send + Sync {
 
     /// Frees what can be freed cheaply in `from..to`, which may then hold any rows that it ever did.
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()>;
+
+    /// The size that its files could grow to: their size now, and all that is free on their disk.
+    fn capacity(&self) -> Result<u64>;
 
     /// Begins a scrub. Unlike the other methods, it never waits for the disk.
     fn pass(&self) -> Box<dyn Pass>;

@@ -16,6 +16,7 @@ use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::merge::Merger;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table};
+use medium::Ballast;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::checksums::Checksums;
@@ -26,12 +27,15 @@ const TABLE_BYTES: u64 = 64 << 20;
 /// Commits wait for compaction when a read would have this many new runs to look through.
 const MOST_NEW_RUNS: usize = 12;
 const OPEN_FILES: usize = 4096;
+/// Enough to write the manifest many times, which must be done before a range can be dropped.
+const BALLAST_BYTES: u64 = 4 << 20;
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Fault {
         use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
         match error.kind() {
             NotFound | UnexpectedEof | InvalidData | InvalidInput => Fault::Damaged(error.to_string()),
+            _ if medium::is_full(&error) => Fault::Full(error.to_string()),
             _ => Fault::Failed(error.to_string()),
         }
     }
@@ -65,9 +69,11 @@ impl Folder {
 impl Disk for Folder {
     fn open(&self, cache_bytes: u64) -> Result<Arc<dyn Engine>> {
         let path = self.numbered(self.numbers()?.into_iter().max().unwrap_or(1));
-        if path.try_exists()? {
+        let is_new = !path.try_exists()? || fs::read_dir(&path)?.next().is_none();
+        if !is_new {
             check_table_list(&path)?;
         }
+        let ballast = Ballast::open(&self.0, BALLAST_BYTES)?;
         let (next, visible) = (SequenceNumberCounter::default(), SequenceNumberCounter::default());
         let tree = Config::new(&path, next.clone(), visible.clone())
             .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
@@ -79,12 +85,25 @@ impl Disk for Folder {
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .with_compaction_filter_factory(Some(Arc::new(Unhurried)))
-            .open()?;
+            .open();
+        if is_new && tree.is_err() && path.try_exists()? {
+            // What was half made would be taken for damage.
+            fs::remove_dir_all(&path)?;
+            fs::create_dir(&path)?;
+        }
+        let tree = tree?;
         fs::File::open(&self.0)?.sync_all()?;
         next.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         visible.set(next.get());
 
-        let shared = Arc::new(Shared { tree, path, state: Mutex::default(), changed: Condvar::new() });
+        let shared = Arc::new(Shared {
+            tree,
+            path,
+            ballast,
+            ingesting: Mutex::default(),
+            state: Mutex::default(),
+            changed: Condvar::new(),
+        });
         let compactor = std::thread::Builder::new().name("store-compact".into()).spawn({
             let shared = shared.clone();
             move || shared.compact_until_closed()
@@ -105,9 +124,6 @@ impl Disk for Folder {
 
 /// The tree saves a checksum of its list of tables, but does not check it when it opens.
 fn check_table_list(path: &Path) -> Result<()> {
-    if fs::read_dir(path)?.next().is_none() {
-        return Ok(());
-    }
     let current = fs::read(path.join("current"))?;
     let damaged = || Fault::Damaged("the list of tables fails its checksum".into());
     let (version, rest) = current.split_first_chunk().ok_or_else(damaged)?;
@@ -143,6 +159,9 @@ struct Tree {
 struct Shared {
     tree: AnyTree,
     path: PathBuf,
+    ballast: Ballast,
+    /// Held while a batch's tables are on the disk and not yet in the tree.
+    ingesting: Mutex<()>,
     state: Mutex<Compaction>,
     changed: Condvar,
 }
@@ -152,6 +171,11 @@ struct Compaction {
     wanted: bool,
     closed: bool,
     fault: Option<Fault>,
+    /// A write ran out of room, and may have left tables that are numbered from this up.
+    debris: Option<u64>,
+    /// The last compaction ran out of room, and the next is put off until this many bytes are free.
+    /// Commits do not wait for it.
+    starved: Option<u64>,
 }
 
 impl Shared {
@@ -170,6 +194,14 @@ impl Shared {
         let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
         while !leisure::idle(|| self.wait_until(|state| state.wanted || state.closed).closed) {
             self.update(|state| state.wanted = false);
+            if let Err(fault) = self.remove_debris() {
+                return self.update(|state| state.fault = Some(fault));
+            }
+            let starved = self.wait_until(|_| true).starved;
+            if starved.is_some_and(|needed| self.ballast.free_bytes().is_ok_and(|free| free < needed)) {
+                continue;
+            }
+            let first_table = self.tree.next_table_id();
             let (before, crowded) =
                 (self.tree.current_version().id(), self.tree.l0_run_count() >= MOST_NEW_RUNS);
             // Snapshots hold their own tables, so nothing that is overwritten need be kept.
@@ -180,8 +212,83 @@ impl Shared {
                 outcome = self.tree.major_compact(TABLE_BYTES, SeqNo::MAX);
             }
             match outcome.map_err(Fault::from).and_then(|()| self.release_tables()) {
-                Ok(()) => self.update(|state| state.wanted |= progressed),
+                Ok(()) => self.update(|state| {
+                    state.wanted |= progressed;
+                    state.starved = None;
+                }),
+                Err(Fault::Full(why)) => {
+                    tracing::warn!("a compaction is put off: {why}");
+                    self.note_debris(first_table);
+                    let fault = self.remove_debris().err();
+                    let free = self.ballast.free_bytes().unwrap_or(0);
+                    self.update(|state| {
+                        state.starved = Some(free + free / 4 + BALLAST_BYTES);
+                        state.wanted = state.debris.is_some();
+                        state.fault = state.fault.take().or(fault);
+                    });
+                }
                 Err(fault) => return self.update(|state| state.fault = Some(fault)),
+            }
+        }
+    }
+
+    fn note_debris(&self, first_table: u64) {
+        self.update(|state| {
+            state.debris = Some(state.debris.map_or(first_table, |other| other.min(first_table)));
+            state.wanted = true;
+        });
+    }
+
+    /// Removes the tables that failed writes left behind. It is called between compactions, and no
+    /// snapshot holds a table that was both made and replaced since such a write began.
+    fn remove_debris(&self) -> Result<()> {
+        if self.wait_until(|_| true).debris.is_none() {
+            return Ok(());
+        }
+        let _ingesting = self.ingesting.lock().expect("no holder panics");
+        let first_table = self.wait_until(|_| true).debris;
+        let version = self.tree.current_version();
+        for file in fs::read_dir(self.path.join("tables"))? {
+            let file = file?;
+            let id = file.file_name().to_str().and_then(|name| name.parse().ok());
+            if id >= first_table && version.iter_tables().all(|table| Some(table.id()) != id) {
+                // A replaced table may be removing itself just now.
+                let _ = fs::remove_file(file.path());
+            }
+        }
+        self.update(|state| state.debris = None);
+        Ok(())
+    }
+
+    fn ingest(&self, batch: Batch) -> Result<()> {
+        let ingesting = self.ingesting.lock().expect("no holder panics");
+        let first_table = self.tree.next_table_id();
+        let write = || {
+            let mut ingestion = self.tree.ingestion()?;
+            for (key, value) in batch {
+                leisure::pause();
+                match value {
+                    Some(value) => ingestion.write(key, value)?,
+                    None => ingestion.write_tombstone(key)?,
+                }
+            }
+            Ok(ingestion.finish()?)
+        };
+        let outcome = write();
+        if let Err(Fault::Full(_)) = outcome {
+            self.note_debris(first_table);
+            drop(ingesting);
+            drop(self.wait_until(|state| state.debris.is_none() || state.fault.is_some()));
+        }
+        outcome
+    }
+
+    /// Repeats a small write while the disk is full, giving up more of the ballast each time.
+    fn insist(&self, write: impl Fn() -> Result<()>) -> Result<()> {
+        loop {
+            match write() {
+                Err(Fault::Full(_)) if self.ballast.shrink() => {}
+                outcome => return outcome,
             }
         }
     }
@@ -212,18 +319,15 @@ impl Engine for Tree {
             return Ok(());
         }
         shared.update(|state| state.wanted = true);
-        let roomy = |state: &Compaction| state.fault.is_some() || shared.tree.l0_run_count() < MOST_NEW_RUNS;
+        let roomy = |state: &Compaction| {
+            state.fault.is_some() || state.starved.is_some() || shared.tree.l0_run_count() < MOST_NEW_RUNS
+        };
         shared.wait_until(roomy).fault.clone().map_or(Ok(()), Err)?;
 
-        let mut ingestion = shared.tree.ingestion()?;
-        for (key, value) in batch {
-            leisure::pause();
-            match value {
-                Some(value) => ingestion.write(key, value)?,
-                None => ingestion.write_tombstone(key)?,
-            }
+        match batch.len() {
+            1 => shared.insist(|| shared.ingest(batch.clone()))?,
+            _ => shared.ingest(batch)?,
         }
-        ingestion.finish()?;
         shared.update(|state| state.wanted = true);
         Ok(())
     }
@@ -233,8 +337,12 @@ impl Engine for Tree {
     }
 
     fn shed(&self, from: &[u8], to: &[u8]) -> Result<()> {
-        self.shared.tree.drop_range(from..to)?;
+        self.shared.insist(|| Ok(self.shared.tree.drop_range(from..to)?))?;
         self.shared.release_tables()
+    }
+
+    fn capacity(&self) -> Result<u64> {
+        Ok(medium::folder_bytes(&self.shared.path) + self.shared.ballast.free_bytes()?)
     }
 
     fn pass(&self) -> Box<dyn Pass> {

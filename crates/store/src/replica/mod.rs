@@ -215,17 +215,32 @@ impl Replica {
             && self.stranded.is_some_and(|since| now.since(since) > self.map.settings.repair_after)
     }
 
+    /// The bytes of its rows, and of the records that it has yet to fold.
+    pub fn used_bytes(&self) -> u64 {
+        self.history.as_ref().map_or(0, |history| history.newest.rows.bytes() + history.newest.weight as u64)
+    }
+
+    /// Whether the disk has been found full, and no fold has fitted since.
+    pub fn is_blocked(&self) -> bool {
+        self.writer.is_blocked()
+    }
+
     pub fn written(&mut self, written: Written, now: Moment) {
         self.writer.written(written, self.history.as_mut(), now);
     }
 
-    pub fn poll(&mut self, pulse: &Pulse, workers: &mut Workers, io: &mut dyn Io) -> Moment {
+    pub fn poll(&mut self, pulse: &Pulse, is_full: bool, workers: &mut Workers, io: &mut dyn Io) -> Moment {
         if !self.strays.is_empty() && pulse.synced > self.strays_found {
             self.strays = Spans::default();
             self.adopt(self.map.clone());
         }
         let (now, memory) = (io.now(), self.memory());
-        self.plan_copies(now);
+        if is_full || self.writer.is_blocked() {
+            // They would take the room that folds need, and one that has lost a write must begin again.
+            self.copies.clear();
+        } else {
+            self.plan_copies(now);
+        }
         let missing = self
             .needed
             .iter()
@@ -237,6 +252,7 @@ impl Replica {
                 history: self.history.as_mut(),
                 copies: &mut self.copies,
                 may_sweep: !missing,
+                is_full,
                 stretch_bytes,
             },
             workers,

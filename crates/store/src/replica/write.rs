@@ -11,10 +11,11 @@ use wire::map::Map;
 use wire::{Io, Moment};
 
 use super::copy::{Copy, Stretch};
-use crate::engine::{Batch, Bytes, Engine, Result, Rows};
+use crate::engine::{Batch, Bytes, Engine, Fault, Result, Rows};
 use crate::fold::{Backlog, Contested, fold};
 use crate::history::History;
 use crate::layout::{self, Manifest};
+use crate::space::RETRY_WHEN_FULL;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
 
@@ -31,6 +32,8 @@ pub enum Written {
     Copied,
     /// Where to go on in the span, unless it is clean.
     Swept(Span, Option<Bytes>),
+    /// The disk was full. These are the rows as they are now, and the manifest from before the job.
+    NoRoom(Arc<dyn Rows>, Option<Manifest>),
 }
 
 /// What there may be to write.
@@ -39,6 +42,8 @@ pub struct Chores<'a> {
     pub history: Option<&'a mut History>,
     pub copies: &'a mut Vec<Copy>,
     pub may_sweep: bool,
+    /// Sweeping comes first, as it makes room for the rest.
+    pub is_full: bool,
     pub stretch_bytes: usize,
 }
 
@@ -48,6 +53,8 @@ pub struct Writer {
     /// What the disk says once the job under way is done.
     saved: Option<Manifest>,
     busy: bool,
+    /// When to write again, if the disk has been found full and no fold has fitted since.
+    retry: Option<Moment>,
     /// The base of the fold under way, and what it makes whole.
     folding: Option<(Time, Spans)>,
     next_fold: Option<Moment>,
@@ -72,6 +79,7 @@ impl Writer {
             cluster,
             saved,
             busy: false,
+            retry: None,
             folding: None,
             next_fold: None,
             heavy_at: 1.0,
@@ -84,6 +92,11 @@ impl Writer {
 
     pub fn is_busy(&self) -> bool {
         self.busy
+    }
+
+    /// Whether the disk has been found full, and no fold has fitted since.
+    pub fn is_blocked(&self) -> bool {
+        self.retry.is_some()
     }
 
     pub fn folding(&self) -> Option<&Spans> {
@@ -106,10 +119,19 @@ impl Writer {
         self.busy = false;
         match written {
             Written::Folded(rows, contested) => {
+                self.retry = None;
                 self.contested.extend(contested);
                 if let Some(((base, whole), history)) = self.folding.take().zip(history) {
                     history.succeed(rows, base, whole, now);
                 }
+            }
+            Written::NoRoom(rows, saved) => {
+                // They are the same rows wherever a span is whole, and hold on to no replaced table.
+                history.into_iter().for_each(|history| history.newest.rows = rows.clone());
+                self.saved = saved;
+                self.folding = None;
+                self.retry = Some(now + RETRY_WHEN_FULL);
+                self.next_fold = self.retry;
             }
             Written::Copied => {}
             Written::Swept(span, None) => self.dirty.retain(|(dirty, _)| *dirty != span),
@@ -125,6 +147,12 @@ impl Writer {
     pub fn poll(&mut self, mut chores: Chores, workers: &mut Workers, io: &mut dyn Io) -> Moment {
         let interval = chores.map.settings.history / FOLDS_A_HISTORY;
         let now = io.now();
+        if let Some(retry) = self.retry.filter(|&retry| now < retry) {
+            return retry;
+        }
+        if !self.busy && chores.may_sweep && chores.is_full {
+            self.sweep(&chores, workers);
+        }
         // At random, so that the replicas of a range are not all busy at once.
         let mut later = || now + interval.mul_f64(0.75 + (io.random() % 1000) as f64 / 2000.0);
         let due = now >= *self.next_fold.get_or_insert_with(&mut later);
@@ -132,6 +160,7 @@ impl Writer {
             self.store_copied(&mut chores, workers);
         }
         if !self.busy && (self.fold(due, &mut chores, workers, now) || due) {
+            self.retry = self.retry.filter(|_| self.busy);
             self.next_fold = Some(later());
             self.heavy_at = 0.5 + (io.random() % 1000) as f64 / 1000.0;
         }
@@ -236,9 +265,13 @@ impl Writer {
     ) {
         let manifest = Manifest { cluster: self.cluster, map_version: map.version, base, whole };
         let batch = Batch::from_iter((self.saved.as_ref() != Some(&manifest)).then(|| manifest.row()));
-        (self.saved, self.busy) = (Some(manifest), true);
+        let before = self.saved.replace(manifest);
+        self.busy = true;
         let engine = self.engine.clone();
-        workers.run(Lane::Write, move || job(&*engine, batch).map(Done::Written));
+        workers.run(Lane::Write, move || match job(&*engine, batch) {
+            Err(Fault::Full(_)) => Ok(Done::Written(Written::NoRoom(engine.rows(), before))),
+            outcome => outcome.map(Done::Written),
+        });
     }
 }
 

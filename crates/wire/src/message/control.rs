@@ -6,8 +6,8 @@ use causal::{LedgerId, Time};
 use lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
-use crate::Moment;
 use crate::map::{Epoch, Map, NodeId, Role};
+use crate::{Moment, Room, Space};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Control {
@@ -67,6 +67,8 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// Named readings, for people.
     pub gauges: Vec<(Text, f64)>,
+    /// A store's use of its disk, once it has measured that.
+    pub space: Option<Space>,
     pub detail: Detail,
 }
 
@@ -113,6 +115,8 @@ pub struct Pulse {
     pub trim: Time,
     /// Every replica of every range is whole, and synced up to here. Zero if one is not.
     pub synced: Time,
+    /// Which mutations the stores have room for.
+    pub room: Room,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

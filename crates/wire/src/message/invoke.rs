@@ -123,6 +123,8 @@ pub enum Refusal {
     KeyExpired,
     /// A UUIDv7 key whose time is far ahead of the cluster's.
     KeyFromFuture,
+    /// The cluster has no room for the request's writes.
+    StorageFull,
     /// This executor has too much to do, or is leaving. Another may take the request.
     Busy,
     /// This executor has too many slow calls to take another, though it has room for quick ones.

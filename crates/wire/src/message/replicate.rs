@@ -42,7 +42,11 @@ pub enum Step {
     Probe,
     /// To a node that the leader means to move to: copy what has been saved, and say how that is
     /// going with a `Standing`. The batch is empty, and follows the last saved entry.
-    CatchUp(Batch),
+    /// A node that has no room for a log of `log_bytes` does not answer.
+    CatchUp {
+        saved: Batch,
+        log_bytes: u64,
+    },
     /// That node is to be a guest for the rest of this epoch, if it is still this process.
     Enlist {
         epoch: u64,
@@ -209,6 +213,8 @@ pub struct Health {
     /// How long its next sync is likely to take.
     pub sync: Duration,
     pub stalls: Stalls,
+    /// Which mutations its disk has room for.
+    pub room: crate::Room,
 }
 
 /// How long a disk's slower syncs have lately taken. Zero if that is not known.

@@ -1,0 +1,309 @@
+//! Choosing which moves to begin.
+//!
+//! A replica moves because it must (its store is gone, draining or full), because it shares a failure
+//! domain needlessly, or because the move lowers the higher [utilization](super::cost) of the two
+//! stores. In every case it goes to the store that keeps the most failure domains and then has the
+//! lowest utilization, among those whose disks have room for it beside the copies already on their way.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use wire::map::{Move, NodeId, Range};
+
+use super::cost::{Capacity, Demand, ROOMY, SPARE};
+use super::moves::planned;
+use super::sightings::Sightings;
+use super::{COPIES, LEAST_ZONES};
+
+/// How many ranges one store may be joining. It copies fewer at a time; the rest are queued.
+const JOINS: usize = 8;
+/// Balancing is never urgent, and leaves room for repair.
+const BALANCING_JOINS: usize = 2;
+/// A move for balance must leave its target this far below where its source was. Less may be noise.
+const MARGIN: f64 = 0.1;
+
+/// A store that is up and has measured its disk, as it will be once the moves under way are done.
+#[derive(Clone)]
+struct Store {
+    zone: usize,
+    capacity: Capacity,
+    demand: Demand,
+    /// The bytes on its disk, and those of the copies that are on their way to it.
+    committed: f64,
+    /// The part of those that is in ranges which are moving away.
+    outgoing: f64,
+    /// Its bytes for each part of all places that it holds, rubbish included.
+    density: f64,
+    joins: usize,
+    duty: Duty,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Duty {
+    Serving,
+    /// A spare that is not in use.
+    Standby,
+    Draining,
+}
+
+impl Store {
+    fn utilization(&self) -> f64 {
+        self.capacity.utilization(self.demand)
+    }
+
+    /// Its utilization if it took the range.
+    fn cost(&self, range: Demand) -> f64 {
+        let utilization = self.capacity.utilization(self.demand + range);
+        if self.duty == Duty::Standby { utilization.max(SPARE) } else { utilization }
+    }
+}
+
+/// A store that could take a replica's place.
+#[derive(Clone, Copy)]
+struct Offer {
+    node: NodeId,
+    /// How many failure domains the range would be in.
+    zones: usize,
+    cost: f64,
+    is_standby: bool,
+    joins: usize,
+}
+
+/// The stores and ranges of one round of placement.
+#[derive(Clone)]
+pub struct Planner<'a> {
+    seen: &'a Sightings<'a>,
+    /// The failure domain of every store in the map, by number.
+    zones: BTreeMap<NodeId, usize>,
+    stores: BTreeMap<NodeId, Store>,
+    /// By range.
+    demands: Vec<Demand>,
+    /// The spares that have been given a range in this round.
+    pub brought_in: Vec<NodeId>,
+}
+
+impl<'a> Planner<'a> {
+    /// Adds up what each store holds and is about to be given.
+    pub fn new(ranges: &[Range], seen: &'a Sightings<'a>) -> Planner<'a> {
+        let mut names: Vec<&str> = seen.all().map(|node| seen.map.zone(node)).collect();
+        names.sort_unstable();
+        let number = |node| names.partition_point(|name| *name < seen.map.zone(node));
+        let zones: BTreeMap<NodeId, usize> = seen.all().map(|node| (node, number(node))).collect();
+
+        let all_space: f64 =
+            seen.fit.iter().filter_map(|&node| seen.space(node)).map(|it| it.capacity as f64).sum();
+        let store = |node: NodeId| {
+            let space = seen.space(node)?;
+            let width = COPIES as f64 * space.capacity as f64 / all_space.max(1.0);
+            let operations = f64::from(seen.map.settings.store_operations);
+            let duty = match (seen.draining(node), seen.map.nodes[&node].spare) {
+                (false, _) => Duty::Serving,
+                (true, true) => Duty::Standby,
+                (true, false) => Duty::Draining,
+            };
+            let store = Store {
+                zone: zones[&node],
+                capacity: Capacity { space, operations, width },
+                demand: Demand::default(),
+                committed: space.used as f64,
+                outgoing: 0.0,
+                density: space.used as f64 / seen.whole_width(node).max(f64::MIN_POSITIVE),
+                joins: 0,
+                duty,
+            };
+            Some((node, store))
+        };
+        let stores = seen.all().filter_map(store).collect();
+        let demands = ranges.iter().map(|range| seen.demand(range)).collect();
+        let mut planner = Planner { seen, zones, stores, demands, brought_in: Vec::new() };
+        ranges.iter().enumerate().for_each(|(index, range)| planner.count(range, index));
+        planner
+    }
+
+    fn count(&mut self, range: &Range, index: usize) {
+        let (demand, planned) = (self.demands[index], planned(range));
+        let joiners = range.joining.iter().map(|joining| &joining.to);
+        for &node in range.replicas.iter().chain(&range.leaving).chain(joiners) {
+            let Some(store) = self.stores.get_mut(&node) else { continue };
+            let is_whole = self.seen.durable(node, range).is_some();
+            if planned.contains(&node) {
+                store.demand = store.demand + demand;
+                store.committed += if is_whole { 0.0 } else { demand.bytes };
+                store.joins += usize::from(!range.replicas.contains(&node));
+            } else if is_whole {
+                store.outgoing += store.density * demand.width;
+            }
+        }
+    }
+
+    /// Begins the moves that are called for: repairs first, and balancing only if no store is gone.
+    pub fn begin_moves(&mut self, ranges: &mut [Range]) {
+        let seen = self.seen;
+        for (index, range) in ranges.iter_mut().enumerate() {
+            // With nothing to copy from, a move would only put the last copies at risk.
+            if range.replicas.iter().chain(&range.leaving).any(|&node| seen.durable(node, range).is_some()) {
+                self.repair(range, index);
+            }
+        }
+        if !ranges.iter().flat_map(|range| &range.replicas).any(|&node| seen.gone(node)) {
+            self.balance(ranges);
+        }
+    }
+
+    /// Whether the store is full, and either lacks the range or has not yet been relieved of enough.
+    fn must_shed(&self, node: NodeId, range: &Range) -> bool {
+        self.stores.get(&node).is_some_and(|store| {
+            let is_relieved = store.capacity.fits(store.committed - store.outgoing);
+            store.capacity.space.is_full() && !(is_relieved && self.seen.durable(node, range).is_some())
+        })
+    }
+
+    /// Whether the store has ranges to shed, and none of them has anywhere to go.
+    pub fn is_stuck(&self, node: NodeId, ranges: &[Range]) -> bool {
+        let is_to_go =
+            |(_, range): &(usize, &Range)| self.must_shed(node, range) && planned(range).contains(&node);
+        let mut to_go = ranges.iter().enumerate().filter(is_to_go).peekable();
+        to_go.peek().is_some() && to_go.all(|(index, range)| self.offers(range, index, node).next().is_none())
+    }
+
+    /// The stores that could take the place of `from`, busy or not.
+    fn offers(&self, range: &Range, index: usize, from: NodeId) -> impl Iterator<Item = Offer> {
+        let demand = self.demands[index];
+        let staying = planned(range).into_iter().filter(|&node| node != from);
+        let mut others: Vec<Option<usize>> = staying.map(|node| self.zones.get(&node).copied()).collect();
+        others.sort_unstable();
+        others.dedup();
+        self.stores.iter().filter_map(move |(&node, store)| {
+            let zones = others.len() + usize::from(!others.contains(&Some(store.zone)));
+            let has_room = store.capacity.fits(store.committed + demand.bytes);
+            (store.duty != Duty::Draining && zones >= LEAST_ZONES && has_room && !range.needs(node)).then(
+                || Offer {
+                    node,
+                    zones,
+                    cost: store.cost(demand),
+                    is_standby: store.duty == Duty::Standby,
+                    joins: store.joins,
+                },
+            )
+        })
+    }
+
+    fn begin(&mut self, range: &mut Range, index: usize, from: NodeId, to: NodeId) {
+        let demand = self.demands[index];
+        if let Some(store) = self.stores.get_mut(&from) {
+            store.demand = store.demand - demand;
+            if self.seen.durable(from, range).is_some() {
+                store.outgoing += store.density * demand.width;
+            }
+        }
+        let store = self.stores.get_mut(&to).expect("it made an offer");
+        store.demand = store.demand + demand;
+        store.committed += demand.bytes;
+        store.joins += 1;
+        if std::mem::replace(&mut store.duty, Duty::Serving) == Duty::Standby {
+            self.brought_in.push(to);
+        }
+        range.leaving.retain(|&node| node != to);
+        range.joining.push(Move { from, to, after: self.seen.map.version });
+    }
+
+    /// Replaces replicas that are gone, draining or full, or that share a failure domain needlessly.
+    fn repair(&mut self, range: &mut Range, index: usize) {
+        let seen = self.seen;
+        let mut replicas = range.replicas.clone();
+        replicas.sort_by_key(|&node| (!seen.gone(node), !self.must_shed(node, range), !seen.draining(node)));
+        for from in replicas {
+            let nodes = planned(range);
+            let spread = seen.map.zones(&nodes);
+            let is_draining = seen.draining(from) && !self.brought_in.contains(&from);
+            let least = match seen.gone(from) || is_draining || self.must_shed(from, range) {
+                _ if !nodes.contains(&from) => continue,
+                true => LEAST_ZONES,
+                false if spread < COPIES && range.joining.is_empty() && seen.up(from) => spread + 1,
+                false => continue,
+            };
+            // Among stores that are lightly used, one that can begin now comes first, so that many
+            // copy at once. A spare is not brought in merely because the others are busy.
+            let rank = |offer: &Offer| {
+                (
+                    Reverse(offer.zones),
+                    offer.cost.max(SPARE).to_bits(),
+                    offer.is_standby,
+                    offer.joins >= JOINS,
+                    offer.cost.to_bits(),
+                )
+            };
+            let best = self.offers(range, index, from).min_by_key(rank);
+            if let Some(offer) = best.filter(|offer| offer.zones >= least && offer.joins < JOINS) {
+                self.begin(range, index, from, offer.node);
+            }
+        }
+    }
+
+    /// Moves a range from each store for which that is a clear gain, the most utilized first.
+    fn balance(&mut self, ranges: &mut [Range]) {
+        let seen = self.seen;
+        let mut held: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+        for (index, range) in ranges.iter().enumerate() {
+            if range.replicas.iter().all(|&node| seen.durable(node, range).is_some()) {
+                range.replicas.iter().for_each(|&node| held.entry(node).or_default().push(index));
+            }
+        }
+        let mut sources: Vec<(NodeId, f64)> =
+            self.stores.iter().map(|(&node, store)| (node, store.utilization())).collect();
+        sources.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        let takers = self.stores.values().filter(|store| store.duty != Duty::Draining);
+        let lowest = takers.map(|store| store.cost(Demand::default())).fold(f64::INFINITY, f64::min);
+
+        // One move from each store a round, so that a new store takes a little from many.
+        for (from, _) in sources {
+            let source = &self.stores[&from];
+            let ceiling = source.utilization() * (1.0 - MARGIN);
+            let best_for = |&index: &usize| {
+                let range = &ranges[index];
+                let zones = seen.map.zones(&range.replicas);
+                let offers =
+                    self.offers(range, index, from).filter(|it| it.zones >= zones && it.cost < ceiling);
+                let offer = offers.min_by(|a, b| a.cost.total_cmp(&b.cost))?;
+                let relieved = source.capacity.utilization(source.demand - self.demands[index]);
+                (relieved < source.utilization()).then_some((index, offer, offer.cost.max(relieved)))
+            };
+            let settled = held.get(&from).filter(|_| ceiling > lowest).into_iter().flatten();
+            let options = settled.filter(|&&index| ranges[index].joining.is_empty()).filter_map(best_for);
+            let best = options.min_by(|(.., a), (.., b)| a.total_cmp(b));
+            if let Some((index, offer, _)) = best.filter(|(_, offer, _)| offer.joins < BALANCING_JOINS) {
+                self.begin(&mut ranges[index], index, from, offer.node);
+            }
+        }
+    }
+
+    /// A spare in use whose ranges the other stores could take in as many failure domains, and stay roomy.
+    pub fn unneeded_spare(&self, ranges: &[Range]) -> Option<NodeId> {
+        let seen = self.seen;
+        // A replica that is down or not whole reports no demand, and that is no reason to shrink.
+        let is_sound = |node, range: &Range| !seen.draining(node) && seen.durable(node, range).is_some();
+        let is_settled = |range: &Range| {
+            range.joining.is_empty() && range.replicas.iter().all(|&node| is_sound(node, range))
+        };
+        let mut spares = seen.fit.iter().copied().filter(|node| seen.map.nodes[node].spare).peekable();
+        if spares.peek().is_none() || !ranges.iter().all(is_settled) {
+            return None;
+        }
+        spares.find(|&spare| {
+            let mut taken: BTreeMap<NodeId, Demand> = BTreeMap::new();
+            let mut its_ranges =
+                ranges.iter().enumerate().filter(|(_, range)| range.replicas.contains(&spare));
+            its_ranges.all(|(index, range)| {
+                let zones = seen.map.zones(&range.replicas);
+                let offers =
+                    self.offers(range, index, spare).filter(|it| it.zones >= zones && !it.is_standby);
+                let more = |node| taken.get(&node).copied().unwrap_or_default() + self.demands[index];
+                let cost = |node| self.stores[&node].cost(more(node));
+                let best = offers.map(|it| it.node).min_by(|&a, &b| cost(a).total_cmp(&cost(b)));
+                let Some(node) = best.filter(|&node| cost(node) <= ROOMY) else { return false };
+                taken.insert(node, more(node));
+                true
+            })
+        })
+    }
+}

@@ -1,0 +1,201 @@
+//! Disks that fill. All but the first test mount small file systems, in a namespace of their own.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
+
+/// Short, so that folds, trims and repairs come within seconds.
+const BRISK: &str =
+    "--request-limit-s 2 --history-s 3 --repair-after-s 2 --store-memory-mb 32 --disk-reserve-mb 4";
+const VALUE_BYTES: usize = 20_000;
+const VALUES_A_BATCH: usize = 25;
+
+/// Text that no engine can compress by much.
+fn value(batch: usize, index: usize) -> String {
+    let mut random = fastrand::Rng::with_seed((batch * VALUES_A_BATCH + index) as u64);
+    (0..VALUE_BYTES).map(|_| random.alphanumeric()).collect()
+}
+
+/// The steps that write half a megabyte.
+fn puts(batch: usize) -> Value {
+    let put = |index| json!(["register.put", format!("{batch}/{index}"), value(batch, index)]);
+    (0..VALUES_A_BATCH).map(put).collect()
+}
+
+fn deletes(batch: usize) -> Value {
+    (0..VALUES_A_BATCH).map(|index| json!(["register.delete", format!("{batch}/{index}")])).collect()
+}
+
+/// Makes one attempt, and gives its status and code.
+fn try_to_write(client: &mut Client, key: &str, steps: Value) -> Option<(u16, Value)> {
+    let answer = client.post("write", Some(key), json!({ "steps": steps }).to_string().as_bytes()).ok()?;
+    Some((answer.status, answer.body["code"].clone()))
+}
+
+fn assert_readable(client: &mut Client, batches: std::ops::Range<usize>) {
+    for batch in batches {
+        let read = client.read(json!([["register.get", format!("{batch}/7")]]));
+        assert!(read == json!([value(batch, 7)]), "batch {batch} is lost");
+    }
+}
+
+fn await_status(cluster: &Cluster, words: &str) {
+    eventually(&format!("status says {words:?}"), || cluster.run("status").contains(words).then_some(()));
+}
+
+#[test]
+fn a_full_cluster_says_so_early_takes_only_deletes_and_recovers() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("--storage 3 --store-disk-mb 16 {BRISK}"));
+    let first = uuid_v7(SystemTime::now());
+    client.send("write", &first, json!({"steps": [["counter.add", "n", 1]]})).ok();
+    (0..21).for_each(|batch| drop(client.write(puts(batch))));
+    await_status(&cluster, "storage is filling");
+
+    let (mut batch, mut key) = (21, uuid_v7(SystemTime::now()));
+    eventually("a write is refused", || match try_to_write(&mut client, &key, puts(batch))? {
+        (507, code) if code == "storage_full" => Some(()),
+        (200, _) => {
+            (batch, key) = (batch + 1, uuid_v7(SystemTime::now()));
+            None
+        }
+        _ => None,
+    });
+    await_status(&cluster, "storage is full");
+    assert_readable(&mut client, 0..batch);
+    client.send("write", &first, json!({"steps": [["counter.add", "n", 1]]})).ok();
+    client.write(json!([["register.delete", "0/0"], ["counter.add", "n", -1]]));
+
+    cluster.run("settings --store-disk-mb 64");
+    client.send("write", &key, json!({ "steps": puts(batch) })).ok();
+    assert_eq!(client.read(json!([["counter.get", "n"]])), json!([0]));
+    assert_readable(&mut client, 0..batch + 1);
+    client.write(deletes(0));
+}
+
+/// Runs the named test again in a mount namespace, unless this is that run.
+fn may_mount(test: &str) -> bool {
+    if std::env::var_os("HENCE_TEST_MAY_MOUNT").is_some() {
+        return true;
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        eprintln!("{test} is left out: it needs `unshare` and user namespaces");
+        return false;
+    }
+    let mut again = unshare();
+    again.arg(std::env::current_exe().unwrap()).args(["--exact", &format!("full_disks::{test}")]);
+    let output = again.env("HENCE_TEST_MAY_MOUNT", "1").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    false
+}
+
+/// A local cluster whose storage nodes each have a file system in memory.
+struct SmallDisks {
+    cluster: Cluster,
+    folders: Vec<PathBuf>,
+}
+
+impl SmallDisks {
+    fn serving(storage: usize) -> (SmallDisks, Client) {
+        let (cluster, client) = Cluster::serving_with(&format!("--storage {storage} {BRISK}"));
+        let folders: Vec<PathBuf> = cluster.nodes("store").into_iter().flat_map(|node| node.dir).collect();
+        cluster.run("down");
+        for folder in &folders {
+            let script = r#"mv "$0" "$0.old"; mkdir "$0"; mount -t tmpfs -o size=512m none "$0"
+                            cp -a "$0.old/." "$0"; rm -r "$0.old""#;
+            succeeds(Command::new("sh").args(["-ec", script]).arg(folder));
+        }
+        cluster.run("up --detach");
+        (SmallDisks { cluster, folders }, client)
+    }
+
+    /// Leaves no byte free.
+    fn fill(&self) {
+        for folder in &self.folders {
+            fill(folder, 0);
+        }
+    }
+
+    fn assert_up(&self, stores: usize) {
+        assert_eq!(self.cluster.nodes("store").len(), stores, "a storage node has stopped");
+    }
+}
+
+impl Drop for SmallDisks {
+    fn drop(&mut self) {
+        self.folders.iter().for_each(|folder| drop(Command::new("umount").arg("-l").arg(folder).status()));
+    }
+}
+
+/// Takes up the disk's free space, all but `left` bytes. Returns how much it has taken so far.
+fn fill(folder: &Path, left: u64) -> u64 {
+    let mut filler = File::options().create(true).append(true).open(folder.join("filler")).unwrap();
+    io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+    let taken = filler.metadata().unwrap().len() - left;
+    filler.set_len(taken).unwrap();
+    taken
+}
+
+#[test]
+fn a_cluster_on_disks_with_no_byte_free_restarts_and_serves_reads() {
+    if !may_mount("a_cluster_on_disks_with_no_byte_free_restarts_and_serves_reads") {
+        return;
+    }
+    let (disks, mut client) = SmallDisks::serving(3);
+    (0..10).for_each(|batch| drop(client.write(puts(batch))));
+    disks.fill();
+    await_status(&disks.cluster, "storage is full");
+    let key = uuid_v7(SystemTime::now());
+    eventually("a write is refused", || try_to_write(&mut client, &key, puts(10)).filter(|it| it.0 == 507));
+    assert_readable(&mut client, 0..10);
+    disks.assert_up(3);
+
+    disks.cluster.run("down");
+    disks.fill();
+    disks.cluster.run("up --detach");
+    assert_readable(&mut client.stranger(), 0..10);
+
+    disks.folders.iter().for_each(|folder| fs::remove_file(folder.join("filler")).unwrap());
+    client.send("write", &key, json!({ "steps": puts(10) })).ok();
+    assert_readable(&mut client, 0..11);
+    disks.cluster.wait_until_whole();
+    disks.assert_up(3);
+}
+
+#[test]
+fn a_lost_store_is_not_made_up_for_on_disks_that_have_no_room() {
+    if !may_mount("a_lost_store_is_not_made_up_for_on_disks_that_have_no_room") {
+        return;
+    }
+    let (disks, mut client) = SmallDisks::serving(6);
+    (0..80).for_each(|batch| drop(client.write(puts(batch))));
+    // Each store holds 20 MB, and is left too little for any more. Trimming and compaction go on
+    // freeing space for a while, which is taken up too.
+    let mut taken = 0;
+    eventually("the disks settle", || {
+        std::thread::sleep(Duration::from_secs(5));
+        let before = std::mem::replace(&mut taken, disks.folders.iter().map(|it| fill(it, 12 << 20)).sum());
+        (taken < before + (1 << 20)).then_some(())
+    });
+    let lost = disks.cluster.nodes("store").pop().unwrap();
+    lost.kill();
+    await_status(&disks.cluster, "a store with room for a copy");
+    assert_readable(&mut client, 0..80);
+    disks.assert_up(5);
+
+    disks.folders.iter().for_each(|folder| fs::remove_file(folder.join("filler")).unwrap());
+    client.write(puts(80));
+    disks.cluster.wait_until_whole();
+    assert_readable(&mut client, 0..81);
+    disks.assert_up(5);
+}
