@@ -118,6 +118,8 @@ impl Cluster {
             deploys: 0,
             last_pid: 0,
         };
+        // The first round corrects these.
+        cluster.set_all_clocks(random.pick(&[0, 0, 0, 0, 0, 0, -86_400, 86_400]), true);
         (0..founders).for_each(|node| cluster.start(node));
         cluster
     }
