@@ -68,3 +68,17 @@ fn a_request_is_traced_through_its_functions_misses_and_append() {
     assert_eq!([beneath("read", "write"), beneath("miss", "read")], [20, 20]);
     assert!(beneath("read", "read") > 0, "some calls ran on other executors");
 }
+
+#[test]
+fn status_does_not_say_serving_while_a_ledger_is_stalled() {
+    let (cluster, _client) = Cluster::serving_with("--storage 3 --gateways 1");
+    // There is no fourth node to take its place.
+    let member = cluster.nodes("ledger").swap_remove(0);
+    member.signal(libc::SIGSTOP);
+    let status = eventually("status notices", || {
+        Some(cluster.run("status")).filter(|status| status.contains("Not serving"))
+    });
+    assert!(status.contains("has closed no time for"), "{status}");
+    member.signal(libc::SIGCONT);
+    eventually("it serves again", || cluster.run("status").contains("Serving at").then_some(()));
+}
