@@ -50,3 +50,7 @@ reports it, and `status` says so. Keys without a date are not affected, and the 
 A leader that had not heard the median made older keys wait for it, as it always had. With the clocks far apart and a machine
 gone, a new controller gives no median for 10 s, and one seed in 600 ran out of time. The date protects nothing but other keys'
 availability, so a leader without one now takes any key that is not among the forgotten.
+
+A controller counts a silent machine's clock as it last heard it. So one that had been cut off while the clocks were corrected
+went on giving the old date, and a ledger that restarted and heard it first refused a good key (one seed in 10,000). A controller
+that does not hear most others now gives no date, and a ledger takes the date from any that has one.

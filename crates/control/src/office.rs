@@ -195,7 +195,10 @@ impl Office {
     fn chores(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) {
         let (now, map) = (io.now(), &self.map);
         self.pulse.down = self.census.down(map, now);
-        (self.pulse.wall, self.pulse_taken) = (self.census.wall(map, now), now);
+        // One that is cut off knows only what the wall clocks said before, and they may have been set since.
+        let is_cut_off = self.controllers_up(now).count() < self.majority();
+        self.pulse.wall = if is_cut_off { Time::ZERO } else { self.census.wall(map, now) };
+        self.pulse_taken = now;
         let stores = self.census.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);
         self.pulse.synced = placement::synced(map, &stores);
@@ -207,7 +210,7 @@ impl Office {
         }
         self.pulse.room = room;
         self.placement_due = true;
-        if self.controllers_up(now).count() < self.majority() {
+        if is_cut_off {
             self.fleet.cut_off(now);
         }
         self.library.tidy(map, registry, io);

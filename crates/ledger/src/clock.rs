@@ -65,7 +65,7 @@ impl Clock {
     /// Takes the controllers' median of the wall clocks. Zero means that they do not know it.
     /// Cluster time follows a jump once no other has come for `probation`.
     pub fn hear_date(&mut self, now: Moment, time: Time, probation: Duration) {
-        if time == Time::ZERO || self.date.is_some_and(|date| date.time == time) {
+        if time == Time::ZERO {
             return;
         }
         if self.date(now).is_none_or(|expected| !agree(expected, time)) {

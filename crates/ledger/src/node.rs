@@ -269,9 +269,12 @@ impl Machine for LedgerNode {
         match message {
             Message::Control(Control::RegistryAnswers) => self.knock.answered = true,
             Message::Control(control) => {
+                // Any controller's date will do, as the one that this node goes by may have none.
+                if let Control::Pulse(pulse) = &control {
+                    let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
+                    self.clock.hear_date(io.now(), pulse.wall, probation);
+                }
                 let new_map = self.uplink.receive(from, control, io);
-                let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
-                self.clock.hear_date(io.now(), self.uplink.pulse().wall, probation);
                 self.patience.note_down(&self.uplink.pulse().down, io.now());
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));

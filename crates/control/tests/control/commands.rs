@@ -112,6 +112,15 @@ fn controllers_warn_of_clocks_that_disagree() {
 }
 
 #[test]
+fn a_controller_that_hears_no_other_gives_no_date() {
+    let mut cluster = Cluster::start();
+    cluster.world.kill(cluster.controllers[1]);
+    cluster.world.kill(cluster.controllers[2]);
+    cluster.world.run_for(ms(3000));
+    assert_eq!(cluster.gateway(0).uplink.pulse().wall, causal::Time::ZERO);
+}
+
+#[test]
 fn a_minority_of_fast_clocks_does_not_move_the_pulse() {
     let mut cluster = Cluster::start();
     for host in [cluster.controllers[0], cluster.controllers[1], cluster.agents[0]] {
