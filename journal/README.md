@@ -67,6 +67,7 @@ Begin with the first two.
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
+| [an-honest-benchmark](an-honest-benchmark.md) | Replayed users, an archive that nobody read, and runs too short |
 | [second-readings](second-readings.md) | Reprieves and the engine's short cuts, checked by another |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
