@@ -62,7 +62,7 @@ declare module "hence" {
   export interface Page {
     /** Begins just after this member or field. Default: at the first. */
     after?: string | null;
-    /** Default: all the rest. */
+    /** Default: all the rest. A read that would give more than 250,000 fails the call. */
     limit?: number;
   }
 

@@ -3,11 +3,12 @@
 //! Each call has a limit, but a request may have thousands of calls waiting, each with its own heap
 //! and its own copy of the writes so far. So they are added up now and then, and past the bound the
 //! heaviest jobs are refused. That depends on what else is running, so it is never an outcome.
+//! But a job that passes the bound by itself would do so on every attempt, and has broken a limit.
 
 use std::time::Duration;
 
 use runtime::Limits;
-use wire::message::invoke::Refusal;
+use wire::message::invoke::{Outcome, Refusal};
 use wire::{Io, Moment, Table};
 
 use crate::Executor;
@@ -40,7 +41,15 @@ impl Executor {
         while total > self.memory.bound
             && let Some((heaviest, bytes)) = weights.pop()
         {
-            self.refuse(heaviest, Refusal::Crowded, io);
+            if bytes > self.memory.bound {
+                let complaint = format!(
+                    "the request's calls held more than {} MiB at once: run fewer of them side by side",
+                    self.memory.bound >> 20
+                );
+                self.fail_run(heaviest, Outcome::Threw(complaint), io);
+            } else {
+                self.refuse(heaviest, Refusal::Crowded, io);
+            }
             total -= bytes;
         }
     }

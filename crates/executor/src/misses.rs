@@ -112,8 +112,10 @@ impl Executor {
     }
 
     fn read_too_much(&mut self, job: JobId, io: &mut dyn Io) {
-        let outcome =
-            Outcome::Threw("a read was too large to hold: ask for fewer keys or a smaller page".into());
+        let outcome = Outcome::Threw(
+            "a read was too large to hold: ask for fewer keys at once, or page with `after` and `limit`"
+                .into(),
+        );
         self.fail_run(job, outcome, io);
     }
 }

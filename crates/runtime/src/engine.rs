@@ -29,6 +29,8 @@ pub struct Engine {
     /// Of the call whose step this is.
     pub waits: RefCell<Waits>,
     pub ran_out_of_memory: Cell<bool>,
+    /// What [`Engine::break_limit`] was told in this step.
+    broken_limit: Cell<Option<String>>,
     running: Cell<Option<Running>>,
     /// Lent for the length of a step, and taken out while it is in use.
     host: Cell<Option<NonNull<dyn Host>>>,
@@ -67,6 +69,7 @@ impl Engine {
             declarations: RefCell::default(),
             waits: RefCell::default(),
             ran_out_of_memory: Cell::new(false),
+            broken_limit: Cell::new(None),
             running: Cell::new(None),
             host: Cell::new(None),
             next_serial: Cell::new(FIRST_SERIAL),
@@ -157,7 +160,11 @@ impl Engine {
         self.host.set(None);
         self.running.set(None);
         call.waits = self.waits.take();
-        let outcome = match (result.unwrap_or(Ok(None)), breach) {
+        let mut result = result.unwrap_or(Ok(None));
+        if let Some(complaint) = self.broken_limit.take() {
+            result = Err(result.err().unwrap_or_default().saying(complaint));
+        }
+        let outcome = match (result, breach) {
             (_, Some(Breach::Slice)) => return (Step::OverSlice, None),
             (result, Some(breach)) => {
                 self.ran_out_of_memory.update(|before| before || breach == Breach::Memory);
@@ -242,6 +249,15 @@ impl Engine {
         let answer = ask(unsafe { host.as_mut() });
         self.host.set(Some(host));
         answer
+    }
+
+    /// Throws, and fails the call at the end of this step even if it catches that. A read that had
+    /// missed could not catch it, and the outcome must not depend on what was cached.
+    #[cold]
+    pub fn break_limit(&self, complaint: String) -> Thrown {
+        let thrown = self.throw(&complaint);
+        self.broken_limit.set(Some(complaint));
+        thrown
     }
 
     #[cold]

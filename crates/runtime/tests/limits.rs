@@ -211,3 +211,30 @@ fn waiting_on_nothing_is_an_error() {
         "waits on nothing",
     );
 }
+
+#[test]
+fn a_read_of_too_many_elements_says_to_page() {
+    let body = "try { return (await sets.members(ctx, 'a', args)).length } catch { return 'caught' }";
+    let mut app = App::new(&with_main(body));
+    let members = (0..=250_000).map(|number| (format!("{number:06}").into(), lattice::Adds::default()));
+    let set = lattice::Value::Set(lattice::Elements::all(members).into());
+    let key = (lattice::Family::new("app", "s", lattice::Kind::Set), "a".into());
+    app.host.values.insert(key, (set, Default::default()));
+    for cached in [None, Some(Default::default())] {
+        app.host.cached = cached;
+        let result = app.call("main", "{}");
+        assert!(result.starts_with("threw") && result.contains("`after` and `limit`"), "{result}");
+    }
+    assert_eq!(app.call("main", r#"{"after": "249990"}"#), "10");
+}
+
+/// Otherwise one step's misses could be longer than a frame, and would never be answered.
+#[test]
+fn a_miss_is_billed_for_where_its_page_begins() {
+    let body =
+        "const after = 'x'.repeat(1024); for (let i = 0; i < 8000; i++) sets.members(ctx, 'a', { after })";
+    let limits = Limits { memory_bytes: 12 << 20, ..Limits::default() };
+    let mut app = App::load(&support::bundle(&with_main(body)), limits);
+    app.host.cached = Some(Default::default());
+    assert!(app.call("main", "{}").contains("memory"));
+}

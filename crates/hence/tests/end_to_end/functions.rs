@@ -62,3 +62,23 @@ fn only_seen_spares_what_the_client_had_not_seen() {
     let misspelt = phone.call("write", json!({"steps": [["set.remove", "a", "b", {"onlyseen": true}]]}));
     assert!(misspelt.thrown().contains("no option"));
 }
+
+const LARGE: &str = r#"
+import { feed, mutation, query } from "hence";
+const feeds = [0, 1, 2, 3].map((number) => feed(`feed${number}`));
+
+export const append = mutation((ctx, { to }) => feeds[to].append(ctx, "a", "x".repeat(6e6)));
+export const readAll = query(async (ctx) => (await Promise.all(feeds.map((each) => each.newest(ctx, "a")))).length);
+"#;
+
+/// The four feeds are on the same three stores, and a store's answer has room for one of them.
+#[test]
+fn reads_that_can_never_fit_are_not_retryable() {
+    let (cluster, _) = Cluster::serving();
+    let mut client = cluster.deploy(&cluster.write_app("large", LARGE));
+    for number in 0..12 {
+        client.call("append", json!({"to": number % 4})).ok();
+    }
+    cluster.wait_until_whole();
+    assert!(client.call("readAll", json!({})).thrown().contains("too large"));
+}

@@ -62,12 +62,11 @@ fn a_function_cannot_fill_the_memory_of_other_nodes() {
             ("askAtLength", "128 MiB"),
             ("spread", "64 MiB"),
             ("shout", "CPU time"),
+            ("hoardTogether", "1024 MiB"),
         ] {
             let answer = hostile.call(function, json!({}));
             assert!(answer.thrown().contains(complaint), "{function}: {}", answer.body);
         }
-        let answer = hostile.post("hoardTogether", None, b"{}").unwrap();
-        assert!(matches!(answer.status, 429 | 503), "{}: {}", answer.status, answer.body);
         assert_eq!(hostile.call("get", json!({})).ok(), 1_000_000);
     });
 }

@@ -11,6 +11,10 @@ use crate::{BATCH, CallId, Memo, Question};
 /// Roughly what the host spends on a key that it is fetching.
 const BYTES_A_MISS: usize = 128;
 
+/// The most members, fields or entries that one read may give. Far more could not be fetched before
+/// storage is given up on, and that would look like a fault that is worth a retry.
+const MAX_ELEMENTS: u32 = 250_000;
+
 #[derive(Clone, Copy)]
 pub enum Method {
     Get,
@@ -136,7 +140,10 @@ impl Engine {
 
     #[inline]
     fn selector(&self, family: Family, method: Method, part: Ref) -> Attempt<Selector> {
-        let limit = |limit: Ref| self.limit("limit", limit).map(|limit| limit.try_into().unwrap_or(u32::MAX));
+        // One element more than is allowed shows that there are too many.
+        let limit = |limit: Ref| {
+            self.limit("limit", limit).map(|limit| limit.min(u64::from(MAX_ELEMENTS) + 1) as u32)
+        };
         Ok(match method {
             Method::Get | Method::GetMany => Selector::Whole,
             Method::Element | Method::ElementOfMany => {
@@ -168,6 +175,12 @@ impl Engine {
     #[inline]
     fn answer(&self, value: &Value, memo: Option<&Memo>, selector: &Selector) -> Attempt<Js> {
         debug_assert!(value.answers(selector));
+        if has_too_many_elements(value, selector) {
+            return Err(self.break_limit(format!(
+                "a read may give at most {MAX_ELEMENTS} elements: page through a set or a map with `after` and \
+                 `limit`, and give a feed's `newest` a limit"
+            )));
+        }
         let vm = &self.vm;
         let decode = |json: &lattice::Json| self.codec.decode_frozen(vm, json);
         match (value, selector) {
@@ -195,7 +208,26 @@ impl Engine {
     }
 }
 
+#[inline]
+fn has_too_many_elements(value: &Value, selector: &Selector) -> bool {
+    let allowed = MAX_ELEMENTS as usize;
+    match (value, selector) {
+        (_, Selector::Page { limit, .. } | Selector::Newest(limit)) if *limit <= MAX_ELEMENTS => false,
+        (Value::Set(set), Selector::Page { after, limit }) => {
+            set.page(after.as_deref(), *limit).count() > allowed
+        }
+        (Value::Map(map), Selector::Page { after, limit }) => {
+            map.page(after.as_deref(), *limit).count() > allowed
+        }
+        (Value::Feed(feed), Selector::Newest(_)) => feed.size() > u64::from(MAX_ELEMENTS),
+        _ => false,
+    }
+}
+
 fn miss_weight(id: &str, selector: &Selector) -> usize {
-    let element = if let Selector::Element(name) = selector { name.len() } else { 0 };
+    let element = match selector {
+        Selector::Element(name) | Selector::Page { after: Some(name), .. } => name.len(),
+        _ => 0,
+    };
     BYTES_A_MISS + 2 * (id.len() + element)
 }
