@@ -171,6 +171,11 @@ impl<M: Memo> Cache<M> {
         if frontier <= self.frontier && changes.is_empty() {
             return;
         }
+        assert!(
+            !rules::holds(10)
+                || changes.iter().all(|change| change.first <= change.last && change.last <= frontier),
+            "rule 10: a change lies above the frontier {frontier:?} that it came with"
+        );
         self.retired.begin_advance();
         self.advances = self.advances.wrapping_add(1);
         for changes in changes.chunks(16) {
@@ -197,6 +202,12 @@ impl<M: Memo> Cache<M> {
         if !entry.is(change.key.family, &change.key.id) || entry.has(change) {
             return true;
         }
+        assert!(
+            !rules::holds(11) || !rules::holds(12) || change.last > self.frontier,
+            "rules 11 and 12: an entry was served up to {:?} without a change at {:?}",
+            self.frontier,
+            change.last
+        );
         let usage = entry.usage.get_mut();
         if usage.changes_since_read >= self.limits.unread_changes {
             return false;

@@ -34,6 +34,11 @@ impl View {
         stamp.time() <= self.snapshot || self.references.contains(&stamp)
     }
 
+    /// Whether every record of `other` is in this view.
+    pub fn holds_all_of(&self, other: &View) -> bool {
+        other.snapshot <= self.snapshot && other.references.iter().all(|&stamp| self.contains(stamp))
+    }
+
     /// The time of the newest thing in view. A record written on this view is stamped above it.
     pub fn ceiling(&self) -> Time {
         self.references.last().map_or(self.snapshot, |stamp| stamp.time())
@@ -99,6 +104,7 @@ pub(crate) mod tests {
         #[test]
         fn join_loses_nothing_and_stays_small(a in views(100), b in views(100)) {
             let both = joined(&a, &b);
+            prop_assert!(both.holds_all_of(&a) && both.holds_all_of(&b));
             prop_assert!(both.references().len() <= MAX_REFERENCES);
             prop_assert!(both.snapshot() >= a.snapshot().max(b.snapshot()));
             prop_assert!(a.references().iter().chain(b.references()).all(|&stamp| both.contains(stamp)));

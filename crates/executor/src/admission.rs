@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causal::{Time, View};
+use causal::{Time, View, rules};
 use wire::message::invoke::Refusal;
 use wire::{Io, Moment};
 
@@ -83,7 +83,11 @@ impl Executor {
         if view.snapshot() > frontier && self.subscription.worth_waiting(job.since, now) {
             return None;
         }
-        job.run.referenced = Referenced::new(records?);
+        job.run.referenced = Referenced::new(view, records?);
+        assert!(
+            !rules::holds(13) || view.holds_all_of(&job.scope.seen),
+            "rule 13: {view:?} lacks a part of the client's token"
+        );
 
         // The gateway has checked the name against the same code.
         let declared = manifest.functions.get(&job.root.function)?;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
+use causal::{Stamp, Time, View, rules};
 use lattice::{Origin, Record, Write};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
@@ -35,6 +35,16 @@ impl Executor {
         let RootKind::Request { key: Some(key) } = &job.root.kind else {
             return self.refuse(id, Refusal::Unavailable, io);
         };
+        if rules::holds(8) {
+            assert!(
+                matches!(job.stage, Stage::Running),
+                "rule 8: an outcome of a function that is not running"
+            );
+        }
+        assert!(
+            writes.is_empty() || matches!(outcome, Outcome::Returned(_)),
+            "a function that threw has writes"
+        );
         let attempt = Arc::new(Attempt {
             claim: claim::claim(&self.app, key, job.scope.guard, &job.root.function, &job.root.arguments),
             guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
@@ -118,7 +128,7 @@ impl Executor {
                 assert!(covers_first_attempt, "rule 14: a receipt's barrier is below its own writes");
                 token.join(&job.scope.view);
                 // Rule 14: the first attempt's gateway may have died before the barrier held.
-                (outcome, token, barrier.filter(|_| causal::rules::holds(14)))
+                (outcome, token, barrier.filter(|_| rules::holds(14)))
             }
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
@@ -128,6 +138,10 @@ impl Executor {
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
         let Some(mut job) = self.remove_job(id) else { return };
+        assert!(
+            !rules::holds(13) || token.holds_all_of(&job.scope.view),
+            "rule 13: {token:?} forgets what its request saw"
+        );
         let answer = Answer { outcome, token, barrier, stats: job.run.stats(), spans: job.take_spans(io) };
         io.send(job.from, Invoke::Reply { id: job.ticket, reply: Ok(answer) }.into());
     }
@@ -135,6 +149,10 @@ impl Executor {
     /// Keeps the record at hand, since the session's next request will most likely come here.
     fn saved(&mut self, attempt: Attempt, stamp: Stamp) -> (Outcome, View, Option<Time>) {
         let Attempt { view, writes, outcome, barrier, .. } = attempt;
+        assert!(
+            !rules::holds(12) || !view.contains(stamp),
+            "rule 12: {stamp:?} is in the view that it was written on"
+        );
         let barrier = barrier.then(|| stamp.time());
         if writes.is_empty() {
             return (outcome, view, barrier);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, View};
+use causal::{Stamp, View, rules};
 use hashbrown::HashTable;
 use lattice::{Family, Key, Op, Origin, Record, Selector, Tag, Value, Write};
 use smallvec::SmallVec;
@@ -72,7 +72,19 @@ pub type Name<'a> = (Tag, Family, &'a str);
 pub struct Referenced(Vec<(Arc<Record>, Index)>);
 
 impl Referenced {
-    pub fn new(records: Vec<Arc<Record>>) -> Referenced {
+    /// Takes the records that `view` names.
+    pub fn new(view: &View, records: Vec<Arc<Record>>) -> Referenced {
+        let stamps = || records.iter().map(|record| record.stamp());
+        assert!(
+            stamps().eq(view.references().iter().copied()),
+            "these are not the records that {view:?} names"
+        );
+        assert!(
+            !rules::holds(12)
+                || stamps().all(|stamp| stamp.time() > view.snapshot())
+                    && stamps().is_sorted_by(|a, b| a < b),
+            "rule 12: a record of {view:?} would count twice"
+        );
         let indexed = |record: Arc<Record>| {
             let mut index = Index::default();
             index.catch_up(&record.writes);

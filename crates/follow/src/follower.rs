@@ -93,6 +93,11 @@ impl Follower {
             Publish::Records { after, through, records, .. }
                 if stream.closed.is_none_or(|at| after <= at) =>
             {
+                assert!(
+                    !causal::rules::holds(10)
+                        || records.iter().all(|record| record.stamp().time() <= through),
+                    "rule 10: ledger {ledger} published a record above the time that it had closed"
+                );
                 if stream.closed.is_none() {
                     self.taken = self.taken.max(after);
                     self.waiting.take_through(self.taken);
@@ -122,6 +127,12 @@ impl Follower {
             return None;
         }
         let records = self.waiting.take_through(frontier);
+        assert!(
+            !causal::rules::holds(12)
+                || records.first().is_none_or(|first| first.stamp().time() > self.taken)
+                    && records.is_sorted_by(|a, b| a.stamp() < b.stamp()),
+            "rule 12: a record would be handed out twice, or out of order"
+        );
         self.unacknowledged_bytes += records.iter().map(|record| record.weight()).sum::<usize>();
         Some(Advance { after: std::mem::replace(&mut self.taken, frontier), frontier, records })
     }

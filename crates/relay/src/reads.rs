@@ -212,7 +212,15 @@ impl Reads {
             slot.unanswered -= 1;
             // `Expired` outranks the other failures: it tells the executor that waiting is no use.
             if !slot.settled() && (result.is_ok() || !matches!(slot.result, Err(Unable::Expired))) {
-                result.iter().for_each(|fill| pending.room.take(fill));
+                if let Ok(fill) = &result {
+                    assert!(
+                        !causal::rules::holds(10) || (fill.since..=fill.through).contains(&pending.snapshot),
+                        "rule 10: store {} answered a read at {:?} with a value of another snapshot",
+                        get.store,
+                        pending.snapshot
+                    );
+                    pending.room.take(fill);
+                }
                 progressed |= result.is_ok();
                 slot.result = result;
             }

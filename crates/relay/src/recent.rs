@@ -39,6 +39,9 @@ impl Recent {
     }
 
     pub fn push(&mut self, advance: Advance) {
+        if causal::rules::holds(11) && causal::rules::holds(12) {
+            assert_eq!(advance.after, self.frontier, "rules 11 and 12: records were skipped or repeated");
+        }
         // Counted from the old frontier, since the new one may have leapt.
         let horizon = self.frontier - KEEP;
         self.frontier = advance.frontier;

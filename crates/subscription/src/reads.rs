@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cache::{Cache, Memo};
-use causal::Time;
+use causal::{Time, rules};
 use wire::message::read::{Fill, Unable, Want};
 use wire::message::watch::Watch;
 use wire::{Io, Moment, Peer, Table};
@@ -198,6 +198,15 @@ impl<T> Reads<T> {
         let watched_after =
             watched_after.filter(|_| read.watched_by == Some(from) && subscription.feeds_from(from));
         let fills = hopeless.map_or_else(|| results.into_iter().collect::<Result<Vec<_>, _>>(), Err);
+        // A hub sets `through` to zero in a fill that must not be cached.
+        let holds_at = |fill: &Fill| {
+            fill.since <= read.snapshot && (read.snapshot <= fill.through || fill.through == Time::ZERO)
+        };
+        assert!(
+            !rules::holds(10) || fills.iter().flatten().all(holds_at),
+            "rule 10: {from:?} answered a read at {:?} with a value of another snapshot",
+            read.snapshot
+        );
         match (&fills, watched_after) {
             (Ok(fills), Some(after)) => {
                 for (want, fill) in read.wants.iter().zip(fills) {

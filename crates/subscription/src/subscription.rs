@@ -168,6 +168,11 @@ impl Subscription {
                 Some(Fed::Changes(changes))
             }
             Watch::Subscribed { after, replayed } => {
+                assert!(
+                    !causal::rules::holds(11) || !replayed || after <= cache.frontier(),
+                    "rule 11: a replay from {after:?} leaves a gap after {:?}",
+                    cache.frontier()
+                );
                 (self.state, self.fed, self.lagging_since) = (State::On, true, None);
                 (!replayed).then(|| cache.reset(after)).map(|()| Fed::Gap)
             }
