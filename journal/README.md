@@ -33,6 +33,7 @@ Begin with the first two.
 | [values-in-javascript](values-in-javascript.md) | How values go in and results come out |
 | [limits-on-functions](limits-on-functions.md) | CPU and memory limits in a shared engine |
 | [bundler](bundler.md) | TypeScript and npm imports from one binary |
+| [what-a-function-is-promised](what-a-function-is-promised.md) | Un-awaited work, ids, late removes, and reads that can never succeed |
 | [room-in-the-registry](room-in-the-registry.md) | Deleting old code and old maps, so that a failover always has room |
 | [what-a-deploy-may-change](what-a-deploy-may-change.md) | Guards, kinds and `keep`, across any number of deploys |
 | [fan-out](fan-out.md) | Murmurline: on write, on read, or mixed |
