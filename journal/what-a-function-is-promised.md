@@ -46,7 +46,9 @@ answer was a 503 for ever. Longer waits would only move the edge, and make it de
 judgement and was not tuned. Looking for more of the kind, we found:
 
 - A request whose own calls pass an executor's memory bound was refused as retryable. It is now a 422.
-- Four values of 18 MB on the same three stores were never all fetched, nor found too large: each store was asked
-  once, and had room for one. A store that made progress may now be asked again.
+- **Not fixed.** Four values of 18 MB on the same three stores, read at once, are never all fetched, nor found too
+  large: each store is asked once, and has room for one. Asking a store again after it made progress did not help,
+  and was taken out. We suspect that hedges spend each store's budget for large answers on the same first value.
+  `reads_that_can_never_fit_are_not_retryable` shows it, and is ignored until stores report what they left out.
 - The `after` of a page that missed was not billed, so one step's misses could outgrow a frame. We first sent misses
   in parts, then saw that billing them is enough.

@@ -206,7 +206,7 @@ impl Reads {
     /// Records what a get brought, which may be nothing, and asks others for the rest.
     fn close(&mut self, get: Get, results: Vec<Result<Fill, Unable>>, site: Site, io: &mut dyn Io) {
         let Some(pending) = self.pending.get_mut(&get.read) else { return };
-        let (mut results, mut progressed) = (results.into_iter(), false);
+        let mut results = results.into_iter();
         for &index in &get.slots {
             let (slot, result) = (&mut pending.slots[index], results.next().unwrap_or(Err(Unable::Behind)));
             slot.unanswered -= 1;
@@ -221,13 +221,7 @@ impl Reads {
                     );
                     pending.room.take(fill);
                 }
-                progressed |= result.is_ok();
                 slot.result = result;
-            }
-            // A store stops when its answer is full. The wants that it did not come to have not had
-            // their turn, and with more large values than replicas they would never get one.
-            if progressed && slot.unanswered == 0 && matches!(slot.result, Err(Unable::Behind)) {
-                slot.asked = 0;
             }
         }
         self.ask(get.read, get.slots.into_iter(), true, site, io);
