@@ -20,6 +20,7 @@ Begin with the first two.
 | [failover-times](failover-times.md) | etcd's elections, cut-off leaders and disks that lag |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
+| [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [three-of-three](three-of-three.md) | Why not three of four |

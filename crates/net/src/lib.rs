@@ -5,7 +5,8 @@
 //! queued. Nothing is handed to another thread.
 //!
 //! A connection is lost when it is closed or reset, when what it carries is not acknowledged for a
-//! few seconds, or when it carries nonsense. A *frozen* peer's kernel goes on acknowledging, so a
+//! few seconds, or when it carries nonsense or comes from another build.
+//! A *frozen* peer's kernel goes on acknowledging, so a
 //! machine that waits for an answer needs a timeout of its own.
 
 #![allow(clippy::disallowed_methods)]
@@ -15,6 +16,7 @@ mod clock;
 mod driver;
 mod links;
 mod listener;
+mod other_builds;
 mod pace;
 mod poller;
 mod stream;
@@ -25,6 +27,7 @@ pub use clock::{now, wall};
 pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Waker};
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit};
+pub use other_builds::is_other_build;
 pub use poller::{Event, Poller};
 pub use socket2::Socket;
 pub use stream::{Scratch, Stream};

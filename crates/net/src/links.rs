@@ -14,11 +14,12 @@ use causal::Time;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use socket2::Socket;
-use wire::codec::{self, GREETING, MAX_FRAME};
+use wire::codec::{self, MAX_FRAME};
 use wire::message::control::{Control, Heartbeat};
 use wire::{Address, Io, Message, Moment, Peer, Table};
 
 use crate::listener::node_socket;
+use crate::other_builds::{OtherBuilds, is_other_build};
 use crate::{Poller, Scratch, Stream, Tls, now, wall};
 
 const MAX_BACKLOG: usize = 2 * MAX_FRAME;
@@ -80,6 +81,7 @@ pub(crate) struct Links {
     timers: BTreeSet<(Moment, u64)>,
     unflushed: Vec<u64>,
     failed: VecDeque<u64>,
+    other_builds: OtherBuilds,
     random: StdRng,
     pub counters: Arc<Counters>,
     pub halted: Option<String>,
@@ -98,6 +100,7 @@ impl Links {
             timers: BTreeSet::new(),
             unflushed: Vec::new(),
             failed: VecDeque::new(),
+            other_builds: OtherBuilds::default(),
             random: {
                 let mut key = [0; 32];
                 getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
@@ -112,9 +115,11 @@ impl Links {
     pub fn accept(&mut self, socket: Socket) {
         let token = self.next_token;
         if let Ok(mut stream) = Stream::new(socket, self.tls.as_ref().map(Tls::accept), &self.poller, token) {
-            stream.outgoing().extend_from_slice(&GREETING);
+            stream.outgoing().extend_from_slice(&codec::greeting());
             self.insert(Peer::Caller(token), State::Open(stream));
             self.timers.insert((now() + GREETING_LIMIT, token));
+            // It goes out before the caller's is read, so that a caller who is refused learns why.
+            self.write(token);
         }
     }
 
@@ -143,7 +148,7 @@ impl Links {
     }
 
     fn begin_dialling(&mut self, address: Address) -> u64 {
-        let token = self.insert(Peer::At(address), State::Paused(GREETING.to_vec()));
+        let token = self.insert(Peer::At(address), State::Paused(codec::greeting()));
         self.dialled.insert(address, token);
         match self.failures.get(&address) {
             Some(&(failed, pause)) if failed + pause > now() => {
@@ -215,7 +220,9 @@ impl Links {
 
     fn fail(&mut self, token: u64, error: io::Error) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        if error.kind() == ErrorKind::InvalidData {
+        if is_other_build(&error) {
+            self.other_builds.note(link.origin(), &error, now());
+        } else if error.kind() == ErrorKind::InvalidData {
             tracing::warn!("dropped the connection with {:?}: {error}", link.peer);
         } else {
             tracing::debug!("lost {:?}: {error}", link.peer);
@@ -257,7 +264,7 @@ impl Links {
             let Some(link) = self.links.get(&token).filter(|link| !link.greeted) else { continue };
             match (&link.state, link.peer) {
                 (State::Paused(_), Peer::At(address)) => self.dial(token, address),
-                (State::Open(stream), Peer::At(_)) if stream.is_connected() => {}
+                (State::Open(stream), Peer::At(_)) if stream.peer_address().is_some() => {}
                 (State::Open(_), _) => self.fail(token, ErrorKind::TimedOut.into()),
                 _ => {}
             }
@@ -274,6 +281,17 @@ impl Links {
 }
 
 impl Link {
+    /// Names the other end for an operator. A caller's port means nothing, and is left out.
+    fn origin(&self) -> String {
+        match (self.peer, &self.state) {
+            (Peer::At(address), _) => address.to_string(),
+            (_, State::Open(stream)) if let Some(address) = stream.peer_address() => {
+                format!("a caller from {}", address.ip())
+            }
+            _ => "a caller".into(),
+        }
+    }
+
     fn decode(&mut self, fresh: &[u8], messages: &mut Vec<Message>) -> io::Result<()> {
         let mut joined = std::mem::take(&mut self.partial);
         if !joined.is_empty() {
@@ -281,12 +299,9 @@ impl Link {
         }
         let mut rest = if joined.is_empty() { fresh } else { &joined };
         if !self.greeted
-            && let Some((greeting, after)) = rest.split_first_chunk()
+            && let Some(after) =
+                codec::after_greeting(rest).map_err(|bad| io::Error::new(ErrorKind::InvalidData, bad))?
         {
-            if *greeting != GREETING {
-                let reason = "it is not this version of Hence, or only one end uses TLS";
-                return Err(io::Error::new(ErrorKind::InvalidData, reason));
-            }
             (self.greeted, rest) = (true, after);
         }
         while self.greeted
@@ -314,7 +329,10 @@ impl Io for Links {
         self.random.next_u64()
     }
 
-    fn send(&mut self, to: Peer, message: Message) {
+    fn send(&mut self, to: Peer, mut message: Message) {
+        if let Message::Control(Control::Heartbeat(heartbeat)) = &mut message {
+            heartbeat.report.other_builds = self.other_builds.recent(now());
+        }
         let token = match to {
             Peer::At(address) => self.token(to).unwrap_or_else(|| self.begin_dialling(address)),
             Peer::Caller(token) => token,

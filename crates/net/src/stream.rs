@@ -1,7 +1,7 @@
 //! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 
 use socket2::Socket;
 
@@ -146,7 +146,8 @@ impl Stream {
         self.socket.shutdown(Shutdown::Write)
     }
 
-    pub(crate) fn is_connected(&self) -> bool {
-        self.socket.peer_addr().is_ok()
+    /// Returns the other end's address, or `None` unless the connection is established.
+    pub(crate) fn peer_address(&self) -> Option<SocketAddr> {
+        self.socket.peer_addr().ok()
     }
 }

@@ -86,13 +86,29 @@ fn a_stranger_is_neither_heard_nor_believed() {
 fn nonsense_costs_only_its_own_connection() {
     let (address, ..) = echo(None);
     let mut client = Client::new(address, None).unwrap();
-    let greeted = |rest: &[u8]| [&wire::codec::GREETING, rest].concat();
+    let greeted = |rest: &[u8]| [&wire::codec::greeting(), rest].concat();
     for nonsense in [b"GET / HTTP/1.1\r\n".to_vec(), greeted(&[255; 4]), greeted(&[1, 0, 0, 0, 120])] {
         let mut socket = std::net::TcpStream::connect(address).unwrap();
         socket.write_all(&nonsense).unwrap();
         let _ = socket.read_to_end(&mut Vec::new());
         round_trips(&mut client, &[10]);
     }
+}
+
+#[test]
+fn another_build_is_told_whom_it_has_dialled_and_is_not_heard() {
+    let (address, ..) = echo(None);
+    let mut other_messages = wire::codec::greeting();
+    *other_messages.last_mut().unwrap() ^= 1;
+    for mut sent in [other_messages, b"hence\x01".to_vec()] {
+        wire::codec::encode(&Invoke::Pong.into(), &mut sent);
+        let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), Vec::new());
+        socket.write_all(&sent).unwrap();
+        let _ = socket.read_to_end(&mut answer);
+        assert_eq!(answer, wire::codec::greeting());
+    }
+    // It would have halted on a pong.
+    round_trips(&mut Client::new(address, None).unwrap(), &[1]);
 }
 
 #[test]

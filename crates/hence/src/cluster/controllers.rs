@@ -1,6 +1,6 @@
 //! Commands go to whichever controller is alive and has the newest map.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -69,17 +69,24 @@ impl Cluster {
 
     fn ask_all(&self, controllers: &[Address]) -> Result<Vec<(net::Client, Status)>> {
         let (sender, answers) = mpsc::channel();
+        let refusal = Arc::new(OnceLock::new());
         for &controller in controllers {
-            let (sender, mut client) = (sender.clone(), self.connect(controller)?);
-            std::thread::spawn(move || {
-                if let Ok(Reply::Status(status)) = ask(&mut client, Command::Status, STATUS_PATIENCE) {
-                    let _ = sender.send((client, status));
+            let (sender, refusal, mut client) = (sender.clone(), refusal.clone(), self.connect(controller)?);
+            std::thread::spawn(move || match ask(&mut client, Command::Status, STATUS_PATIENCE) {
+                Ok(Reply::Status(status)) => _ = sender.send((client, status)),
+                Err(error) if error.downcast_ref().is_some_and(net::is_other_build) => {
+                    _ = refusal.set(format!("cannot talk to the controller at {controller}: {error}"));
                 }
+                _ => {}
             });
         }
         drop(sender);
         let others = std::iter::from_fn(|| answers.recv_timeout(SECOND_OPINIONS).ok());
-        Ok(answers.recv().into_iter().chain(others).collect())
+        let answered: Vec<_> = answers.recv().into_iter().chain(others).collect();
+        match refusal.get() {
+            Some(refusal) if answered.is_empty() => bail!("{refusal}; use the cluster's build"),
+            _ => Ok(answered),
+        }
     }
 }
 

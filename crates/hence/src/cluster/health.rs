@@ -1,5 +1,6 @@
 //! What a controller's view of the cluster means for the people who run it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::Time;
@@ -10,8 +11,32 @@ use wire::message::control::Detail;
 /// A frontier that has stood still for this long is held up by more than a failover.
 const STALLED: Duration = Duration::from_secs(2);
 
-/// What the nodes that are up say they are waiting for.
+/// Says where builds with different messages have lately refused each other, if they have.
+pub fn mixed_builds(status: &Status) -> Option<String> {
+    let running = || status.roles.iter().filter(|role| role.up);
+    let refused: BTreeSet<&str> =
+        running().flat_map(|role| &role.report.other_builds).map(String::as_str).collect();
+    let name = |peer: &str| {
+        let mut nodes = status.map.nodes.values();
+        let node = nodes.find(|node| node.roles.values().any(|address| address.to_string() == peer));
+        node.map_or(peer.into(), |node| node.name.clone())
+    };
+    let names = Vec::from_iter(refused.into_iter().map(name).collect::<BTreeSet<String>>());
+    (!names.is_empty()).then(|| {
+        format!(
+            "another build of hence, with different messages, is being refused ({}). Its data is unharmed: \
+             run the same build on every node and for every command",
+            names.join(", ")
+        )
+    })
+}
+
+/// What the nodes that are up say they are waiting for. Among mixed builds only that is said, as a
+/// node cannot tell a peer that it refuses from one that is gone, and would give harmful advice.
 pub fn complaints(status: &Status) -> Vec<String> {
+    if let Some(mixed) = mixed_builds(status) {
+        return vec![mixed];
+    }
     let mut complaints = Vec::new();
     for role in status.roles.iter().filter(|role| role.up) {
         let name = &status.map.nodes[&role.node].name;

@@ -1,15 +1,16 @@
 //! Ledgers that cannot go on by themselves: what `hence status` says of them, and `hence ledger recover`.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use causal::{LedgerId, Time};
-use wire::map::{Member, Role};
+use wire::map::{Member, NodeId, Role};
 use wire::message::admin::Status;
 use wire::message::control::{Detail, LedgerReport};
 use wire::message::oversee::Oversee;
 
-use crate::cluster::{Cluster, complaints};
+use crate::cluster::{Cluster, complaints, mixed_builds};
 use crate::terminal::{print, wait};
 
 /// An operator's commands for ledgers.
@@ -31,6 +32,9 @@ impl Ledger {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let Ledger::Recover { mut ledgers } = self;
         let status = cluster.status()?;
+        if let Some(mismatch) = mismatch(cluster, &status) {
+            bail!("nothing was recovered, as that could lose data that is not gone: {mismatch}");
+        }
         if ledgers.is_empty() {
             ledgers = those_that_ask(&status);
         }
@@ -66,8 +70,21 @@ impl Ledger {
     }
 }
 
+/// Says why some node may be missing only because of its build: its messages differ or, on a local
+/// cluster, its folder does. No ledger may be recovered without such a node.
+pub fn mismatch(cluster: &Cluster, status: &Status) -> Option<String> {
+    let is_down = |node: &NodeId| status.roles.iter().any(|role| role.node == *node && !role.up);
+    let down = status.map.nodes.iter().filter(|(id, _)| cluster.description.local.is_some() && is_down(id));
+    let mut refusals = down.filter_map(|(_, node)| crate::node::check_formats(node).err());
+    let refusal = refusals.find(|error| error.kind() == ErrorKind::InvalidData);
+    mixed_builds(status).or(refusal.map(|error| error.to_string()))
+}
+
 /// Says once, for all the ledgers that wait for an operator, why they do and what the choices are.
 pub fn advice(status: &Status) -> Option<String> {
+    if mixed_builds(status).is_some() {
+        return None;
+    }
     let ledgers: Vec<String> = those_that_ask(status).iter().map(LedgerId::to_string).collect();
     let who = match &ledgers[..] {
         [] => return None,

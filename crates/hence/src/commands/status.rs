@@ -169,7 +169,10 @@ impl Report {
     fn local(local: &Local) -> Report {
         let planned: Vec<_> = local.plan.nodes(&local.cluster.dir).collect();
         let mut report = match local.cluster.status() {
-            Ok(status) => Report::from(&status),
+            Ok(status) => match ledger::mismatch(local.cluster, &status) {
+                Some(mismatch) => Report { waiting_for: vec![mismatch], ..Report::from(&status) },
+                None => Report::from(&status),
+            },
             Err(error) => Report {
                 gateways: planned.iter().filter_map(|node| node.url.clone()).collect(),
                 nodes: planned.iter().map(Process::from).collect(),

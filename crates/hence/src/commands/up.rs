@@ -181,13 +181,17 @@ fn wait_until_serving(cluster: &Cluster, started: &mut Started, everyone: bool) 
     wait("Starting", START_PATIENCE, || {
         started.check()?;
         ensure!(!interrupted(), "interrupted");
-        let Ok(status) = cluster.status() else { return Ok(Some("no controller answers".into())) };
+        let status = match cluster.status() {
+            Ok(status) => status,
+            Err(error) => return Ok(Some(error.to_string())),
+        };
         let since = *first_frontier.get_or_insert(status.frontier);
         let unheard = status.roles.iter().find(|role| everyone && !(role.up && role.map_version > 0));
         let unheard = unheard.map(|role| format!("{} has not reported", status.map.nodes[&role.node].name));
-        Ok(unheard
+        let obstacle = unheard
             .or_else(|| started_but_unheard(&status, started))
-            .or_else(|| obstacle_to_serving(&status, since)))
+            .or_else(|| obstacle_to_serving(&status, since));
+        Ok(obstacle.map(|obstacle| crate::cluster::mixed_builds(&status).unwrap_or(obstacle)))
     })
 }
 

@@ -4,12 +4,13 @@ use anyhow::{Result, ensure};
 use wire::message::admin::Status;
 use wire::message::control::Detail;
 
-use crate::cluster::{Cluster, warnings};
+use crate::cluster::{Cluster, mixed_builds, warnings};
 use crate::terminal::{print, spinner};
 
 pub fn run(cluster: &Cluster) -> Result<()> {
     let (spinner, status) = (spinner("Comparing the stores and the ledgers"), cluster.status()?);
-    let (map, warnings) = (status.map.clone(), warnings(&status));
+    let map = status.map.clone();
+    let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
     // At the same time, so that the verdict is about one moment however long the stores take.
     let (findings, audit) = std::thread::scope(|scope| {
         let audit = scope.spawn(|| cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()));

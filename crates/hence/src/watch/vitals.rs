@@ -8,7 +8,7 @@ use std::time::Duration;
 use net::Counters;
 use wire::Moment;
 use wire::map::Role;
-use wire::message::control::Heartbeat;
+use wire::message::control::{Heartbeat, Report};
 
 use crate::node::role_name;
 
@@ -37,10 +37,13 @@ impl Vitals {
         let mut complaints = self.stuck();
         for (role, last) in self.heartbeats() {
             let waiting_for = match last {
-                None | Some((_, Heartbeat { map_version: 0, .. })) => vec!["starting".into()],
+                None => vec!["starting".into()],
+                Some((_, Heartbeat { map_version: 0, report, .. })) => {
+                    obstacles(Report { waiting_for: vec!["starting".into()], ..report })
+                }
                 // A controller reports what the whole cluster lacks, which is no fault of its own.
                 Some(_) if role == Role::Controller => Vec::new(),
-                Some((_, heartbeat)) => heartbeat.report.waiting_for,
+                Some((_, heartbeat)) => obstacles(heartbeat.report),
             };
             complaints.extend(waiting_for.iter().map(|what| format!("{}: {what}", role_name(role))));
         }
@@ -54,6 +57,8 @@ impl Vitals {
             families.entry(name).or_default().push((labels.into(), value))
         };
         add("hence_ready".into(), "", self.unready().is_empty().into());
+        let other_builds = self.heartbeats().filter_map(|(_, last)| Some(last?.1.report.other_builds.len()));
+        add("hence_other_builds".into(), "", other_builds.max().unwrap_or(0) as f64);
         for (name, value) in process() {
             add(name.into(), "", value);
         }
@@ -88,6 +93,14 @@ impl Vitals {
         }
         text
     }
+}
+
+/// Returns what a role waits for. If it is refusing another build, that is the likely cause of it all.
+fn obstacles(report: Report) -> Vec<String> {
+    if report.waiting_for.is_empty() || report.other_builds.is_empty() {
+        return report.waiting_for;
+    }
+    vec![format!("it is refusing another build of hence ({})", report.other_builds.join(", "))]
 }
 
 fn process() -> [(&'static str, f64); 2] {

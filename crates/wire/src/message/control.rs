@@ -65,6 +65,8 @@ pub struct Report {
     pub waiting_for: Vec<String>,
     /// What an operator should know of, though the role goes on regardless.
     pub warnings: Vec<String>,
+    /// The peers that it has lately refused for running another build. Its driver fills this in.
+    pub other_builds: Vec<String>,
     /// Named readings, for people.
     pub gauges: Vec<(Text, f64)>,
     /// A store's use of its disk, once it has measured that.

@@ -1,0 +1,63 @@
+//! Builds with different messages refuse each other, and say why.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+
+use crate::harness::{Cluster, eventually};
+
+/// What a build with other messages opens a connection with.
+const OTHER_GREETING: &[u8] = b"hence\x02\x01\x02\x03\x04\x05\x06\x07\x08";
+
+fn controllers(cluster: &Cluster) -> Vec<SocketAddr> {
+    let status: serde_json::Value = serde_json::from_str(&cluster.run("status --json")).unwrap();
+    let mut addresses = Vec::new();
+    for node in status["nodes"].as_array().unwrap() {
+        let place = node["roles"].as_array().unwrap().iter().position(|role| role == "controller");
+        addresses.extend(
+            place.map(|place| node["addresses"][place].as_str().unwrap().parse::<SocketAddr>().unwrap()),
+        );
+    }
+    addresses
+}
+
+fn greet_as_another_build(mut socket: TcpStream) {
+    _ = socket.write_all(OTHER_GREETING);
+    _ = socket.read_to_end(&mut Vec::new());
+}
+
+#[test]
+fn status_blames_another_build_and_advises_nothing_that_loses_data() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let (controllers, nodes) = (controllers(&cluster), cluster.nodes("ledger"));
+    nodes.iter().for_each(|node| node.kill());
+    for node in &nodes[1..] {
+        cluster.run(&format!("node start {}", node.id));
+    }
+    eventually("advice to recover", || cluster.run("status").contains("ledger recover").then_some(()));
+
+    // The third member turns out to be alive, and to have been upgraded.
+    let dial = || controllers.iter().for_each(|it| greet_as_another_build(TcpStream::connect(it).unwrap()));
+    let status = eventually("word of another build", || {
+        dial();
+        Some(cluster.run("status")).filter(|status| status.contains("another build"))
+    });
+    assert!(!status.contains("ledger recover"), "{status}");
+    dial();
+    assert!(cluster.refuses("ledger recover").contains("another build"));
+    assert!(cluster.run("logs --lines 100").contains("another build"));
+}
+
+#[test]
+fn a_command_says_that_the_cluster_runs_another_build() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let controllers = controllers(&cluster);
+    cluster.run("down");
+    for address in controllers {
+        let listener = eventually("a free port", || TcpListener::bind(address).ok());
+        std::thread::spawn(move || listener.incoming().flatten().take(2).for_each(greet_as_another_build));
+    }
+    assert!(cluster.run("status").contains("another build"));
+    assert!(cluster.refuses("verify").contains("another build"));
+}
