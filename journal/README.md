@@ -21,6 +21,7 @@ Begin with the first two.
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
+| [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [three-of-three](three-of-three.md) | Why not three of four |

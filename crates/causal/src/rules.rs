@@ -8,6 +8,17 @@
 /// leases or barriers, and a read takes whatever a cache or a store has (as without rule 10).
 pub const CAUSALITY: u8 = 0;
 
+/// Asserts what follows from a numbered rule, in every build but one that is made to break that rule.
+///
+/// A failure stops the process, so the condition must rest on this process's own logic: check what
+/// comes from a peer or a disk where it comes in.
+#[macro_export]
+macro_rules! assert_rule {
+    ($rule:literal, $condition:expr, $($message:tt)+) => {
+        assert!($condition || !$crate::rules::holds($rule), "rule {}: {}", $rule, format_args!($($message)+))
+    };
+}
+
 #[cfg(not(break_rules))]
 #[inline(always)]
 pub const fn holds(_rule: u8) -> bool {

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causal::{Time, rules};
+use causal::{Time, assert_rule, rules};
 use wire::map::{End, Epoch, Member, NodeId, Role};
 use wire::message::control::Amendment;
 use wire::message::replicate::{Standing, Step};
@@ -289,6 +289,9 @@ impl Recovery {
 
     fn propose(&self, trio: Trio, last: Time, pledges: &mut Pledges, cx: &mut Context) {
         let mut standings = trio.map(|node| self.answers[&node].standing);
+        assert_rule!(5, standings.iter().all(|it| it.sealed), "a node that is not sealed is proposed");
+        assert_rule!(6, standings.iter().all(|it| it.last >= last), "a node that lacks the tail is proposed");
+        assert_rule!(7, self.sure, "a log is proposed that may lack what was saved");
         // Only a whole member can lead at once. This node has just shown that it reaches the others.
         let favourite = self.wish.map_or(cx.me.node, |wish| wish[0]);
         standings.sort_by_key(|it| (it.last < last, !it.health.whole, it.member.node != favourite));
@@ -296,6 +299,8 @@ impl Recovery {
         // After an operator's command, the true reservation may have been lost with the disks.
         let guess = self.forced.map_or(Time::ZERO, |_| cx.clock.upper_guess(cx.now()) + LAST_CALL);
         let start = self.reserved.max(guess);
+        let is_above_all = standings.iter().all(|it| it.reserved <= start) && self.epoch.start <= start;
+        assert_rule!(2, is_above_all, "the next epoch would start at {start:?}, within a reservation");
         pledges.proposed(&self.epoch, &members, start);
         let end = End { last, reserved: if self.forced.is_some() { Time::MAX } else { start } };
         let mut epoch = successor(&self.epoch, end, members, start);

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use causal::{Stamp, View, rules};
+use causal::{Stamp, View, assert_rule, rules};
 use lattice::{Op, Origin, Record};
 use wire::Table;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
@@ -36,12 +36,16 @@ pub struct Docket {
 
 impl Docket {
     pub fn judge(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
-        let ruling = self.weigh(attempt, replica, cx)?;
-        Ok(match ruling {
+        let ruling = match self.weigh(attempt, replica, cx)? {
             _ if rules::holds(4) && !replica.has_all_receipts() => Ruling::Now(Verdict::NotNow),
             Ruling::OnceSaved(verdict) if !rules::holds(3) => Ruling::Now(verdict),
             ruling => ruling,
-        })
+        };
+        if let Ruling::Now(Verdict::Earlier { .. } | Verdict::KeyReused) = ruling {
+            let is_in_batch = self.claims.contains_key(&attempt.claim.key);
+            assert_rule!(3, !is_in_batch, "a retry is told of an attempt in a batch that is not saved");
+        }
+        Ok(ruling)
     }
 
     fn weigh(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
@@ -50,6 +54,7 @@ impl Docket {
             return Ok(Ruling::OnceSaved(repeat(claim, self.entries[index].receipt())));
         }
         if let Some(receipt) = replica.receipts.of_claim(claim, cx.files)? {
+            assert_rule!(3, receipt.time <= replica.marks().saved, "a receipt's attempt is not saved");
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use balancer::Balancer;
-use causal::{Stamp, Time, rules};
+use causal::{Stamp, Time, assert_rule, rules};
 use judge::{Docket, Ruling};
 use lattice::Write;
 use plan::Plan;
@@ -193,8 +193,9 @@ impl Leader {
         if self.to_overtake.is_some() {
             return Ok(());
         }
-        round.verdicts.into_iter().for_each(|(asker, verdict)| asker.tell(verdict, cx.io));
-        replica.mark_saved(replica.log.last, cx)
+        replica.mark_saved(replica.log.last, cx)?;
+        round.verdicts.into_iter().for_each(|(asker, verdict)| tell_saved(asker, verdict, replica, cx));
+        Ok(())
     }
 
     pub fn lost(&mut self, peer: Peer, cx: &Context) {
@@ -210,6 +211,7 @@ impl Leader {
         }
         let time = cx.time();
         self.close(time, tick);
+        self.assert_closed_time(replica);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
         if self.plan.is_none()
             && let Some(members) = self.balancer.poll(&self.epoch, &self.health, replica, cx)
@@ -255,6 +257,36 @@ impl Leader {
         self.closed = self.closed.max(on_tick(time, tick));
     }
 
+    /// Checks the closed time against the log, before any follower hears of it.
+    fn assert_closed_time(&self, replica: &Replica) {
+        let (closed, reserved) = (self.closed, replica.marks().reserved.max(self.epoch.start));
+        let unsaved = replica.log.unsaved().next().map_or(Time::MAX, |entry| entry.time());
+        assert_rule!(1, closed < unsaved, "{closed:?} is closed, and {unsaved:?} is not saved");
+        assert_rule!(2, closed <= reserved, "{closed:?} is closed, and only {reserved:?} is reserved");
+    }
+
+    /// Checks a batch before it is sent or written.
+    fn assert_batch(&self, batch: &Batch, replica: &Replica, cx: &Context) {
+        assert_rule!(5, self.epoch.members[0] == cx.me, "the epoch does not name this process as its leader");
+        let (trimmed, before) = (batch.marks.horizon.trimmed, replica.marks().horizon.trimmed);
+        let stored = cx.uplink.pulse().trim.min(batch.marks.saved);
+        assert_rule!(
+            9,
+            trimmed <= before.max(stored),
+            "{trimmed:?} is trimmed, and only {stored:?} is stored"
+        );
+        let (Some(first), Some(last)) = (batch.entries.first(), batch.entries.last()) else { return };
+        let (first, last) = (first.time(), last.time());
+        assert_rule!(1, first > self.closed, "{first:?} is stamped, and {:?} is closed", self.closed);
+        assert_rule!(2, first > self.epoch.start, "{first:?} is stamped in the time of an earlier epoch");
+        assert_rule!(
+            2,
+            last <= self.reserved,
+            "{last:?} is stamped, and only {:?} is reserved",
+            self.reserved
+        );
+    }
+
     fn deadline(&self, round: &Round, patience: Duration) -> Moment {
         self.last_began + patience + Duration::from_millis(round.bytes as u64 / BYTES_PER_MILLISECOND)
     }
@@ -296,6 +328,7 @@ impl Leader {
         }
         let (after, marks) = (replica.log.last, self.marks(replica, cx));
         let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };
+        self.assert_batch(&batch, replica, cx);
 
         let mut round = Round::new(batch.clone(), &self.epoch, &self.guests);
         (round.bytes, round.verdicts) = (docket.bytes, verdicts);
@@ -326,13 +359,18 @@ impl Leader {
         {
             self.queued_bytes -= bytes;
             match docket.judge(&attempt, replica, cx)? {
-                Ruling::Now(verdict) => asker.tell(verdict, cx.io),
+                Ruling::Now(verdict) => tell_saved(asker, verdict, replica, cx),
                 Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
                 // Rule 26. This comes after judging, so that a retry is still told its first outcome.
                 Ruling::Accept if rules::holds(26) && !room.admits(&attempt.writes) => {
                     asker.tell(Verdict::StorageFull, cx.io);
                 }
                 Ruling::Accept => {
+                    assert_rule!(
+                        4,
+                        replica.has_all_receipts(),
+                        "an attempt is accepted without every receipt"
+                    );
                     time.0 += 1;
                     let stamp = Stamp::new(time, cx.ledger);
                     docket.accept(attempt, stamp);
@@ -366,4 +404,16 @@ impl Leader {
         in_flight.chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));
         self.publisher.resign(cx);
     }
+}
+
+/// Gives a verdict, which must rest on nothing that a failover could still drop.
+fn tell_saved(asker: Asker, verdict: Verdict, replica: &Replica, cx: &mut Context) {
+    let rests_on = match &verdict {
+        Verdict::Saved(stamp) => Some(stamp.time()),
+        Verdict::Earlier { barrier, .. } => *barrier,
+        _ => None,
+    };
+    let saved = replica.marks().saved;
+    assert_rule!(3, rests_on <= Some(saved), "a verdict rests on {rests_on:?}, and only {saved:?} is saved");
+    asker.tell(verdict, cx.io);
 }

@@ -17,7 +17,7 @@ use std::io;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use causal::Time;
+use causal::{Time, assert_rule};
 use lattice::Span;
 use wire::message::publish::{Publish, WINDOW_BYTES};
 use wire::message::replicate::{Entry, Stretch};
@@ -143,6 +143,14 @@ impl Publisher {
     fn pass(&mut self, after: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<Vec<Arc<Entry>>> {
         let wanted = Stretch { after, through: self.closed };
         let (entries, through) = replica.log.read(wanted, cx.tuning.batch_bytes, cx.files)?;
+        if let Some(last) = entries.last().map(|entry| entry.time()) {
+            let saved = replica.marks().saved;
+            assert_rule!(
+                1,
+                last <= saved.min(self.closed),
+                "{last:?} is published before it is saved and closed"
+            );
+        }
         let stands_here = |stream: &Stream| {
             stream.is_waiting() && (stream.sent == after || (after..through).contains(&stream.sent))
         };

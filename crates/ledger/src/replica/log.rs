@@ -358,11 +358,13 @@ impl Log {
         stretch.within(Stretch { after, ..stretch })
     }
 
-    pub fn trim(&mut self, through: Time, files: &mut Files) {
+    /// Gives up the files that hold nothing after `through`, and returns the newest entry's time in them.
+    pub fn trim(&mut self, through: Time, files: &mut Files) -> Time {
         let removed = self.segments.trim(through, files);
         if !removed.is_empty() {
-            self.extents.retain(|_, extent| removed.binary_search(&extent.file).is_err());
+            self.extents.retain(|_, extent| !removed.contains_key(&extent.file));
         }
+        removed.into_values().max().unwrap_or_default()
     }
 
     pub fn discard(self, files: &mut Files) {
@@ -400,11 +402,12 @@ pub(super) fn batches(name: Name, bytes: &[u8]) -> impl Iterator<Item = (Range<u
 }
 
 fn decode(body: &[u8]) -> Option<Batch> {
-    frames::decode(body).filter(is_in_order)
+    frames::decode(body).filter(|batch: &Batch| is_in_order(batch.after, &batch.entries))
 }
 
-/// Tells whether a batch's entries each come after the one before, as every leader's do.
-pub fn is_in_order(batch: &Batch) -> bool {
-    let times = batch.entries.iter().map(|entry| entry.time());
-    std::iter::once(batch.after).chain(times).is_sorted_by(|earlier, later| earlier < later)
+/// Tells whether entries follow `after` and then each other, as every leader's do.
+pub fn is_in_order(after: Time, entries: &[Arc<Entry>]) -> bool {
+    std::iter::once(after)
+        .chain(entries.iter().map(|entry| entry.time()))
+        .is_sorted_by(|earlier, later| earlier < later)
 }

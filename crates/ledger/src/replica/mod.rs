@@ -16,12 +16,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, rules};
+use causal::{Stamp, Time, assert_rule, rules};
 use files::Ticket;
 pub use files::{Files, folder_format};
 pub use frames::{FRAME_HEADER, Name};
 use lattice::Record;
 use log::Log;
+pub use log::is_in_order;
 use receipts::Receipts;
 pub use scrub::{Progress, Scrub};
 use wire::Moment;
@@ -60,6 +61,9 @@ impl Replica {
 
     /// Returns once the batch is synced.
     pub fn append(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<()> {
+        let saved = self.marks().saved.min(self.log.last);
+        assert_rule!(7, batch.after >= saved, "the log is cut at {:?}, and {saved:?} was saved", batch.after);
+        assert_rule!(2, is_in_order(batch.after, &batch.entries), "a time is stamped twice, or out of order");
         self.log.append(batch, cx)?;
         cx.files.measure_room(cx.map.settings.disk_reserve_bytes);
         self.mark_saved(batch.marks.saved, cx)?;
@@ -68,7 +72,17 @@ impl Replica {
             self.next_tidy = cx.now() + TIDY;
             let Horizon { trimmed, forgotten, .. } = batch.marks.horizon;
             let in_tables = if rules::holds(4) { self.receipts.open().after } else { Time::MAX };
-            self.log.trim(trimmed.min(in_tables), cx.files);
+            let dropped = self.log.trim(trimmed.min(in_tables), cx.files);
+            assert_rule!(
+                4,
+                dropped <= self.receipts.open().after,
+                "{dropped:?} is trimmed, and is in no table"
+            );
+            assert_rule!(
+                9,
+                dropped <= self.marks().horizon.trimmed,
+                "{dropped:?} is trimmed, and is not stored"
+            );
             self.receipts.forget(forgotten, cx);
         }
         Ok(())
@@ -84,6 +98,11 @@ impl Replica {
 
     /// Makes receipts of whatever the log holds of a saved stretch.
     fn take_receipts(&mut self, stretch: Stretch, cx: &mut Context) -> io::Result<()> {
+        assert_rule!(
+            3,
+            stretch.through <= self.marks().saved,
+            "receipts are made of entries that are not saved"
+        );
         for held in self.log.held(stretch).collect::<Vec<_>>() {
             let (entries, through) = self.log.read(held, usize::MAX, cx.files)?;
             self.receipts.add(Stretch { through, ..held }, &entries, cx);

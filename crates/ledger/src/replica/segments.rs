@@ -91,13 +91,13 @@ impl Segments {
         Ok((name, start..end))
     }
 
-    /// Gives up the files that hold nothing after `through`, and returns their names.
-    pub fn trim(&mut self, through: Time, files: &mut Files) -> Vec<Name> {
+    /// Gives up the files that hold nothing after `through`, and returns each one's newest entry.
+    pub fn trim(&mut self, through: Time, files: &mut Files) -> BTreeMap<Name, Time> {
         // Until something has been written, one of the old segments holds the only marks.
-        let Some(active) = &self.active else { return Vec::new() };
+        let Some(active) = &self.active else { return BTreeMap::new() };
         let done = self.newest.extract_if(.., |name, newest| *newest <= through && *name != active.name);
-        let done: Vec<Name> = done.map(|(name, _)| name).collect();
-        for &name in &done {
+        let done: BTreeMap<Name, Time> = done.collect();
+        for &name in done.keys() {
             self.lengths.remove(&name);
             remove_watermark(name, files);
             let is_reusable = name.kind == Kind::Log && !files.must_keep(name);

@@ -9,7 +9,7 @@ mod steps;
 use std::io;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Time, assert_rule};
 use wire::map::{Epoch, NodeId};
 use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
@@ -111,6 +111,14 @@ impl Seat {
 
     fn is_at_work(&self) -> bool {
         matches!(self.duty, Duty::Leading(_) | Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_))
+    }
+
+    fn assert_not_sealed_if_at_work(&self, cx: &Context) {
+        if self.is_at_work() {
+            let is_named = self.epoch.as_ref().is_some_and(|epoch| epoch.members.contains(&cx.me));
+            assert_rule!(5, is_named, "this process is at work in an epoch that does not name it");
+            assert_rule!(5, !self.pledges.sealed_for_good, "this process is at work, and sealed for good");
+        }
     }
 
     fn is_refilling(&self) -> bool {
@@ -260,6 +268,7 @@ impl Seat {
     }
 
     fn work(&mut self, cx: &mut Context) -> io::Result<Moment> {
+        self.assert_not_sealed_if_at_work(cx);
         // Where this node's own disk is slow, the others' may be too.
         let patience = cx.patience.of(cx.map.settings.suspect_after, cx.now()) + 2 * cx.files.syncs.slowest();
         match &mut self.duty {

@@ -6,11 +6,12 @@ use std::time::Duration;
 use causal::{Time, rules};
 use wire::Peer;
 use wire::map::{Epoch, NodeId};
-use wire::message::replicate::{Batch, Health, Standing, Step, Terms};
+use wire::message::replicate::{Batch, Health, Piece, Standing, Step, Terms};
 
 use super::{Duty, Seat};
 use crate::backup::{self, Backup};
 use crate::context::Context;
+use crate::replica::is_in_order;
 
 /// How long a member that was sealed by another leaves the recovery to it.
 const DEFERENCE: Duration = Duration::from_millis(200);
@@ -23,6 +24,9 @@ impl Seat {
             self.learn(epoch, cx)?;
         }
         match step {
+            _ if !is_well_formed(&step) => {
+                tracing::warn!(ledger = cx.ledger, node, "dropped entries that are out of order")
+            }
             Step::Epoch(_) => {}
             Step::Clock(time) => cx.hear(time),
             // This disk has a later epoch than the registry, which the recovery must hear of (rule 22).
@@ -106,6 +110,7 @@ impl Seat {
     }
 
     fn back(&mut self, leader: Peer, batch: Batch, cx: &mut Context) -> io::Result<()> {
+        self.assert_not_sealed_if_at_work(cx);
         match &mut self.duty {
             Duty::Backing(backup) => backup.sync(leader, batch, &mut self.replica, cx),
             Duty::Guest => backup::acknowledge(leader, batch, &mut self.replica, cx),
@@ -157,5 +162,23 @@ impl Seat {
             self.duty = self.lead(&epoch, cx);
         }
         Ok(())
+    }
+}
+
+/// Tells whether the entries or receipts in a message are in order, and where it says that they are.
+fn is_well_formed(step: &Step) -> bool {
+    match step {
+        Step::Batch(batch)
+        | Step::CatchUp { saved: batch, .. }
+        | Step::Tail(batch)
+        | Step::Handover(batch) => is_in_order(batch.after, &batch.entries),
+        Step::Copy(Some(Piece::Records(stretch, entries)), _) => {
+            is_in_order(stretch.after, entries)
+                && entries.last().is_none_or(|last| stretch.contains(last.time()))
+        }
+        Step::Copy(Some(Piece::Receipts(stretch, receipts)), _) => {
+            receipts.iter().all(|receipt| stretch.contains(receipt.time))
+        }
+        _ => true,
     }
 }

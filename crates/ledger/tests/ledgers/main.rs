@@ -5,6 +5,7 @@ mod client;
 mod clocks;
 mod cluster;
 mod failures;
+mod malformed;
 mod moves;
 mod reprieves;
 mod restarts;
