@@ -28,6 +28,6 @@ A listener used to send its greeting only with its first message, so a caller th
 once. To a machine a refused peer is a lost one, and its advice is that for a dead node. So drivers add the peers that they have refused
 to each heartbeat, and while there are any, `status` says that and nothing else, and `hence ledger recover` declines.
 
-**Not done.** Rolling upgrades. A command cannot tell a cluster of 3a8b790 without TLS from one that is down, as that hangs up without a
-greeting. On many machines, a node that has exited over its folder's format looks dead to `status`. A controller of another build can
+**Not done.** Rolling upgrades. Without TLS a node of 3a8b790 hangs up with no greeting, so it is known only when it is the one that
+dials. On many machines, a node that has exited over its folder's format looks dead to `status`. A controller of another build can
 still write to the registry, whose documents have a version of their own.

@@ -43,6 +43,9 @@ The label had a version, but inside a frame: a change to frames would have read 
 folder now has an empty file whose *name* is the version, which no flipped bit can change. The ledger's includes a
 fingerprint of the types that it stores, since those are wire types, and people change them without thinking of disks.
 
+An earlier build ignores these marks, and would delete the new logs as unreadable. So `cluster.json`, which it does check, has a new
+version too.
+
 **Not done.** If power fails, and the last frame then rots or the file is cut short before the node next starts, a watermark that was
 not written back cannot show it. That disk passes for an old one, which the other two members cover. No folder is converted from
 one format to the next. A read error still stops the node.

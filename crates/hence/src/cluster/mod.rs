@@ -32,7 +32,8 @@ pub use tuning::Tuning;
 
 use crate::local::Plan;
 
-const FORMAT: u32 = 1;
+/// Builds of format 1 know nothing of the marks in data folders, and would delete what they cannot read.
+const FORMAT: u32 = 2;
 const DESCRIPTION: &str = "cluster.json";
 const CONTROLLERS: &str = "controllers.json";
 
