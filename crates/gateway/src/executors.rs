@@ -145,19 +145,22 @@ impl Executors {
         now: Moment,
         io: &mut dyn Io,
     ) -> Option<Address> {
-        let at_home = self.choose(&reach.home, affinity, avoid, now, io);
-        if at_home.and_then(|home| self.weigh(home, avoid, now, io)).is_some_and(|(_, load)| load <= LOYALTY)
-        {
-            return at_home;
+        let hash = affinity.map_or_else(|| io.random(), |affinity| Place::of(affinity).0);
+        let mut at_home = None;
+        for roster in [reach.preferred(hash >> 32), &reach.home] {
+            at_home = self.choose(roster, affinity, avoid, now, io);
+            let load = at_home.and_then(|home| self.weigh(home, avoid, now, io));
+            if load.is_some_and(|(_, load)| load <= LOYALTY) {
+                return at_home;
+            }
         }
         let are_gone = |roster: &Roster| roster.slots.iter().flatten().all(|&it| self.is_gone(it, now));
         let is_homeless = are_gone(&reach.home);
         if is_homeless && are_gone(&reach.neighbours) {
             return self.choose(&reach.all, affinity, avoid, now, io);
         }
-        let start = affinity.map_or_else(|| io.random(), |affinity| Place::of(affinity).0) as u32;
         let has_spare = |address: &Address| self.known.get(address).is_none_or(|it| now >= it.full_until);
-        let neighbours = from_slot(&reach.neighbours, start).filter(|it| is_homeless || has_spare(it));
+        let neighbours = from_slot(&reach.neighbours, hash as u32).filter(|it| is_homeless || has_spare(it));
         let nearby: Vec<Address> = at_home.into_iter().chain(neighbours).collect();
         self.first_with_room(nearby.into_iter(), avoid, now, io)
     }

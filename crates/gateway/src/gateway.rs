@@ -8,6 +8,7 @@ use follow::{Identity, Uplink};
 use lattice::Text;
 use wire::map::Role;
 use wire::message::control::{Control, Report};
+use wire::message::fleet::Fleet;
 use wire::message::invoke::{Answer, IdempotencyKey, Invoke, Outcome, Request};
 use wire::{Io, Machine, Message, Moment, Peer, Routing};
 
@@ -277,6 +278,7 @@ impl Machine for Gateway {
                 versions.retain(|(app, version)| self.router.roster(app).version != *version);
                 versions.into_iter().for_each(|(app, _)| io.send(from, Invoke::AskRoster { app }.into()));
             }
+            (_, Message::Fleet(Fleet::Load { busy, .. })) => self.router.observe_load(&busy, io.now()),
             (Peer::At(controller), Message::Control(Control::Grant { council, asked, floor, cleared })) => {
                 self.leases.grant(controller, council, asked, floor, cleared, io.now());
             }

@@ -5,23 +5,39 @@
 //! keeps to the executors of its own machine, and leaves it to clients to bring a user to the same
 //! gateway each time. For when those fail or are full it has a few *neighbours* on other machines,
 //! always the same, so that trouble everywhere does not bring the product back.
+//!
+//! On its own machine it **packs** requests onto as few executors as their CPU time calls for. A busy
+//! executor finds its code and data in the processor's caches, and is seldom asleep when a request comes.
+//! The others are **spares**. They take what overflows and the place of one that dies, and a small
+//! share of the affinities keeps them warm for that.
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lattice::Place;
 use wire::message::invoke::Roster;
-use wire::{Address, TableSet};
+use wire::{Address, Moment, TableSet};
 
 /// Enough that losing a failure domain is unlikely to take them all.
 const NEIGHBOURS: usize = 6;
+/// The share of a core that each packed executor should use. Above it, requests begin to queue.
+const TARGET_UTILIZATION: f32 = 0.65;
+/// The packed executors stay as many as they had to be at any time in this long.
+const PEAK_LASTS: Duration = Duration::from_secs(3);
+/// One affinity in this many is spread over the spares too.
+const WARMING_ONE_IN: u64 = 64;
 
 #[derive(Default)]
 pub struct Reach {
     pub all: Arc<Roster>,
     /// Each keeps its place while others come and go, and so keeps its users.
     pub home: Roster,
-    /// On as many machines.
+    /// The first few of `home`, which get nearly all requests.
+    packed: Roster,
+    /// How many executors the load has lately needed, and when it last did. Until the agent says, all are used.
+    needed: Option<(usize, Moment)>,
+    /// One executor on each of a few other machines.
     pub neighbours: Roster,
 }
 
@@ -30,7 +46,7 @@ impl Reach {
     pub fn follow(&mut self, all: Arc<Roster>, host: Option<IpAddr>) {
         self.all = all;
         let Some(host) = host else {
-            self.home.slots.clear();
+            self.settle(&[]);
             return self.neighbours.slots.clear();
         };
         let (here, mut elsewhere): (Vec<Address>, Vec<Address>) =
@@ -49,6 +65,40 @@ impl Reach {
         slots.iter_mut().filter(|slot| slot.is_none()).for_each(|slot| *slot = newcomers.next());
         slots.extend(newcomers.map(Some));
         while slots.pop_if(|slot| slot.is_none()).is_some() {}
+        self.pack();
+    }
+
+    /// Takes the agent's word for how many cores the app's executors on this machine keep busy.
+    pub fn observe_load(&mut self, cores: f32, now: Moment) {
+        let needed = ((cores / TARGET_UTILIZATION).ceil() as usize).max(1);
+        if self.needed.is_none_or(|(peak, at)| needed >= peak || now.since(at) >= PEAK_LASTS) {
+            self.needed = Some((needed, now));
+            self.pack();
+        }
+    }
+
+    fn pack(&mut self) {
+        let needed = self.needed.map_or(usize::MAX, |(needed, _)| needed);
+        let mut filled = self.home.slots.iter().enumerate().filter(|(_, slot)| slot.is_some());
+        let end = filled.nth(needed - 1).map_or(self.home.slots.len(), |(last, _)| last + 1);
+        self.packed.slots = self.home.slots[..end].to_vec();
+    }
+
+    /// Gives a dead executor's affinities to a spare for good, as its replacement will start cold.
+    pub fn demote(&mut self, dead: Address) {
+        let (packed, spares) = self.home.slots.split_at_mut(self.packed.slots.len());
+        if let Some(slot) = packed.iter_mut().find(|slot| **slot == Some(dead))
+            && let Some(first) = spares.iter().position(Option::is_some)
+        {
+            std::mem::swap(slot, &mut spares[first]);
+            spares[first..].rotate_left(1);
+            self.pack();
+        }
+    }
+
+    /// Returns the executors of this machine that a request should try first, given its affinity's hash.
+    pub fn preferred(&self, hash: u64) -> &Roster {
+        if hash.is_multiple_of(WARMING_ONE_IN) { &self.home } else { &self.packed }
     }
 
     /// Whether there is an executor on this machine, and routing is local.
@@ -95,6 +145,22 @@ mod tests {
         assert_eq!((&reach.home, &reach.neighbours), (&home, &neighbours));
         follow(&mut reach, 7, |slot| slot % 150 != 7);
         assert!(!reach.has_home());
+    }
+
+    #[test]
+    fn it_packs_as_the_load_needs_and_a_spare_inherits_from_the_dead() {
+        let mut reach = Reach::default();
+        follow(&mut reach, 7, |_| true);
+        let home = reach.home.slots.clone();
+        let mut packed_at = |seconds: u64, cores| {
+            reach.observe_load(cores, Moment(seconds * 1_000_000));
+            reach.preferred(1).slots.len()
+        };
+        let loads = [(0, 0.0), (1, 0.9), (2, 99.0), (3, 1.5), (6, 1.5)];
+        assert_eq!(loads.map(|(seconds, cores)| packed_at(seconds, cores)), [1, 2, 20, 20, 3]);
+        reach.demote(home[1].unwrap());
+        assert_eq!(reach.preferred(1).slots, [home[0], home[3], home[2]]);
+        assert_eq!(reach.preferred(0).slots.last(), Some(&home[1]));
     }
 
     #[test]

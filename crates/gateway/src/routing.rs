@@ -68,6 +68,15 @@ impl Router {
         }
     }
 
+    /// Takes the word of this machine's agent for how many cores each app keeps busy.
+    pub fn observe_load(&mut self, busy: &[(Text, f32)], now: Moment) {
+        for (name, cores) in busy {
+            if let Some(app) = self.apps.get_mut(name) {
+                app.reach.observe_load(*cores, now);
+            }
+        }
+    }
+
     /// How many requests are running or waiting, and how many of those are queued.
     pub fn counts(&self) -> (usize, usize) {
         (self.pending.len(), self.apps.values().map(App::queued).sum())
@@ -160,6 +169,7 @@ impl Router {
     }
 
     pub fn lost(&mut self, address: Address, now: Moment) {
+        self.apps.values_mut().for_each(|app| app.reach.demote(address));
         if !self.executors.lost(address, now) {
             return;
         }

@@ -51,9 +51,9 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Routing {
     /// Any, by affinity. A user finds the same cache through every gateway.
-    #[default]
     Global,
     /// Those on its own machine, while they can serve. Clients must keep a user on one gateway.
+    #[default]
     Local,
 }
 
@@ -77,7 +77,7 @@ impl Default for Settings {
             disk_reserve_bytes: 64 << 20,
             store_operations: 400_000,
             range_bytes: 4 << 30,
-            routing: Routing::Global,
+            routing: Routing::Local,
         }
     }
 }

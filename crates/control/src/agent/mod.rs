@@ -50,6 +50,7 @@ pub struct AgentConfig {
 
 pub struct Agent {
     uplink: Uplink,
+    host: IpAddr,
     cores: u32,
     crew: Crew,
     logs: Logs,
@@ -70,6 +71,7 @@ impl Agent {
     pub fn new(identity: Identity, config: AgentConfig, launcher: Box<dyn Launcher>) -> Agent {
         Agent {
             uplink: Uplink::new(identity, Role::Agent),
+            host: config.host,
             cores: config.cores,
             crew: Crew::new(config.host, config.ports, launcher),
             logs: Logs::default(),
@@ -119,7 +121,12 @@ impl Agent {
         let busy = self.crew.cpu_used().into_iter().map(|(app, used)| (app, used.div_duration_f32(elapsed)));
         let (agent, busy, machine_busy) =
             (self.uplink.node(), busy.collect(), self.crew.launcher().machine_busy());
-        self.tell_controllers(Fleet::Load { agent, busy, machine_busy }, io);
+        let load = Fleet::Load { agent, busy, machine_busy };
+        let gateways = self.uplink.map().into_iter().flat_map(|map| map.with_role(Role::Gateway));
+        for (_, gateway) in gateways.filter(|(_, gateway)| gateway.ip() == self.host) {
+            io.send(Peer::At(gateway), load.clone().into());
+        }
+        self.tell_controllers(load, io);
         self.rounds += 1;
         if let (true, Some(map)) = (self.relays_changed, self.uplink.map()) {
             self.relays_changed =

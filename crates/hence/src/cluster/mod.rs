@@ -33,7 +33,8 @@ pub use tuning::Tuning;
 use crate::local::Plan;
 
 /// Builds of format 1 know nothing of the marks in data folders, and would delete what they cannot read.
-const FORMAT: u32 = 2;
+/// Those of format 2 ran a local cluster's agents on its controllers' nodes.
+const FORMAT: u32 = 3;
 const DESCRIPTION: &str = "cluster.json";
 const CONTROLLERS: &str = "controllers.json";
 

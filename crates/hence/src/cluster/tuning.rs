@@ -43,7 +43,7 @@ macro_rules! flags {
             #[arg(help = format!("{} [default: {}]", $help, $unit.1(Settings::default().$setting)))]
             $flag: Option<u32>,
         )*
-            /// Which executors a gateway uses [default: global]
+            /// Which executors a gateway uses [default: local]
             #[arg(long, value_enum)]
             routing: Option<RoutingFlag>,
         }

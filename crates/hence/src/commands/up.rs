@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use wire::map::Role;
 use wire::message::admin::{Edit, Status};
 
 use crate::cluster::{Cluster, Description, Etcd, Tuning, node_named, obstacle_to_serving};
@@ -26,7 +27,10 @@ pub struct Up {
     /// Nodes that hold the ledgers and stores, over three failure domains [default: 6]
     #[arg(long, value_name = "N")]
     storage: Option<u16>,
-    /// Nodes that take calls over HTTP [default: 2]
+    /// Serving machines to stand for, each with a cache and executors of its own [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    serving: Option<u16>,
+    /// Gateways, which take calls over HTTP [default: one on each serving machine]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
     gateways: Option<u16>,
     /// How many ledgers share the writes. Fixed for the cluster's life [default: one for six storage nodes]
@@ -46,7 +50,7 @@ impl Up {
     /// For `hence dev`: a new cluster is the smallest that serves.
     pub fn small(dir: &Path, port: Option<u16>) -> Up {
         let is_new = !Cluster::exists(dir);
-        Up { port, storage: is_new.then_some(3), gateways: is_new.then_some(1), ..Up::default() }
+        Up { port, storage: is_new.then_some(3), serving: is_new.then_some(1), ..Up::default() }
     }
 
     pub fn run(self, dir: &Path) -> Result<()> {
@@ -105,7 +109,8 @@ impl Up {
     fn create(&self, dir: &Path) -> Result<Cluster> {
         let storage = self.storage.unwrap_or(6);
         ensure!((3..=999).contains(&storage), "everything is kept on three nodes; give --storage 3 to 999");
-        let plan = Plan::new(self.port.unwrap_or(DEFAULT_PORT), self.gateways.unwrap_or(2), storage)?;
+        let (port, serving) = (self.port.unwrap_or(DEFAULT_PORT), self.serving.unwrap_or(3));
+        let plan = Plan::new(port, serving, self.gateways.unwrap_or(serving), storage)?;
         let ledgers = self.ledgers.unwrap_or((storage / 6).max(1));
         if self.tls {
             crate::cluster::Credentials::of(dir).create(&[])?;
@@ -126,10 +131,13 @@ impl Up {
             Some(port) => plan.move_to(port)?,
             None => {}
         }
-        if self.storage.is_some_and(|count| usize::from(count) != plan.count(Kind::Storage)) {
-            eprintln!("It keeps its {} storage nodes; see `hence storage`.", plan.count(Kind::Storage));
+        if self.storage.is_some_and(|count| usize::from(count) != plan.count(Role::Store)) {
+            eprintln!("It keeps its {} storage nodes; see `hence storage`.", plan.count(Role::Store));
         }
-        for _ in plan.count(Kind::Gateway)..self.gateways.map_or(0, usize::from) {
+        if self.serving.is_some_and(|count| usize::from(count) != plan.count(Role::Agent)) {
+            eprintln!("It keeps its {} serving machines.", plan.count(Role::Agent));
+        }
+        for _ in plan.count(Role::Gateway)..self.gateways.map_or(0, usize::from) {
             plan.add(Kind::Gateway)?;
         }
         if self.registry.is_some() {

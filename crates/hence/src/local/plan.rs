@@ -1,4 +1,7 @@
 //! The nodes of a local cluster. Ports and folders are relative, so the cluster can be moved.
+//!
+//! Clients, operators, controllers and storage nodes use 127.0.0.1. Each serving machine has a loopback
+//! address of its own, because roles and executors go by their addresses to tell who shares a machine.
 
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -11,7 +14,9 @@ use wire::map::{Node, Role};
 use crate::node::{Config, cores};
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
-/// Each agent's executors have a loopback address of their own, so all can count from here.
+/// On a serving machine's address, further gateways count from here, after the serving node's roles.
+const FIRST_GATEWAY_OFFSET: u16 = 8;
+/// On a serving machine's address, executors count from here.
 const FIRST_EXECUTOR_OFFSET: u16 = 100;
 const EXECUTORS_PER_AGENT: u16 = 4000;
 
@@ -24,23 +29,37 @@ pub struct Plan {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Planned {
     pub kind: Kind,
-    /// Counts from 1 within its kind.
+    /// Counts from 1. A further gateway's continues from those of the gateways on serving nodes.
     pub number: u16,
-    /// Of its first port. No two nodes have the same.
+    /// Of its first port on 127.0.0.1. No two nodes have the same.
     pub offset: u16,
 }
 
+/// What a node of a local cluster does.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Kind {
+    /// A serving machine: a gateway, and the agent that runs the machine's executors.
+    Serving,
+    /// A serving machine without a gateway, in a cluster that has fewer gateways than machines.
+    Compute,
+    /// A further gateway, on one of the serving machines.
     Gateway,
     Controller,
     Storage,
 }
 
 impl Plan {
-    pub fn new(port: u16, gateways: u16, storage: u16) -> Result<Plan> {
+    /// Plans a cluster. Gateways go to the serving machines in turn.
+    pub fn new(port: u16, serving: u16, gateways: u16, storage: u16) -> Result<Plan> {
         let mut plan = Plan { port, nodes: Vec::new() };
-        for (kind, count) in [(Kind::Gateway, gateways), (Kind::Controller, 3), (Kind::Storage, storage)] {
+        let counts = [
+            (Kind::Serving, serving.min(gateways)),
+            (Kind::Compute, serving.saturating_sub(gateways)),
+            (Kind::Gateway, gateways.saturating_sub(serving)),
+            (Kind::Controller, 3),
+            (Kind::Storage, storage),
+        ];
+        for (kind, count) in counts {
             for _ in 0..count {
                 plan.add(kind)?;
             }
@@ -48,8 +67,12 @@ impl Plan {
         Ok(plan)
     }
 
+    /// Plans one more node.
     pub fn add(&mut self, kind: Kind) -> Result<Planned> {
-        let numbers = self.nodes.iter().filter(|node| node.kind == kind).map(|node| node.number);
+        let counts_on = |node: &&Planned| {
+            node.kind == kind || (node.kind == Kind::Serving && matches!(kind, Kind::Compute | Kind::Gateway))
+        };
+        let numbers = self.nodes.iter().filter(counts_on).map(|node| node.number);
         let planned = Planned { kind, number: numbers.max().unwrap_or(0) + 1, offset: self.ports_used() };
         self.nodes.push(planned.clone());
         self.move_to(self.port)?;
@@ -63,8 +86,9 @@ impl Plan {
         Ok(())
     }
 
-    pub fn count(&self, kind: Kind) -> usize {
-        self.nodes.iter().filter(|node| node.kind == kind).count()
+    /// Returns how many nodes have a role.
+    pub fn count(&self, role: Role) -> usize {
+        self.nodes.iter().filter(|node| node.kind.roles().contains(&role)).count()
     }
 
     pub fn named(&self, name: &str) -> Option<&Planned> {
@@ -76,28 +100,55 @@ impl Plan {
     }
 
     pub fn node(&self, planned: &Planned, cluster: &Path) -> Node {
-        let roles = planned.kind.roles().iter().copied();
-        let mut addresses = self.addresses(planned);
-        let url = (planned.kind == Kind::Gateway).then(|| addresses.next()).flatten();
+        let place = self.machine(planned).unwrap_or(planned.number);
         Node {
             name: planned.name(),
-            zone: ZONES[usize::from(planned.number - 1) % ZONES.len()].into(),
+            zone: ZONES[usize::from(place - 1) % ZONES.len()].into(),
             dir: cluster.join("nodes").join(planned.name()).display().to_string(),
-            url: url.map(|address| format!("http://{address}")),
-            roles: roles.zip(addresses).collect(),
+            url: self.http_address(planned).map(|address| format!("http://{address}")),
+            roles: self.roles(planned).collect(),
             draining: false,
             spare: false,
         }
     }
 
-    /// All that a node listens on. A gateway's first is for HTTP, and every node's last is for operators.
-    pub fn addresses(&self, planned: &Planned) -> impl Iterator<Item = Address> + use<> {
-        let first = self.port + planned.offset;
-        (first..first + planned.kind.ports()).map(|port| (Ipv4Addr::LOCALHOST, port).into())
+    /// Returns the number of the serving machine that a node is on, if it is on one.
+    fn machine(&self, planned: &Planned) -> Option<u16> {
+        match planned.kind {
+            Kind::Serving | Kind::Compute => Some(planned.number),
+            Kind::Gateway => Some((planned.number - 1) % self.count(Role::Agent).max(1) as u16 + 1),
+            Kind::Controller | Kind::Storage => None,
+        }
     }
 
+    fn host(&self, planned: &Planned) -> Ipv4Addr {
+        self.machine(planned).map_or(Ipv4Addr::LOCALHOST, |machine| Ipv4Addr::new(127, 0, 1, machine as u8))
+    }
+
+    fn roles(&self, planned: &Planned) -> impl Iterator<Item = (Role, Address)> + use<> {
+        let offset = match planned.kind {
+            Kind::Serving | Kind::Compute => 1,
+            Kind::Gateway => FIRST_GATEWAY_OFFSET + planned.number,
+            Kind::Controller | Kind::Storage => planned.offset,
+        };
+        let (host, ports) = (self.host(planned), self.port + offset..);
+        planned.kind.roles().iter().zip(ports).map(move |(&role, port)| (role, (host, port).into()))
+    }
+
+    fn http_address(&self, planned: &Planned) -> Option<Address> {
+        let is_gateway = planned.kind.roles().contains(&Role::Gateway);
+        is_gateway.then(|| (Ipv4Addr::LOCALHOST, self.port + planned.offset).into())
+    }
+
+    /// Returns where a node serves metrics, health checks and the console.
     pub fn watch_address(&self, planned: &Planned) -> Address {
-        self.addresses(planned).last().expect("every node has one")
+        (Ipv4Addr::LOCALHOST, self.port + planned.offset + planned.kind.ports() - 1).into()
+    }
+
+    /// Returns all that a node listens on.
+    pub fn addresses(&self, planned: &Planned) -> impl Iterator<Item = Address> + use<> {
+        let roles = self.roles(planned).map(|(_, address)| address);
+        self.http_address(planned).into_iter().chain(roles).chain([self.watch_address(planned)])
     }
 
     pub fn config(&self, planned: &Planned, cluster: &Path) -> Config {
@@ -107,15 +158,11 @@ impl Plan {
             listen_everywhere: false,
             pace: None,
             watch: self.watch_address(planned),
-            http: self
-                .addresses(planned)
-                .next()
-                .filter(|_| planned.kind == Kind::Gateway)
-                .map(|at| (at, None)),
+            http: self.http_address(planned).map(|address| (address, None)),
             executors: control::AgentConfig {
-                host: Ipv4Addr::new(127, 0, 1, planned.number as u8).into(),
+                host: self.host(planned).into(),
                 ports: (first..first.saturating_add(EXECUTORS_PER_AGENT)).collect(),
-                cores: cores().div_ceil(self.count(Kind::Controller) as u32),
+                cores: cores().div_ceil(self.count(Role::Agent).max(1) as u32),
             },
         }
     }
@@ -128,6 +175,7 @@ impl Plan {
 impl Planned {
     pub fn name(&self) -> String {
         let kind = match self.kind {
+            Kind::Serving | Kind::Compute => "serving",
             Kind::Gateway => "gateway",
             Kind::Controller => "controller",
             Kind::Storage => "storage",
@@ -139,13 +187,20 @@ impl Planned {
 impl Kind {
     fn roles(self) -> &'static [Role] {
         match self {
+            Kind::Serving => &[Role::Gateway, Role::Agent],
+            Kind::Compute => &[Role::Agent],
             Kind::Gateway => &[Role::Gateway],
-            Kind::Controller => &[Role::Controller, Role::Agent],
+            Kind::Controller => &[Role::Controller],
             Kind::Storage => &[Role::Ledger, Role::Store, Role::Relay],
         }
     }
 
+    /// Returns how many ports it takes on 127.0.0.1. The last is for operators.
     fn ports(self) -> u16 {
-        self.roles().len() as u16 + u16::from(self == Kind::Gateway) + 1
+        match self {
+            Kind::Serving | Kind::Gateway => 2,
+            Kind::Compute => 1,
+            Kind::Controller | Kind::Storage => self.roles().len() as u16 + 1,
+        }
     }
 }

@@ -26,7 +26,7 @@ fn status_lists_every_process_whatever_state_they_are_in() {
     assert_eq!(status.gateways[0], format!("http://127.0.0.1:{}", cluster.ports.first));
     let counts = ["gateway", "ledger", "store", "relay", "controller", "executor"]
         .map(|role| cluster.nodes(role).len());
-    assert_eq!(counts, [2, 6, 6, 6, 3, 3]);
+    assert_eq!(counts, [3, 6, 6, 6, 3, 3]);
     assert_eq!(cluster.nodes("store").iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len(), 3);
     assert!(
         status

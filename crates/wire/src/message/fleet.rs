@@ -21,7 +21,8 @@ pub enum Fleet {
     },
     /// To every controller, when it changes and now and then.
     Roll(Roll),
-    /// By app, how many cores this agent's executors have kept busy since the last of these.
+    /// By app, how many cores this agent's executors have kept busy since the last of these. The
+    /// gateways of its machine are told too.
     Load {
         agent: NodeId,
         busy: Vec<(Text, f32)>,
