@@ -26,6 +26,7 @@ Begin with the first two.
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [three-of-three](three-of-three.md) | Why not three of four |
 | [a-restored-map](a-restored-map.md) | Finding every range again after etcd goes back to a snapshot |
+| [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |
 | [store-engine](store-engine.md) | Choosing the engine |
 | [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |

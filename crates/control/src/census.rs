@@ -157,11 +157,13 @@ impl Census {
                 _ => &[],
             };
             let space = attendee.and_then(|attendee| attendee.heartbeat.report.space);
+            let effort = attendee.and_then(|attendee| attendee.heartbeat.report.effort);
             Sighting {
                 silent: now.since(heard),
                 map_version: self.map_version(node, Role::Store),
                 ranges,
                 space,
+                effort,
             }
         };
         map.with_role(Role::Store).map(|(node, _)| (node, sighting(node))).collect()

@@ -53,6 +53,8 @@ pub struct Office {
     pub fleet: Fleet,
     chores_due: Moment,
     placement_due: bool,
+    /// When ranges were last looked at.
+    placed: Moment,
     /// A store already had the version that this controller last swapped in, so what it has is another map.
     version_reused: bool,
 }
@@ -79,6 +81,7 @@ impl Office {
             fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
             placement_due: false,
+            placed: io.now(),
             version_reused: false,
             map,
         }
@@ -209,7 +212,7 @@ impl Office {
             _ => tracing::warn!(?room, "the stores are full, so writes will be refused"),
         }
         self.pulse.room = room;
-        self.placement_due = true;
+        self.placement_due = now >= self.placed + placement::period(map);
         if is_cut_off {
             self.fleet.cut_off(now);
         }
@@ -237,6 +240,7 @@ impl Office {
         if !std::mem::take(&mut self.placement_due) || !self.leads(now) {
             return None;
         }
+        self.placed = now;
         let mut draft = Map::clone(&self.map);
         placement::improve(&mut draft, &self.census.stores(&self.map, now)).then_some(draft)
     }

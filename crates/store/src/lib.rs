@@ -11,6 +11,7 @@
 //! The serving thread never writes to the disk, and reads from it only while that is quick. All
 //! else is a job for `workers`. Which store holds what is not decided here: see `control::placement`.
 
+mod busy;
 mod client;
 mod engine;
 mod fold;

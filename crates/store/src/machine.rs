@@ -4,11 +4,12 @@ use std::sync::Arc;
 use causal::Time;
 use follow::{Identity, Uplink};
 use wire::map::Role;
-use wire::message::control::{Detail, Report};
+use wire::message::control::{Detail, Effort, Report};
 use wire::message::read::{Read, Unable};
 use wire::message::survey::Survey;
 use wire::{Io, Machine, Message, Moment, Peer};
 
+use crate::busy;
 use crate::engine::{Disk, Engine, Fault, Folder, MemoryDisk, Result};
 use crate::layout::Manifest;
 use crate::replica::Replica;
@@ -36,6 +37,8 @@ pub struct Store {
     surveys: Surveys,
     scrub: Scrub,
     space: DiskSpace,
+    meter: busy::Meter,
+    effort: Option<Effort>,
     /// When to try again, if the disk was too full to be opened.
     reopen: Moment,
     damages: u32,
@@ -65,6 +68,8 @@ impl Store {
             surveys: Surveys::default(),
             scrub: Scrub::default(),
             space: DiskSpace::default(),
+            meter: busy::Meter::default(),
+            effort: None,
             reopen: Moment::NEVER,
             damages: 0,
         }
@@ -149,6 +154,14 @@ impl Store {
         Ok(next.min(replica.poll(self.uplink.pulse(), is_full, &mut self.workers, io)))
     }
 
+    fn measure_effort(&mut self, now: Moment) -> Option<Effort> {
+        let reading = self.workers.reading_time()?;
+        let serving = busy::runnable_time().unwrap_or_default();
+        let operations = self.replica.as_ref()?.operations();
+        let is_copying = busy::is_copying(self.uplink.map()?, self.uplink.node());
+        Some(self.meter.sample(busy::Totals { operations, serving, reading }, is_copying, now))
+    }
+
     /// Carries on as a store with an empty disk.
     fn start_afresh(&mut self, damage: Fault) -> Result<()> {
         if self.damages >= MOST_DAMAGES {
@@ -208,6 +221,10 @@ impl Machine for Store {
             Moment::NEVER
         });
         let now = io.now();
+        if now >= self.uplink.next_heartbeat() {
+            self.effort = self.measure_effort(now);
+        }
+        let effort = self.effort;
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
@@ -216,6 +233,8 @@ impl Machine for Store {
                 report.detail = Detail::AwaitsMap(self.disk_version);
             }
             self.space.report(&mut report);
+            report.effort = effort;
+            report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
             report.gauges.push(("keys_read".into(), self.server.keys_read as f64));
             report.gauges.push(("keys_read_by_workers".into(), self.server.keys_handed_off as f64));

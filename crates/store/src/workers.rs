@@ -54,23 +54,35 @@ pub struct Workers {
     /// What jobs of an earlier era come to is ignored.
     era: u64,
     chill: Option<Arc<Chill>>,
+    /// The time that the threads of [`Lane::Read`] have spent on their jobs.
+    reading_nanoseconds: Arc<AtomicU64>,
 }
 
 impl Workers {
     pub fn threads(wake: impl Fn() + Send + Sync + 'static) -> Workers {
         let (report, done) = mpsc::channel();
         let wake = Arc::new(wake);
+        let reading_nanoseconds = Arc::new(AtomicU64::new(0));
         let lane = |(lane, (name, count)): (usize, (&str, usize))| {
             let (sender, jobs) = mpsc::channel::<(u64, Job)>();
             let jobs = Arc::new(Mutex::new(jobs));
             for _ in 0..count {
                 let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
+                let reading = reading_nanoseconds.clone();
+                let timed = move |job: Job| {
+                    let began = Instant::now();
+                    let done = job();
+                    if lane == Lane::Read as usize {
+                        reading.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+                    }
+                    done
+                };
                 let work = move || {
                     if lane != Lane::Read as usize {
                         leisure::give_way();
                     }
                     let next = || leisure::idle(|| jobs.lock().ok()?.recv().ok());
-                    while next().is_some_and(|(era, job)| report.send((era, job())).is_ok()) {
+                    while next().is_some_and(|(era, job)| report.send((era, timed(job))).is_ok()) {
                         wake();
                     }
                 };
@@ -80,11 +92,21 @@ impl Workers {
         };
         let lanes = THREADS.into_iter().enumerate().map(lane).collect();
         let chill = Chill { origin: Instant::now(), until: AtomicU64::new(0) };
-        Workers { pool: Pool::Threads { lanes, done }, era: 0, chill: Some(Arc::new(chill)) }
+        Workers {
+            pool: Pool::Threads { lanes, done },
+            era: 0,
+            chill: Some(Arc::new(chill)),
+            reading_nanoseconds,
+        }
     }
 
     pub fn simulated() -> Workers {
-        Workers { pool: Pool::Simulated(Vec::new()), era: 0, chill: None }
+        Workers {
+            pool: Pool::Simulated(Vec::new()),
+            era: 0,
+            chill: None,
+            reading_nanoseconds: Arc::default(),
+        }
     }
 
     pub fn run(&mut self, lane: Lane, job: impl FnOnce() -> Result<Done> + Send + 'static) {
@@ -132,6 +154,12 @@ impl Workers {
             io.now() + Duration::from_micros(1 + io.random() % longest)
         };
         jobs.iter_mut().map(|(due, _)| *due.get_or_insert_with(&mut delay)).min().unwrap_or(Moment::NEVER)
+    }
+
+    /// The time that a reader has spent on its jobs, on average. A simulated store has no such thing.
+    pub fn reading_time(&self) -> Option<Duration> {
+        let total = Duration::from_nanos(self.reading_nanoseconds.load(Relaxed));
+        matches!(self.pool, Pool::Threads { .. }).then(|| total / THREADS[Lane::Read as usize].1 as u32)
     }
 
     /// Whether reads have lately had to wait for the disk.

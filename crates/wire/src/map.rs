@@ -197,6 +197,8 @@ impl Range {
 pub struct Move {
     pub from: NodeId,
     pub to: NodeId,
+    /// The store that `to` first asks for the copy. Placement spreads these, so that none sends too many.
+    pub source: NodeId,
     /// The last version of the map before the move. What `to` said by then does not count.
     pub after: u64,
 }

@@ -340,20 +340,19 @@ pub fn mayhem(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// The node is expected to stop. It then gets its folder back, as the full disk left it.
+/// The node must go on running. It then gets its folder back, as the full disk left it.
 pub fn fill_disk(nemesis: &mut Nemesis) -> Result<()> {
     let victim = nemesis.any(1, Storage)[0];
     nemesis.kill(&[victim]);
     let folder = nemesis.cluster.nodes[victim].folder.clone();
     disks::move_to_small_disk(&folder)?;
     nemesis.cluster.start_the_dead()?;
-    nemesis.cluster.nodes[victim].may_stop = true;
     nemesis.hold();
     disks::fill(&folder);
     for_long(nemesis, |_| Ok(()))?;
-    // One that is still running has had room in files that it made earlier.
-    let node = &mut nemesis.cluster.nodes[victim];
-    let explained = if node.is_running() { Ok(()) } else { node.require_last_words("No space left") };
+    let has_survived = nemesis.cluster.nodes[victim].is_running();
     nemesis.kill(&[victim]);
-    disks::move_back(&folder).and(explained)
+    disks::move_back(&folder)?;
+    anyhow::ensure!(has_survived, "a node stopped because its disk was full");
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! It is the highest of three shares:
 //!
 //! - the bytes of its ranges, out of its disk's capacity;
-//! - their operations a second, out of what it can do;
+//! - their operations a second, out of its [`speed`];
 //! - a stand-in that grows with the part of all keys that it holds, against its part of all disk space.
 //!   This stays below [`ROOMY`], so it decides only where the other two are too small to matter. It
 //!   has a new cluster in balance before the data arrives.
@@ -11,6 +11,7 @@
 use std::ops::{Add, Sub};
 
 use wire::Space;
+use wire::message::control::Effort;
 
 /// A spare that is not in use counts as having this utilization. So it is brought in just when every
 /// other choice would be worse, and needs no rule of its own.
@@ -18,6 +19,18 @@ pub const SPARE: f64 = 0.5;
 /// A spare is let go when no store that would take its ranges would then be above this. The gap to
 /// [`SPARE`] keeps it from coming and going.
 pub const ROOMY: f64 = 0.35;
+
+/// A store that is less busy than about this says little of its speed.
+const TELLING: f64 = 0.05;
+/// Keys a second. A store that seems slower is only idle: what keeps it busy is not its ranges.
+const MIN_SPEED: f64 = 1000.0;
+
+/// The keys that a store could read and write in a second, going by its `own` effort and that of `all`
+/// stores together. The less busy it is, the more it is taken to be like the others.
+pub fn speed(own: Effort, all: Effort) -> f64 {
+    let typical = all.operations_per_second / all.busy.max(f64::MIN_POSITIVE);
+    ((own.operations_per_second + TELLING * typical) / (own.busy + TELLING)).max(MIN_SPEED)
+}
 
 /// What a range, or all the ranges of a store, ask of a store.
 #[derive(Clone, Copy, Debug, Default)]

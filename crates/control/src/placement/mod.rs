@@ -30,7 +30,7 @@ pub use room::{disk_warning, fullest, room};
 use sightings::Sightings;
 use wire::Space;
 use wire::map::{Map, NodeId, Range};
-use wire::message::control::RangeReport;
+use wire::message::control::{Effort, RangeReport};
 
 const COPIES: usize = 3;
 const LEAST_ZONES: usize = 2;
@@ -45,6 +45,8 @@ pub struct Sighting<'a> {
     pub ranges: &'a [RangeReport],
     /// `None` until it has measured its disk.
     pub space: Option<Space>,
+    /// `None` if it cannot tell how busy it is.
+    pub effort: Option<Effort>,
 }
 
 pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
@@ -80,6 +82,12 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
         }
     }
     changed
+}
+
+/// The least time between two changes of the ranges. Each sends the whole map to the registry and to
+/// every storage node, so a larger map changes less often, and more at a time.
+pub fn period(map: &Map) -> Duration {
+    Duration::from_micros(250) * map.ranges.len() as u32
 }
 
 /// The time up to which ledgers may drop records, or zero if that cannot be told just now.

@@ -4,26 +4,33 @@
 //! domain needlessly, or because the move lowers the higher [utilization](super::cost) of the two
 //! stores. In every case it goes to the store that keeps the most failure domains and then has the
 //! lowest utilization, among those whose disks have room for it beside the copies already on their way.
+//! As many moves begin at once as their sources and targets can bear, each from the replica with the least to send.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use wire::Table;
 use wire::map::{Move, NodeId, Range};
+use wire::message::control::Effort;
 
-use super::cost::{Capacity, Demand, ROOMY, SPARE};
+use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
 use super::moves::planned;
 use super::sightings::Sightings;
 use super::{COPIES, LEAST_ZONES};
 
 /// How many ranges one store may be joining. It copies fewer at a time; the rest are queued.
 const JOINS: usize = 8;
-/// Balancing is never urgent, and leaves room for repair.
-const BALANCING_JOINS: usize = 2;
+/// How many copies one store may be the source of. It has reads to answer too.
+const SENDS: usize = 4;
+/// How many of either balancing may cause. It is never urgent, and leaves room for repair.
+const FOR_BALANCING: usize = 2;
 /// A move for balance must leave its target this far below where its source was. Less may be noise.
 const MARGIN: f64 = 0.1;
+/// Among moves that are about as good, each range that the target already shares with the other replicas
+/// counts as this much more utilization. So a cluster that grows becomes scattered.
+const OVERLAP: f64 = 0.01;
 
 /// A store that is up and has measured its disk, as it will be once the moves under way are done.
-#[derive(Clone)]
 struct Store {
     zone: usize,
     capacity: Capacity,
@@ -70,12 +77,15 @@ struct Offer {
 }
 
 /// The stores and ranges of one round of placement.
-#[derive(Clone)]
 pub struct Planner<'a> {
     seen: &'a Sightings<'a>,
     /// The failure domain of every store in the map, by number.
     zones: BTreeMap<NodeId, usize>,
     stores: BTreeMap<NodeId, Store>,
+    /// How many copies each store is the source of.
+    sends: BTreeMap<NodeId, usize>,
+    /// How many ranges each pair of stores has in common, either way round.
+    shared: Table<(NodeId, NodeId), usize>,
     /// By range.
     demands: Vec<Demand>,
     /// The spares that have been given a range in this round.
@@ -92,10 +102,18 @@ impl<'a> Planner<'a> {
 
         let all_space: f64 =
             seen.fit.iter().filter_map(|&node| seen.space(node)).map(|it| it.capacity as f64).sum();
+        let all_effort =
+            seen.fit.iter().filter_map(|&node| seen.effort(node)).fold(Effort::default(), |sum, one| {
+                Effort {
+                    operations_per_second: sum.operations_per_second + one.operations_per_second,
+                    busy: sum.busy + one.busy,
+                }
+            });
         let store = |node: NodeId| {
             let space = seen.space(node)?;
             let width = COPIES as f64 * space.capacity as f64 / all_space.max(1.0);
-            let operations = f64::from(seen.map.settings.store_operations);
+            let most = f64::from(seen.map.settings.store_operations);
+            let operations = seen.effort(node).map_or(most, |own| speed(own, all_effort).min(most));
             let duty = match (seen.draining(node), seen.map.nodes[&node].spare) {
                 (false, _) => Duty::Serving,
                 (true, true) => Duty::Standby,
@@ -115,13 +133,25 @@ impl<'a> Planner<'a> {
         };
         let stores = seen.all().filter_map(store).collect();
         let demands = ranges.iter().map(|range| seen.demand(range)).collect();
-        let mut planner = Planner { seen, zones, stores, demands, brought_in: Vec::new() };
+        let mut planner = Planner {
+            seen,
+            zones,
+            stores,
+            sends: BTreeMap::new(),
+            shared: Table::default(),
+            demands,
+            brought_in: Vec::new(),
+        };
         ranges.iter().enumerate().for_each(|(index, range)| planner.count(range, index));
         planner
     }
 
     fn count(&mut self, range: &Range, index: usize) {
         let (demand, planned) = (self.demands[index], planned(range));
+        for &one in &planned {
+            planned.iter().for_each(|&other| *self.shared.entry((one, other)).or_default() += 1);
+        }
+        range.joining.iter().for_each(|joining| *self.sends.entry(joining.source).or_default() += 1);
         let joiners = range.joining.iter().map(|joining| &joining.to);
         for &node in range.replicas.iter().chain(&range.leaving).chain(joiners) {
             let Some(store) = self.stores.get_mut(&node) else { continue };
@@ -139,12 +169,12 @@ impl<'a> Planner<'a> {
     /// Begins the moves that are called for: repairs first, and balancing only if no store is gone.
     pub fn begin_moves(&mut self, ranges: &mut [Range]) {
         let seen = self.seen;
-        for (index, range) in ranges.iter_mut().enumerate() {
-            // With nothing to copy from, a move would only put the last copies at risk.
-            if range.replicas.iter().chain(&range.leaving).any(|&node| seen.durable(node, range).is_some()) {
-                self.repair(range, index);
-            }
-        }
+        // The ranges that have lost the most replicas get the first turns to copy.
+        let mut order: Vec<usize> = (0..ranges.len()).collect();
+        order.sort_by_cached_key(|&index| {
+            Reverse(ranges[index].replicas.iter().filter(|&&node| seen.gone(node)).count())
+        });
+        order.into_iter().for_each(|index| self.repair(&mut ranges[index], index));
         if !ranges.iter().flat_map(|range| &range.replicas).any(|&node| seen.gone(node)) {
             self.balance(ranges);
         }
@@ -188,7 +218,24 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn begin(&mut self, range: &mut Range, index: usize, from: NodeId, to: NodeId) {
+    /// A factor a little above one, for the ranges that `to` shares with the replicas that would stay.
+    fn overlap(&self, range: &Range, from: NodeId, to: NodeId) -> f64 {
+        let staying = range.replicas.iter().filter(|&&node| node != from);
+        1.0 + OVERLAP * staying.filter_map(|&node| self.shared.get(&(to, node))).sum::<usize>() as f64
+    }
+
+    /// The whole copy to take the range from, if one has fewer than `limit` others to send. With nothing
+    /// to copy from, a move would only put the last copies at risk. The store that is being relieved
+    /// comes last among equals.
+    fn source(&self, range: &Range, from: NodeId, limit: usize) -> Option<NodeId> {
+        let sends = |node: NodeId| self.sends.get(&node).copied().unwrap_or(0);
+        let holders = range.replicas.iter().chain(&range.leaving).copied();
+        let whole = holders.filter(|&node| self.seen.durable(node, range).is_some() && sends(node) < limit);
+        whole.min_by_key(|&node| (sends(node), node == from))
+    }
+
+    fn begin(&mut self, range: &mut Range, index: usize, from: NodeId, to: NodeId, source: NodeId) {
+        *self.sends.entry(source).or_default() += 1;
         let demand = self.demands[index];
         if let Some(store) = self.stores.get_mut(&from) {
             store.demand = store.demand - demand;
@@ -204,7 +251,7 @@ impl<'a> Planner<'a> {
             self.brought_in.push(to);
         }
         range.leaving.retain(|&node| node != to);
-        range.joining.push(Move { from, to, after: self.seen.map.version });
+        range.joining.push(Move { from, to, source, after: self.seen.map.version });
     }
 
     /// Replaces replicas that are gone, draining or full, or that share a failure domain needlessly.
@@ -234,8 +281,10 @@ impl<'a> Planner<'a> {
                 )
             };
             let best = self.offers(range, index, from).min_by_key(rank);
-            if let Some(offer) = best.filter(|offer| offer.zones >= least && offer.joins < JOINS) {
-                self.begin(range, index, from, offer.node);
+            if let Some(offer) = best.filter(|offer| offer.zones >= least && offer.joins < JOINS)
+                && let Some(source) = self.source(range, from, SENDS)
+            {
+                self.begin(range, index, from, offer.node, source);
             }
         }
     }
@@ -264,15 +313,22 @@ impl<'a> Planner<'a> {
                 let zones = seen.map.zones(&range.replicas);
                 let offers =
                     self.offers(range, index, from).filter(|it| it.zones >= zones && it.cost < ceiling);
-                let offer = offers.min_by(|a, b| a.cost.total_cmp(&b.cost))?;
+                let overlap = |offer: &Offer| self.overlap(range, from, offer.node);
+                let offer = offers.min_by(|a, b| (a.cost * overlap(a)).total_cmp(&(b.cost * overlap(b))))?;
                 let relieved = source.capacity.utilization(source.demand - self.demands[index]);
-                (relieved < source.utilization()).then_some((index, offer, offer.cost.max(relieved)))
+                (relieved < source.utilization()).then_some((
+                    index,
+                    offer,
+                    offer.cost.max(relieved) * overlap(&offer),
+                ))
             };
             let settled = held.get(&from).filter(|_| ceiling > lowest).into_iter().flatten();
             let options = settled.filter(|&&index| ranges[index].joining.is_empty()).filter_map(best_for);
             let best = options.min_by(|(.., a), (.., b)| a.total_cmp(b));
-            if let Some((index, offer, _)) = best.filter(|(_, offer, _)| offer.joins < BALANCING_JOINS) {
-                self.begin(&mut ranges[index], index, from, offer.node);
+            if let Some((index, offer, _)) = best.filter(|(_, offer, _)| offer.joins < FOR_BALANCING)
+                && let Some(source) = self.source(&ranges[index], from, FOR_BALANCING)
+            {
+                self.begin(&mut ranges[index], index, from, offer.node, source);
             }
         }
     }

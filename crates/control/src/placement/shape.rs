@@ -1,5 +1,7 @@
 //! Where ranges begin and end.
 
+use std::collections::BTreeMap;
+
 use lattice::{Place, Span};
 use wire::map::{NodeId, Range};
 
@@ -9,35 +11,52 @@ use super::{COPIES, LEAST_ZONES};
 
 /// Each store holds about this many ranges at least, so that its load can change by small steps.
 const RANGES_A_STORE: usize = 4;
+/// In a cluster that is scattered it holds this many, so that as many stores can make up for its loss.
+const SCATTERED_RANGES_A_STORE: usize = 12;
 /// One hot key cannot be split, so splitting for load stops at this many.
 const HOT_RANGES_A_STORE: usize = 64;
 
+/// Whether each store should share its ranges with many others. With two stores to a zone or fewer, all
+/// of a lost store's ranges go to one, and more sources would not help it.
+fn is_scattered(seen: &Sightings) -> bool {
+    seen.groups() > 2
+}
+
+fn ranges_a_store(seen: &Sightings) -> usize {
+    if is_scattered(seen) { SCATTERED_RANGES_A_STORE } else { RANGES_A_STORE }
+}
+
 /// A new cluster's ranges, or none if it has too few stores yet.
 ///
-/// Stores fall into as few distinct sets of replicas as they can. Then three failures at once are
-/// unlikely to be one set, and each store follows one unbroken span.
+/// In a scattered cluster, each range goes to the stores that share the fewest so far. A small one has
+/// as few distinct sets of replicas as it can, which saves the ledgers work.
 pub fn found(seen: &Sightings) -> Vec<Range> {
     let expected = |node| !seen.up(node) && !seen.gone(node) && !seen.draining(node);
     if seen.fit.len() < COPIES || seen.map.zones(&seen.fit) < LEAST_ZONES || seen.all().any(expected) {
         return Vec::new();
     }
     let mut held: Vec<(usize, NodeId)> = seen.fit.iter().map(|&node| (0, node)).collect();
+    let mut shared: BTreeMap<(NodeId, NodeId), usize> = BTreeMap::new();
     let mut choose = |_| {
         let mut set: Vec<NodeId> = Vec::new();
         while set.len() < COPIES {
             let crowd =
                 |node| set.iter().filter(|&&other| seen.map.zone(other) == seen.map.zone(node)).count();
+            let overlap = |node| set.iter().filter_map(|&other| shared.get(&(node, other))).sum::<usize>();
             let others = held.iter_mut().filter(|(_, node)| !set.contains(node));
             let (count, node) = others
-                .min_by_key(|(count, node)| (crowd(*node), *count, *node))
+                .min_by_key(|(count, node)| (crowd(*node), *count, overlap(*node), *node))
                 .expect("there are enough stores");
             *count += 1;
             set.push(*node);
         }
+        for &one in set.iter().filter(|_| is_scattered(seen)) {
+            set.iter().for_each(|&other| *shared.entry((one, other)).or_default() += 1);
+        }
         set.sort_unstable();
         set
     };
-    let mut sets: Vec<Vec<NodeId>> = (0..RANGES_A_STORE * seen.groups()).map(&mut choose).collect();
+    let mut sets: Vec<Vec<NodeId>> = (0..ranges_a_store(seen) * seen.groups()).map(&mut choose).collect();
     sets.sort();
 
     let count = sets.len() as u128;
@@ -63,7 +82,7 @@ pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
         // The part of one store's fair share that this range is.
         let part = range.span.fraction() * seen.groups() as f64;
         let Demand { bytes, operations, .. } = seen.demand(&range);
-        let wide = part * RANGES_A_STORE as f64 > 1.5;
+        let wide = part * ranges_a_store(seen) as f64 > 1.5;
         // Stores reckon a range's bytes from its width, so one huge key does not split it for ever.
         let large = bytes > settings.range_bytes as f64;
         let hot = operations * RANGES_A_STORE as f64 > f64::from(settings.store_operations)

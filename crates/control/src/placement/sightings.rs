@@ -3,7 +3,7 @@ use std::time::Duration;
 use causal::Time;
 use wire::Space;
 use wire::map::{Map, NodeId, Range, Role};
-use wire::message::control::RangeReport;
+use wire::message::control::{Effort, RangeReport};
 
 use super::cost::Demand;
 use super::{COPIES, LEAST_ZONES, Sighting, Stores};
@@ -82,6 +82,11 @@ impl<'a> Sightings<'a> {
     /// `None` unless `node` is up and has measured its disk.
     pub fn space(&self, node: NodeId) -> Option<Space> {
         self.sighting(node)?.space
+    }
+
+    /// `None` unless `node` is up and can tell how busy it is.
+    pub fn effort(&self, node: NodeId) -> Option<Effort> {
+        self.sighting(node)?.effort
     }
 
     /// The part of all places that `node` has whole copies of.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lattice::{Place, Span};
-use wire::map::{Node, Role};
+use wire::map::{Move, Node, Role};
 use wire::{Address, Room, Settings};
 
 use super::*;
@@ -21,6 +21,8 @@ struct Model {
     bytes: f64,
     /// The disks that are not of the usual size.
     disks: BTreeMap<NodeId, f64>,
+    /// Operations a second that each store could do, if stores measure that.
+    speeds: BTreeMap<NodeId, f64>,
     /// Operations a second that are spread evenly, and those on one key.
     operations: (f64, f64),
     moves: usize,
@@ -37,9 +39,10 @@ impl Model {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
         };
-        let (dead, copies, disks) = Default::default();
+        let (dead, copies, disks, speeds) = Default::default();
         let now = Time::from_millis(1_000_000);
-        let mut model = Model { map, now, dead, copies, disks, bytes: 1e6, operations: (0.0, 0.0), moves: 0 };
+        let mut model =
+            Model { map, now, dead, copies, disks, speeds, bytes: 1e6, operations: (0.0, 0.0), moves: 0 };
         (1..=stores).for_each(|node| model.add(node, node % zones, false));
         assert!(model.round());
         for range in &model.map.ranges {
@@ -84,6 +87,28 @@ impl Model {
         }
     }
 
+    fn effort(&self, node: NodeId) -> Option<Effort> {
+        let speed = self.speeds.get(&node)?;
+        let operations_per_second = self.operations.0 * self.holds(node);
+        // Even an idle store has ticks and heartbeats to deal with.
+        Some(Effort { operations_per_second, busy: 0.02 + operations_per_second / speed })
+    }
+
+    /// How many moves are under way for each store that `role` picks out of them.
+    fn moves_by(&self, role: fn(&Move) -> NodeId) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::new();
+        for joining in self.map.ranges.iter().flat_map(|range| &range.joining) {
+            *counts.entry(role(joining)).or_default() += 1;
+        }
+        counts
+    }
+
+    /// How many other stores share a range with this one.
+    fn peers(&self, node: NodeId) -> usize {
+        let its_ranges = self.map.ranges.iter().filter(|range| range.replicas.contains(&node));
+        its_ranges.flat_map(|range| &range.replicas).collect::<BTreeSet<_>>().len() - 1
+    }
+
     fn room(&mut self) -> Room {
         self.with_stores(|map, stores| room(map, stores))
     }
@@ -93,7 +118,16 @@ impl Model {
         let map_version = self.map.version;
         let silent = |node| self.dead.get(node).map_or(Duration::ZERO, |&died| self.now.since(died));
         let stores = reports.iter().map(|(node, ranges)| {
-            (*node, Sighting { silent: silent(node), map_version, ranges, space: Some(self.space(*node)) })
+            (
+                *node,
+                Sighting {
+                    silent: silent(node),
+                    map_version,
+                    ranges,
+                    space: Some(self.space(*node)),
+                    effort: self.effort(*node),
+                },
+            )
         });
         let stores = stores.collect();
         act(&mut self.map, &stores)
@@ -128,6 +162,8 @@ impl Model {
             assert!(!founded || range.replicas.iter().all(|&node| self.has(node, range.span)));
         }
         assert_eq!(next, 0);
+        assert!(self.moves_by(|joining| joining.source).values().all(|&count| count <= 4));
+        assert!(self.moves_by(|joining| joining.to).values().all(|&count| count <= 8));
         changed
     }
 
@@ -162,11 +198,12 @@ impl Model {
 }
 
 #[test]
-fn a_new_cluster_is_even_and_in_few_sets() {
-    for stores in [3, 6, 24, 300] {
+fn a_new_cluster_is_even_and_scattered_unless_it_is_small() {
+    for (stores, peers) in [(3, 2..=2), (6, 2..=2), (12, 8..=8), (24, 14..=16), (300, 12..=24)] {
         let mut model = Model::new(stores, 3);
-        let sets: BTreeSet<_> = model.map.ranges.iter().map(|range| &range.replicas).collect();
-        assert_eq!(sets.len() as u32, stores / 3);
+        let counts: BTreeSet<usize> = (1..=stores).map(|node| model.peers(node)).collect();
+        assert!(counts.iter().all(|count| peers.contains(count)), "{stores} stores have {counts:?} peers");
+        assert!(model.map.ranges.len() <= 4 * stores as usize);
         assert!(!model.round());
         model.assert_even(1..=stores);
     }
@@ -187,7 +224,10 @@ fn six_stores_grow_to_twenty_four_and_back() {
     (7..=24).for_each(|node| model.add(node, node % 3, false));
     model.settle();
     model.assert_even(1..=24);
-    assert!(model.moves <= 72, "{} copies for 72 of 96 replicas to move", model.moves);
+    let replicas = 3 * model.map.ranges.len();
+    assert!(model.moves <= replicas * 3 / 4, "{} copies, of {replicas} replicas", model.moves);
+    let peers: Vec<usize> = (1..=24).map(|node| model.peers(node)).collect();
+    assert!(peers.iter().all(|&count| count >= 6), "{peers:?}");
 
     model.map.nodes.range_mut(7..).for_each(|(_, node)| node.draining = true);
     model.settle();
@@ -340,4 +380,37 @@ fn spares_come_and_go_with_disk_use() {
         model.settle();
         assert_eq!((1..=12).filter(|&node| model.holds(node) > 0.0).count(), serving, "at {disks_worth}");
     }
+}
+
+#[test]
+fn a_lost_store_is_copied_from_many_to_many_at_once() {
+    for (stores, sources, targets) in [(12, 8, 3), (24, 11, 7), (60, 12, 12)] {
+        let mut model = Model::new(stores, 3);
+        model.bytes = 0.1 * DISK * f64::from(stores);
+        model.map.settings.range_bytes = u64::MAX;
+        model.dead = [(1, model.now)].into();
+        while !model.round() {}
+        assert!(model.moves_by(|joining| joining.source).len() >= sources, "{stores} stores");
+        assert!(model.moves_by(|joining| joining.to).len() >= targets, "{stores} stores");
+        let version = model.map.version;
+        model.settle();
+        assert!(model.map.version - version <= 12, "{} writes of the map", model.map.version - version);
+        assert_eq!(model.moves, 12);
+        model.assert_even(2..=stores);
+    }
+}
+
+#[test]
+fn a_slow_store_gets_less_but_only_under_load() {
+    let mut model = Model::new(12, 3);
+    model.speeds = (1..=12).map(|node| (node, if node == 1 { 10e3 } else { 40e3 })).collect();
+    model.operations.0 = 100.0;
+    model.settle();
+    assert_eq!(model.moves, 0);
+
+    model.operations.0 = 50e3;
+    model.settle();
+    let busy = |node| model.effort(node).unwrap().busy;
+    assert!(model.holds(1) > 0.0 && (1..=12).all(|node| busy(node) < 0.6), "it is {} busy", busy(1));
+    assert!(model.map.ranges.iter().all(|range| model.zones(range) == 3));
 }

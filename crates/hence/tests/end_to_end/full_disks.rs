@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
 
 /// Short, so that folds, trims and repairs come within seconds.
-const BRISK: &str =
+pub const BRISK: &str =
     "--request-limit-s 2 --history-s 3 --repair-after-s 2 --store-memory-mb 32 --disk-reserve-mb 4";
 const VALUE_BYTES: usize = 20_000;
 const VALUES_A_BATCH: usize = 25;
@@ -23,7 +23,7 @@ fn value(batch: usize, index: usize) -> String {
 }
 
 /// The steps that write half a megabyte.
-fn puts(batch: usize) -> Value {
+pub fn puts(batch: usize) -> Value {
     let put = |index| json!(["register.put", format!("{batch}/{index}"), value(batch, index)]);
     (0..VALUES_A_BATCH).map(put).collect()
 }
@@ -38,7 +38,7 @@ fn try_to_write(client: &mut Client, key: &str, steps: Value) -> Option<(u16, Va
     Some((answer.status, answer.body["code"].clone()))
 }
 
-fn assert_readable(client: &mut Client, batches: std::ops::Range<usize>) {
+pub fn assert_readable(client: &mut Client, batches: std::ops::Range<usize>) {
     for batch in batches {
         let read = client.read(json!([["register.get", format!("{batch}/7")]]));
         assert!(read == json!([value(batch, 7)]), "batch {batch} is lost");

@@ -9,6 +9,7 @@ use serde_json::json;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use wire::message::admin::{self, Admin};
 
+use crate::full_disks::{BRISK, assert_readable, puts};
 use crate::harness::{Client, Cluster, eventually, hence, succeeds};
 
 /// A process that is killed when this is dropped.
@@ -185,4 +186,34 @@ fn a_local_cluster_can_use_etcd_and_tls() {
     cluster.run("up --detach");
     assert_eq!(client.read(json!([["counter.get", "a"]])), json!([1]));
     assert!(!cluster.dir().join("registry").exists());
+}
+
+#[test]
+fn spares_come_and_go_with_disk_use() {
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let roles = |machine| if machine < 3 { EVERYTHING } else { "storage --spare" };
+    let _nodes: Vec<_> = (0..6).map(|machine| fleet.join(machine, roles(machine))).collect();
+    fleet.wait_until_serving(6);
+    fleet.cluster.run(&format!("settings --store-disk-mb 32 {BRISK}"));
+    let mut client = fleet.client();
+    let spares_in_use = || {
+        let status: serde_json::Value = serde_json::from_str(&fleet.cluster.run("status --json")).unwrap();
+        let nodes = status["nodes"].as_array().unwrap();
+        assert!(nodes.iter().all(|node| node["draining"] == false));
+        assert!(!fleet.cluster.run("status").contains("draining"));
+        nodes.iter().filter(|node| node["spare"] == true && node["ranges"] != 0).count()
+    };
+
+    (0..20).for_each(|batch| drop(client.write(puts(batch))));
+    assert_eq!(spares_in_use(), 0, "a third of each disk is in use");
+    // Without the spares this would take each disk past three quarters, and be refused.
+    (20..56).for_each(|batch| drop(client.write(puts(batch))));
+    eventually("the spares are in use", || (spares_in_use() == 3).then_some(()));
+    assert_readable(&mut client, 0..56);
+
+    fleet.cluster.run("settings --store-disk-mb 256");
+    eventually("the spares are let go", || (spares_in_use() == 0).then_some(()));
+    assert_readable(&mut client, 0..56);
+    fleet.cluster.wait_until_whole();
 }

@@ -25,6 +25,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const SNAPSHOT_TRIED: Duration = Duration::from_millis(500);
 /// After this many refusals every other question goes to any store at all, in case one has a stray copy.
 const REFUSALS: u32 = 6;
+/// The source that placement chose is asked this many times before any other, as it may be a tick behind.
+const PLANNED_TRIES: u32 = 2;
 
 /// All the rows that there are to be in `from..to`.
 pub struct Stretch {
@@ -140,6 +142,7 @@ impl Copy {
     pub fn poll(
         &mut self,
         map: &Map,
+        own: NodeId,
         shunned: impl Fn(NodeId) -> bool,
         enough: usize,
         io: &mut dyn Io,
@@ -153,12 +156,12 @@ impl Copy {
             }
             _ if now < self.due => {}
             Some(_) => (self.transfer, self.due) = (None, now + RETRY),
-            None => self.ask(map, shunned, io),
+            None => self.ask(map, own, shunned, io),
         }
         self.due
     }
 
-    fn ask(&mut self, map: &Map, shunned: impl Fn(NodeId) -> bool, io: &mut dyn Io) {
+    fn ask(&mut self, map: &Map, own: NodeId, shunned: impl Fn(NodeId) -> bool, io: &mut dyn Io) {
         self.asked += 1;
         let range = map.range_of(self.span.first);
         let holders: Vec<NodeId> = if self.asked > REFUSALS && self.asked % 2 == 1 {
@@ -167,8 +170,11 @@ impl Copy {
             range.iter().flat_map(|range| range.replicas.iter().chain(&range.leaving)).copied().collect()
         };
         // Who is down is only a hint, so those come last and not never.
-        let source =
-            holders.into_iter().min_by_key(|&node| io.random() % 100 + 90 * u64::from(shunned(node)));
+        let any =
+            || holders.into_iter().min_by_key(|&node| io.random() % 100 + 90 * u64::from(shunned(node)));
+        let own_move = range.and_then(|range| range.joining.iter().find(|joining| joining.to == own));
+        let planned = own_move.map(|joining| joining.source);
+        let source = planned.filter(|&node| self.asked <= PLANNED_TRIES && !shunned(node)).or_else(any);
         let Some(address) = source.and_then(|node| map.address(node, Role::Store)) else {
             self.due = io.now() + RETRY;
             return;

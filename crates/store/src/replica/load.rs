@@ -11,6 +11,8 @@ const SMOOTHING: Duration = Duration::from_secs(20);
 pub struct Load {
     meters: Vec<Meter>,
     sampled: Option<Moment>,
+    /// The operations in all ranges, since the replica was opened.
+    pub total: u64,
 }
 
 struct Meter {
@@ -46,6 +48,7 @@ impl Load {
     pub fn add(&mut self, place: Place, operations: u64) {
         if let Some(at) = self.index(place) {
             self.meters[at].count += operations;
+            self.total += operations;
         }
     }
 

@@ -215,6 +215,11 @@ impl Replica {
             && self.stranded.is_some_and(|since| now.since(since) > self.map.settings.repair_after)
     }
 
+    /// How many keys have been read and written since it was opened.
+    pub fn operations(&self) -> u64 {
+        self.load.total
+    }
+
     /// The bytes of its rows, and of the records that it has yet to fold.
     pub fn used_bytes(&self) -> u64 {
         self.history.as_ref().map_or(0, |history| history.newest.rows.bytes() + history.newest.weight as u64)
@@ -260,7 +265,7 @@ impl Replica {
         );
         for copy in &mut self.copies {
             let shunned = |node| node == self.node || pulse.down.contains(&node);
-            next = next.min(copy.poll(&self.map, shunned, stretch_bytes, io));
+            next = next.min(copy.poll(&self.map, self.node, shunned, stretch_bytes, io));
         }
         if let Some(history) = &mut self.history {
             let kept = self.map.settings.history;

@@ -71,7 +71,18 @@ pub struct Report {
     pub gauges: Vec<(Text, f64)>,
     /// A store's use of its disk, once it has measured that.
     pub space: Option<Space>,
+    /// How hard a store is working, if it can tell.
+    pub effort: Option<Effort>,
     pub detail: Detail,
+}
+
+/// How much a store has lately done, and how busy that has kept it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Effort {
+    /// Keys read and written.
+    pub operations_per_second: f64,
+    /// The share of the time, from zero to one.
+    pub busy: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
