@@ -54,3 +54,7 @@ availability, so a leader without one now takes any key that is not among the fo
 A controller counts a silent machine's clock as it last heard it. So one that had been cut off while the clocks were corrected
 went on giving the old date, and a ledger that restarted and heard it first refused a good key (one seed in 10,000). A controller
 that does not hear most others now gives no date, and a ledger takes the date from any that has one.
+
+That was not the whole of it. Seed 910417 at 320d303 had a controller that heard everyone, but through connections that had just
+healed and were still delivering heartbeats from before the correction. No controller can tell a heartbeat's age, so we stopped
+trying to make each one right: ledgers and gateways now take the median of the controllers' dates, where they took the last heard.

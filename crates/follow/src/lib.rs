@@ -1,6 +1,7 @@
 //! The two things that most roles follow: the cluster map ([`Uplink`]) and the ledgers
 //! ([`Follower`]). Each is a part of a machine, which passes it the events that concern it.
 
+mod date;
 mod follower;
 mod uplink;
 

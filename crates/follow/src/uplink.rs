@@ -1,10 +1,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use causal::Time;
 use wire::cadence::HEARTBEAT;
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Amendment, Control, Heartbeat, Pulse, Report};
 use wire::{Address, Io, Moment, Peer};
+
+use crate::date::Date;
 
 /// Until the first map comes, there is nothing better to do than ask.
 const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
@@ -27,6 +30,7 @@ pub struct Uplink {
     map: Option<Arc<Map>>,
     pulse: Pulse,
     pulse_from: Option<(Peer, Moment)>,
+    date: Date,
     period: Duration,
     next_heartbeat: Moment,
 }
@@ -39,6 +43,7 @@ impl Uplink {
             map: None,
             pulse: Pulse::default(),
             pulse_from: None,
+            date: Date::default(),
             period: FIRST_HEARTBEATS,
             next_heartbeat: Moment(0),
         }
@@ -60,6 +65,11 @@ impl Uplink {
 
     pub fn pulse(&self) -> &Pulse {
         &self.pulse
+    }
+
+    /// What most wall clocks show, according to most controllers. It may be wrong, and may jump.
+    pub fn date(&self, now: Moment) -> Option<Time> {
+        self.date.at(now)
     }
 
     /// The time between heartbeats.
@@ -86,6 +96,7 @@ impl Uplink {
             }
             Control::Pulse(pulse) => {
                 let (now, stands) = (io.now(), self.period.max(HEARTBEAT) * PULSE_STANDS / 10);
+                self.date.hear(from, pulse.wall, stands, now);
                 if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > stands) {
                     if self.pulse_from.is_none_or(|(peer, _)| peer != from) {
                         // The new guide should learn that it is one without delay.

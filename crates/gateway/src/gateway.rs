@@ -39,8 +39,6 @@ pub struct Gateway {
     directory: Option<Directory>,
     /// Random. It names this process to controllers.
     incarnation: Option<u64>,
-    /// The last median of the wall clocks that any controller gave, and when.
-    wall: Option<(Time, Moment)>,
     leases: Leases,
     unleased_since: Option<Moment>,
     unstarted: Vec<(Ticket, Job)>,
@@ -59,7 +57,6 @@ impl Gateway {
             uplink: Uplink::new(identity, Role::Gateway),
             directory: None,
             incarnation: None,
-            wall: None,
             leases: Leases::default(),
             unleased_since: None,
             unstarted: Vec::new(),
@@ -110,7 +107,7 @@ impl Gateway {
 
     /// Why a call would not be started now, if it would not.
     pub fn readiness(&self, now: Moment) -> Result<(), Problem> {
-        self.directory.as_ref().and(self.wall).ok_or(Problem::Starting)?;
+        self.directory.as_ref().and(self.uplink.date(now)).ok_or(Problem::Starting)?;
         self.leases.floor(now).map(drop).ok_or(Problem::NoLease)
     }
 
@@ -120,7 +117,7 @@ impl Gateway {
 
     /// What most machines' wall clocks say. This host's own may be hours out.
     fn date(&self, now: Moment) -> Time {
-        self.wall.map_or(Time::ZERO, |(wall, heard)| wall + now.since(heard))
+        self.uplink.date(now).unwrap_or_default()
     }
 
     /// The floor is taken once. A barrier that is cleared later was answered after this call began.
@@ -283,11 +280,6 @@ impl Machine for Gateway {
                 self.leases.grant(controller, council, asked, floor, cleared, io.now());
             }
             (_, Message::Control(message)) => {
-                if let Control::Pulse(pulse) = &message
-                    && pulse.wall > Time::ZERO
-                {
-                    self.wall = Some((pulse.wall, io.now()));
-                }
                 let has_new_map = self.uplink.receive(from, message, io);
                 if has_new_map {
                     self.follow_map(io);

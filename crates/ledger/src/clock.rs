@@ -62,12 +62,9 @@ impl Clock {
         }
     }
 
-    /// Takes the controllers' median of the wall clocks. Zero means that they do not know it.
+    /// Takes the controllers' median of the wall clocks.
     /// Cluster time follows a jump once no other has come for `probation`.
     pub fn hear_date(&mut self, now: Moment, time: Time, probation: Duration) {
-        if time == Time::ZERO {
-            return;
-        }
         if self.date(now).is_none_or(|expected| !agree(expected, time)) {
             if let Some(expected) = self.date(now) {
                 let seconds = (time.0 as i128 - expected.0 as i128) / 1_000_000;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use causal::LedgerId;
+use causal::{LedgerId, Time};
 use follow::{Identity, Uplink};
 use wire::map::{Member, Role};
 use wire::message::append::{Append, Verdict};
@@ -269,12 +269,12 @@ impl Machine for LedgerNode {
         match message {
             Message::Control(Control::RegistryAnswers) => self.knock.answered = true,
             Message::Control(control) => {
-                // Any controller's date will do, as the one that this node goes by may have none.
-                if let Control::Pulse(pulse) = &control {
-                    let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
-                    self.clock.hear_date(io.now(), pulse.wall, probation);
-                }
+                let is_dated = matches!(&control, Control::Pulse(pulse) if pulse.wall > Time::ZERO);
                 let new_map = self.uplink.receive(from, control, io);
+                if let Some(date) = self.uplink.date(io.now()).filter(|_| is_dated) {
+                    let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
+                    self.clock.hear_date(io.now(), date, probation);
+                }
                 self.patience.note_down(&self.uplink.pulse().down, io.now());
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));

@@ -1,0 +1,85 @@
+//! The date, as most controllers give it.
+//!
+//! Each controller gives the median of the wall clocks, but it cannot know how long a heartbeat was on
+//! its way. One that has been cut off may therefore go on for a moment with what the clocks showed before
+//! they were corrected. Taking the median of the controllers too means that no single one moves the date.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causal::Time;
+use wire::{Moment, Peer};
+
+/// A date, and when it was heard.
+#[derive(Clone, Copy)]
+struct Reading {
+    date: Time,
+    heard: Moment,
+}
+
+impl Reading {
+    fn at(self, now: Moment) -> Time {
+        self.date + now.since(self.heard)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Date {
+    votes: BTreeMap<Peer, Reading>,
+    median: Option<Reading>,
+}
+
+impl Date {
+    /// The last median, carried forward by the monotonic clock.
+    pub fn at(&self, now: Moment) -> Option<Time> {
+        self.median.map(|median| median.at(now))
+    }
+
+    /// Takes one controller's date, which is zero if it has none. Its vote counts for `life`.
+    pub fn hear(&mut self, from: Peer, date: Time, life: Duration, now: Moment) {
+        self.votes.retain(|&peer, vote| peer != from && now.since(vote.heard) <= life);
+        if date == Time::ZERO {
+            return;
+        }
+        self.votes.insert(from, Reading { date, heard: now });
+        let mut dates: Vec<Time> = self.votes.values().map(|vote| vote.at(now)).collect();
+        if dates.len().is_multiple_of(2) {
+            // A tie leaves the date where it was.
+            dates.extend(self.at(now));
+        }
+        dates.sort_unstable();
+        self.median = Some(Reading { date: dates[dates.len() / 2], heard: now });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIFE: Duration = Duration::from_secs(1);
+    const OLD: Time = Time(1_000_000_000);
+    const NEW: Time = Time(9_000_000_000);
+
+    fn after(votes: &[(u64, Time)]) -> Date {
+        let mut date = Date::default();
+        votes.iter().for_each(|&(from, vote)| date.hear(Peer::Caller(from), vote, LIFE, Moment(0)));
+        date
+    }
+
+    #[test]
+    fn it_takes_most_controllers_to_move_the_date() {
+        assert_eq!(after(&[(1, NEW), (2, NEW), (3, OLD)]).at(Moment(0)), Some(NEW));
+        assert_eq!(after(&[(1, NEW), (2, OLD)]).at(Moment(0)), Some(NEW));
+        assert_eq!(after(&[(1, OLD), (2, NEW)]).at(Moment(0)), Some(OLD));
+        assert_eq!(after(&[(1, OLD), (2, OLD), (3, OLD), (1, NEW), (2, NEW)]).at(Moment(0)), Some(NEW));
+    }
+
+    #[test]
+    fn a_controller_that_is_silent_or_has_no_date_has_no_vote() {
+        assert_eq!(after(&[(1, Time::ZERO)]).at(Moment(0)), None);
+        assert_eq!(after(&[(1, OLD), (1, Time::ZERO), (2, NEW)]).at(Moment(0)), Some(NEW));
+        let (mut date, later) = (after(&[(1, OLD), (2, OLD)]), Moment(0) + 2 * LIFE);
+        date.hear(Peer::Caller(3), NEW, LIFE, later);
+        assert_eq!(date.at(later), Some(NEW));
+    }
+}
