@@ -6,6 +6,7 @@
 pub mod cadence;
 pub mod codec;
 mod dates;
+pub mod flow;
 mod machine;
 pub mod map;
 pub mod message;
