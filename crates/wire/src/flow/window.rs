@@ -41,13 +41,15 @@ pub struct Window {
     review: Review,
 }
 
-/// The extremes of the rounds since the allowance was last reviewed.
+/// What has happened since the allowance was last reviewed.
 #[derive(Clone, Debug, Default)]
 struct Review {
     began: Moment,
     widest: f32,
     highest_pressure: f32,
-    waited_for_storage: bool,
+    answers: f32,
+    /// The sum of the answers' waits for storage, in targets.
+    storage_waits: f32,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -112,10 +114,9 @@ impl Window {
         let pressure = wait.pressure() / if is_storage { self.allowance } else { 1.0 };
         // With this cap, a few very long waits, as a stall leaves behind, do not outweigh the rest.
         self.round.pressure += pressure.min(2.0);
-        if pressure > 1.0 {
-            self.round.is_congested |= sent >= self.last_cut;
-            self.review.waited_for_storage = is_storage;
-        }
+        self.round.is_congested |= pressure > 1.0 && sent >= self.last_cut;
+        self.review.answers += 1.0;
+        self.review.storage_waits += if is_storage { wait.pressure() } else { 0.0 };
     }
 
     /// A request that was sent at that moment has been refused as overloaded.
@@ -152,8 +153,8 @@ impl Window {
         review.widest = review.widest.max(self.limit);
         review.highest_pressure = review.highest_pressure.max(pressure);
         if now.since(review.began) >= REVIEW {
-            if review.widest <= 4.0 * self.increment && review.waited_for_storage {
-                self.allowance = (self.allowance * 2.0).min(MAX_ALLOWANCE);
+            if review.widest <= 4.0 * self.increment {
+                self.allowance = (1.0 + review.storage_waits / review.answers.max(1.0)).min(MAX_ALLOWANCE);
             } else if review.highest_pressure < 0.5 {
                 self.allowance = (self.allowance / 2.0).max(1.0);
             }
