@@ -1,27 +1,40 @@
+//! The writer: it takes fills and changes, and keeps every row true for the snapshots that it claims.
+
 use std::sync::Arc;
 
 use causal::{Time, rules};
-use lattice::{Change, Family, Key, Tag, Value};
-use smallvec::SmallVec;
+use lattice::{Change, Family, Key, Tag};
 use wire::Table;
-use wire::message::read::Fill;
+use wire::message::read::{Fill, Want};
 
-use crate::entry::{Entry, Memo, Usage};
-use crate::retired::Retired;
-use crate::shards::Shards;
+use crate::index::{self, Hash};
+use crate::packer::{Overlap, Packer};
+use crate::payload::{self, Located};
+use crate::region::Region;
+use crate::row::{Head, MAX_PAYLOAD, Row};
+use crate::rows::{Entry, Keep, Rows, rows_in, tag_of};
+use crate::{hint, reader};
 
-/// A set or map that has grown past this in the cache starts again from what is read next.
-const LARGEST_COLLECTION: usize = 128 << 10;
-/// A key read within this many advances is hot: running requests may still want its old value.
-const HOT_ADVANCES: u16 = 2;
+/// Half of a region's log, so that there are always addresses for a large row.
+const MAX_BYTES: usize = 16 << 30;
+/// However small a cache is, it has about this many segments. Eviction begins when one is left.
+const MIN_SEGMENTS: usize = 32;
+/// Dead rows may take this fraction of what live ones do. Less would have the cleaner copy more.
+const LIVE_TO_DEAD: usize = 4;
+/// They may also take this much, so that requests under way still find the versions that they need.
+const HISTORY_BYTES: usize = 2 << 20;
+/// So many changes have their rows prefetched together.
+const BATCH: usize = 16;
 
+/// What a cache may hold.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Limits {
+    /// For all of its regions together, with their indexes and their dead rows.
     pub bytes: usize,
     /// How many changes an entry may take with no read between. Each is far cheaper than a miss,
     /// but a key that is no longer read would take them for ever.
     pub unread_changes: u8,
-    /// Whether an entry takes none until it has been read. Much of what a shared cache is filled
+    /// Whether an entry takes none until it has been read. Much of what a relay's cache is filled
     /// with is only ever wanted by the one who missed it.
     pub probation: bool,
 }
@@ -33,82 +46,142 @@ struct Expected {
     changes: Vec<Arc<Change>>,
 }
 
-pub struct Cache<M> {
-    pub limits: Limits,
-    frontier: Time,
-    advances: u16,
-    /// One entry a tag. Of two keys that share a tag, only one is cached.
-    entries: Shards<Entry<M>>,
-    bytes: usize,
-    expected: Table<Tag, Expected>,
-    retired: Retired,
-    dropped: Vec<Tag>,
+/// Names one of a cache's regions.
+pub type RegionId = u64;
+
+/// A region, and what only its writer knows of it.
+struct Partition {
+    region: Arc<Region>,
+    seed: u64,
+    rows: Rows,
 }
 
-impl<M: Memo> Cache<M> {
-    pub fn new(seed: u64) -> Self {
-        Cache {
-            limits: Limits::default(),
-            frontier: Time::ZERO,
-            advances: 0,
-            entries: Shards::new(seed),
-            bytes: 0,
-            expected: Table::default(),
-            retired: Retired::default(),
-            dropped: Vec::new(),
-        }
+/// The regions of a cache, and which of them holds each family.
+#[derive(Default)]
+struct Partitions {
+    all: Table<RegionId, Partition>,
+    owners: Table<Family, RegionId>,
+    /// The one that holds every family, in a cache that nobody else reads.
+    private: Option<RegionId>,
+}
+
+impl Partitions {
+    fn of(&self, family: Family) -> Option<&Partition> {
+        self.all.get(self.private.as_ref().or_else(|| self.owners.get(&family))?)
+    }
+
+    fn of_mut(&mut self, family: Family) -> Option<&mut Partition> {
+        self.all.get_mut(self.private.as_ref().or_else(|| self.owners.get(&family))?)
+    }
+}
+
+/// The one writer of some regions. They share its frontier and its limits.
+#[derive(Default)]
+pub struct Cache {
+    pub limits: Limits,
+    frontier: Time,
+    partitions: Partitions,
+    expected: Table<Tag, Expected>,
+    dropped: Vec<Tag>,
+    packer: Packer,
+}
+
+impl Cache {
+    /// A cache of all families, which only its owner reads. A [`Cache::default`] holds nothing until it
+    /// is [given a region](Cache::add_region).
+    pub fn new(seed: u64) -> Cache {
+        let mut cache = Cache::default();
+        cache.add_region(
+            0,
+            Arc::new(Region::create(seed, 0).expect("the kernel gives a cache its addresses")),
+        );
+        cache.partitions.private = Some(0);
+        cache
+    }
+
+    /// Takes over the writing of a region, which must be new or have been [removed](Cache::remove_region).
+    pub fn add_region(&mut self, id: RegionId, region: Arc<Region>) {
+        region.set_frontier(self.frontier);
+        self.partitions.all.insert(id, Partition { seed: region.seed(), region, rows: Rows::new() });
+    }
+
+    /// Keeps a family's keys in a region. Returns false if they are kept in another.
+    pub fn add_family(&mut self, id: RegionId, family: Family) -> bool {
+        *self.partitions.owners.entry(family).or_insert(id) == id
+    }
+
+    /// The region that a family's keys are kept in.
+    pub fn region_of(&self, family: Family) -> Option<RegionId> {
+        self.partitions.owners.get(&family).copied()
+    }
+
+    /// Empties a region, and stops writing it.
+    pub fn remove_region(&mut self, id: RegionId) {
+        let Some(partition) = self.partitions.all.remove(&id) else { return };
+        self.partitions.owners.retain(|_, owner| *owner != id);
+        self.dropped.extend(partition.tags());
+        partition.region.clear();
     }
 
     pub fn frontier(&self) -> Time {
         self.frontier
     }
 
+    /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.partitions.all.values().map(|partition| partition.rows.bytes()).sum()
     }
 
-    /// The key's value in `snapshot`, and its memo if that is the current value.
-    #[inline]
-    pub fn get(&self, tag: Tag, family: Family, id: &str, snapshot: Time) -> Option<(&Value, Option<&M>)> {
-        let entry = self.read(tag, family, id)?;
-        if rules::holds(10) && !(entry.since..=self.frontier).contains(&snapshot) {
-            return Some((self.retired.get(tag, family, id, snapshot)?, None));
-        }
-        Some((&entry.value, Some(&entry.memo)))
+    /// The memory that one region takes.
+    pub fn bytes_of(&self, id: RegionId) -> usize {
+        self.partitions.all.get(&id).map_or(0, |partition| partition.rows.bytes())
     }
 
-    /// Says that these keys are about to be read. Their trips to main memory then overlap.
-    #[inline]
-    pub fn prefetch(&self, tags: &[Tag]) {
-        self.entries.prefetch(tags);
+    /// How many keys it holds.
+    pub fn keys(&self) -> usize {
+        self.partitions.all.values().map(|partition| partition.rows.index.len()).sum()
     }
 
-    fn prefetch_values(&self, tags: &[Tag]) {
-        tags.iter().filter_map(|tag| self.entries.get(*tag)).for_each(|entry| entry.value.prefetch());
+    fn version(&self, key: &Key, snapshot: Time) -> Option<(&Region, usize, Row<'_>)> {
+        let (Partition { region, seed, .. }, tag) = (self.partitions.of(key.family)?, key.tag());
+        let (place, row) =
+            reader::version(region, Hash::of(*seed, tag), (tag, key.family, &key.id), snapshot)?;
+        Some((region, place, row))
     }
 
-    /// The key's value in `snapshot`, in the form that another cache can take.
-    pub fn share(&self, key: &Key, snapshot: Time) -> Option<Fill> {
-        let entry = self.read(key.tag(), key.family, &key.id)?;
-        let holds = (entry.since..=self.frontier).contains(&snapshot);
-        holds.then(|| Fill { value: entry.value.clone(), since: entry.since, through: self.frontier })
+    /// Whether a reader would find what is wanted in `snapshot`.
+    pub fn answers(&self, Want { key, selector }: &Want, snapshot: Time) -> bool {
+        self.version(key, snapshot).is_some_and(|(_, _, row)| {
+            match payload::locate(&row, key.family.kind(), selector) {
+                None | Some(Located::Nowhere) => false,
+                Some(Located::Plain(_) | Located::Text(..)) => true,
+                Some(Located::InValue) => {
+                    payload::unpack(&row, Some(std::slice::from_ref(selector)), &mut Vec::new())
+                        .is_some_and(|value| value.answers(selector))
+                }
+            }
+        })
     }
 
-    #[inline]
-    fn read(&self, tag: Tag, family: Family, id: &str) -> Option<&Entry<M>> {
-        let entry = self.entries.get(tag).filter(|entry| entry.is(family, id))?;
-        entry.usage.set(Usage { read_at: self.advances, changes_since_read: 0, spare: true });
-        Some(entry)
+    /// What is wanted in `snapshot`, in the form that another cache can take. It counts as a read.
+    pub fn share(&self, Want { key, selector }: &Want, snapshot: Time) -> Option<Fill> {
+        let (region, place, row) = self.version(key, snapshot)?;
+        hint::note_read(&region.hints()[place]);
+        let is_newest =
+            self.version(key, self.frontier).is_some_and(|(_, _, newest)| newest.address == row.address);
+        let value = payload::unpack(&row, Some(std::slice::from_ref(selector)), &mut Vec::new())?;
+        let through = if is_newest { self.frontier } else { snapshot };
+        value.answers(selector).then_some(Fill { value, since: row.since(), through })
     }
 
     /// Whether the cache needs the changes to keys with this tag.
     pub fn watches(&self, tag: Tag) -> bool {
-        self.entries.get(tag).is_some() || self.expected.contains_key(&tag)
+        self.expected.contains_key(&tag) || self.partitions.all.values().any(|partition| partition.has(tag))
     }
 
-    /// The tags of all entries.
+    /// The tags of all entries, with repeats and a few of those that have been dropped.
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
-        self.entries.tags()
+        self.partitions.all.values().flat_map(Partition::tags)
     }
 
     /// Tags whose changes the cache needed once and no longer does.
@@ -120,7 +193,12 @@ impl<M: Memo> Cache<M> {
 
     /// Says that a key has been asked for. Exactly one [`Cache::fill`] must follow.
     pub fn expect(&mut self, key: &Key) {
-        self.expected.entry(key.tag()).or_default().fills += 1;
+        let tag = key.tag();
+        self.partitions
+            .of(key.family)
+            .iter()
+            .for_each(|it| index::prefetch(&it.region, Hash::of(it.seed, tag)));
+        self.expected.entry(tag).or_default().fills += 1;
     }
 
     /// Takes the answer for an expected key, if there is one, with the time after which every
@@ -128,78 +206,100 @@ impl<M: Memo> Cache<M> {
     pub fn fill(&mut self, key: &Key, answer: Option<(Fill, Time)>) {
         let tag = key.tag();
         let Some(expected) = self.expected.get_mut(&tag) else { return };
-        let entry = answer.and_then(|(fill, watched_after)| {
-            // Rule 11: a change between the store's word and the start of the watch would be lost.
-            let mut entry = Entry::new(key, fill.value, fill.since);
-            let mut changes = expected.changes.iter().filter(|change| change.key == *key);
-            let no_gap = !rules::holds(11) || fill.through >= watched_after;
-            (no_gap && changes.all(|change| entry.apply(change))).then_some(entry)
-        });
         expected.fills -= 1;
-        if expected.fills == 0 {
-            self.expected.remove(&tag);
+        let changes = match expected.fills {
+            0 => self.expected.remove(&tag).unwrap_or_default().changes,
+            _ => expected.changes.clone(),
+        };
+        // Rule 11: a change between the store's word and the start of the watch would be lost.
+        let fill = answer.filter(|(fill, watched_after)| !rules::holds(11) || fill.through >= *watched_after);
+        if !fill.is_some_and(|(fill, _)| self.insert(tag, key, fill, &changes)) {
+            self.dropped.push(tag);
         }
-        match entry {
-            Some(entry) => self.insert(tag, key, entry),
-            None => self.dropped.push(tag),
-        }
+        self.make_room();
     }
 
-    fn insert(&mut self, tag: Tag, key: &Key, mut entry: Entry<M>) {
-        if let Some(held) = self.remove(tag) {
-            // Two parts of one collection, both as they are at the frontier, make a larger part.
-            let since = held.since.max(entry.since);
-            if held.is(key.family, &key.id) && since <= self.frontier && !overgrown(&held) {
-                entry.value.absorb(held.value);
-                entry.since = since;
+    /// Returns whether the key has an entry afterwards.
+    fn insert(
+        &mut self,
+        tag: Tag,
+        key: &Key,
+        Fill { mut value, mut since, .. }: Fill,
+        changes: &[Arc<Change>],
+    ) -> bool {
+        for change in changes.iter().filter(|change| change.key == *key) {
+            match Overlap::of(change, since) {
+                Overlap::Whole => {}
+                Overlap::Part => return false,
+                Overlap::None => {
+                    change.apply_to(&mut value);
+                    since = change.last;
+                }
             }
         }
-        let weight = entry.weigh();
-        if weight > self.limits.bytes / 4 {
-            return self.dropped.push(tag);
+        let Some(Partition { region, seed, rows }) = self.partitions.of_mut(key.family) else { return false };
+        let (hash, packer, limits) = (Hash::of(*seed, tag), &mut self.packer, self.limits);
+        rows.capacity = limits.bytes / MIN_SEGMENTS;
+        let Some(entry) = Entry::find(region, hash, key.family, &key.id) else {
+            packer.pack(&value);
+            let (unread_changes, hint) =
+                if limits.probation { (u8::MAX, hint::COPIED) } else { (0, hint::AWAITED) };
+            let head = Head { since, unread_changes, ..Head::default() };
+            return limits.admit(&packer.payload)
+                && rows.insert(region, hash, key, (head, &packer.payload), hint);
+        };
+        let head = packer.merge(&entry.row, key, (value, since), self.frontier);
+        if let Some(head) = head.filter(|_| limits.admit(&packer.payload)) {
+            rows.replace(region, entry, key, (head, &packer.payload));
         }
-        entry.weight = weight as u32;
-        let changes_since_read = if self.limits.probation { u8::MAX } else { 0 };
-        entry.usage.set(Usage { read_at: self.advances, changes_since_read, spare: false });
-        self.bytes += weight;
-        self.evict();
-        self.entries.get_or_insert_with(tag, || entry);
+        true
     }
 
     /// Moves the frontier. `changes` are all those to watched keys since the last call.
     pub fn advance(&mut self, frontier: Time, changes: &[Arc<Change>]) {
-        if frontier <= self.frontier && changes.is_empty() {
-            return;
-        }
         assert!(
             !rules::holds(10)
                 || changes.iter().all(|change| change.first <= change.last && change.last <= frontier),
             "rule 10: a change lies above the frontier {frontier:?} that it came with"
         );
-        self.retired.begin_advance();
-        self.advances = self.advances.wrapping_add(1);
-        for changes in changes.chunks(16) {
-            let tags: SmallVec<[Tag; 16]> = changes.iter().map(|change| change.key.tag()).collect();
-            self.entries.prefetch(&tags);
-            self.prefetch_values(&tags);
+        if !rules::holds(31) {
+            self.publish(self.frontier.max(frontier));
+        }
+        for changes in changes.chunks(BATCH) {
+            let mut tags = [Tag(0); BATCH];
+            tags.iter_mut().zip(changes).for_each(|(tag, change)| *tag = change.key.tag());
+            if let Some(Partition { region, seed, .. }) = self.partitions.of(changes[0].key.family) {
+                reader::prefetch(region, *seed, tags[..changes.len()].iter().copied());
+            }
             for (tag, change) in tags.into_iter().zip(changes) {
                 if let Some(expected) = self.expected.get_mut(&tag) {
                     expected.changes.push(change.clone());
                 }
                 if !self.apply(tag, change) {
-                    self.remove(tag);
                     self.dropped.push(tag);
                 }
             }
+            self.make_room();
         }
+        // Rule 31: a reader that sees this frontier must find every change below it.
         self.frontier = self.frontier.max(frontier);
-        self.evict();
+        self.publish(self.frontier);
+        self.make_room();
     }
 
-    /// Returns whether there is an entry worth keeping afterwards.
+    fn publish(&self, frontier: Time) {
+        self.partitions.all.values().for_each(|partition| partition.region.set_frontier(frontier));
+    }
+
+    /// Returns whether the key has an entry afterwards.
     fn apply(&mut self, tag: Tag, change: &Change) -> bool {
-        let Some(entry) = self.entries.get_mut(tag) else { return false };
-        if !entry.is(change.key.family, &change.key.id) || entry.has(change) {
+        let (key, limits) = (&change.key, self.limits);
+        let Some(Partition { region, seed, rows }) = self.partitions.of_mut(key.family) else { return false };
+        let Some(entry) = Entry::find(region, Hash::of(*seed, tag), key.family, &key.id) else {
+            return false;
+        };
+        let overlap = Overlap::of(change, entry.row.since());
+        if overlap == Overlap::Whole {
             return true;
         }
         assert!(
@@ -208,47 +308,75 @@ impl<M: Memo> Cache<M> {
             self.frontier,
             change.last
         );
-        let usage = entry.usage.get_mut();
-        if usage.changes_since_read >= self.limits.unread_changes {
-            return false;
+        let was_read = hint::take_read(&region.hints()[entry.place]);
+        let unread_changes = if was_read { 0 } else { entry.row.head().unread_changes };
+        if overlap == Overlap::None && unread_changes < limits.unread_changes {
+            let head = Head { unread_changes: unread_changes + 1, ..self.packer.change(&entry.row, change) };
+            if limits.admit(&self.packer.payload) {
+                rows.replace(region, entry, key, (head, &self.packer.payload));
+                return true;
+            }
         }
-        usage.changes_since_read += 1;
-        if rules::holds(rules::CAUSALITY) && self.advances.wrapping_sub(usage.read_at) <= HOT_ADVANCES {
-            self.retired.keep(tag, &change.key, &entry.value, entry.since, change.first);
-        }
-        if !entry.apply(change) {
-            return false;
-        }
-        let weight = entry.weigh();
-        self.bytes = self.bytes + weight - entry.weight as usize;
-        entry.weight = weight as u32;
-        !overgrown(entry)
+        rows.remove(region, entry);
+        false
     }
 
     /// Starts again at `frontier` with no entries, after a gap in the changes.
     pub fn reset(&mut self, frontier: Time) {
-        self.entries.clear();
-        (self.frontier, self.bytes, self.retired) = (frontier, 0, Retired::default());
-    }
-
-    /// Second chance: an entry goes unless it has been read since the hand last passed it.
-    fn evict(&mut self) {
-        while self.bytes > self.limits.bytes {
-            let Some((tag, entry)) = self.entries.sweep() else { return };
-            if !std::mem::take(&mut entry.usage.get_mut().spare) {
-                self.remove(tag);
-                self.dropped.push(tag);
-            }
+        for partition in self.partitions.all.values_mut().filter(|partition| partition.rows.bytes() > 0) {
+            partition.region.clear();
+            partition.rows = Rows::new();
         }
+        self.frontier = frontier;
+        self.publish(frontier);
     }
 
-    fn remove(&mut self, tag: Tag) -> Option<Entry<M>> {
-        let entry = self.entries.remove(tag)?;
-        self.bytes -= entry.weight as usize;
-        Some(entry)
+    /// Cleans or evicts one segment if that is due, and as many as it takes to keep the limit. The
+    /// largest region pays, so a busy app cannot push out one that uses less than its share.
+    fn make_room(&mut self) {
+        let limit = self.limits.bytes.min(MAX_BYTES);
+        for round in 0.. {
+            let bytes = self.bytes();
+            let partitions = self.partitions.all.values_mut();
+            let dead = |it: &Partition| it.rows.log.bytes() - it.rows.log.live_bytes();
+            let excess = |it: &Partition| {
+                dead(it)
+                    .saturating_sub(it.rows.log.live_bytes() / LIVE_TO_DEAD + HISTORY_BYTES.min(limit / 8))
+            };
+            let (partition, keep) = match bytes {
+                _ if bytes > limit => (partitions.max_by_key(|it| it.rows.bytes()), Keep::None),
+                _ if round > 0 => return,
+                _ if bytes > limit - 2 * limit / MIN_SEGMENTS => {
+                    (partitions.max_by_key(|it| it.rows.bytes()), Keep::Used)
+                }
+                _ => (partitions.filter(|it| excess(it) > 0).max_by_key(|it| excess(it)), Keep::All),
+            };
+            let Some(partition) = partition else { return };
+            let dirtiest =
+                (excess(partition) > 0).then(|| Some((partition.rows.log.dirtiest()?, Keep::All))).flatten();
+            let oldest = || Some((partition.rows.log.oldest().filter(|_| keep != Keep::All)?, keep));
+            let Some((segment, keep)) = dirtiest.or_else(oldest) else { return };
+            partition.rows.reclaim(&partition.region, segment, keep, &mut self.dropped);
+        }
     }
 }
 
-fn overgrown<M>(entry: &Entry<M>) -> bool {
-    matches!(entry.value, Value::Set(_) | Value::Map(_)) && entry.weight as usize > LARGEST_COLLECTION
+impl Limits {
+    fn admit(&self, payload: &[u8]) -> bool {
+        payload.len() < MAX_PAYLOAD.min(self.bytes / 4)
+    }
+}
+
+impl Partition {
+    fn has(&self, tag: Tag) -> bool {
+        let slots = index::candidates(&self.region, Hash::of(self.seed, tag));
+        let mut rows = slots.filter_map(|(_, slot)| Row::at(&self.region, slot.address()));
+        rows.any(|row| tag_of(&row, &mut Vec::new()) == tag)
+    }
+
+    fn tags(&self) -> impl Iterator<Item = Tag> {
+        let mut buffer = Vec::new();
+        let rows = self.rows.log.spans().flat_map(|addresses| rows_in(&self.region, addresses));
+        rows.map(move |row| tag_of(&row, &mut buffer))
+    }
 }

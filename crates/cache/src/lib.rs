@@ -1,20 +1,38 @@
-//! Values, and the snapshots that they hold for.
+//! Packed rows in shared memory, and the snapshots that they hold for.
 //!
-//! A [`Cache`] has one frontier, and each entry one time, `since`: the entry is its key's value in
+//! A [`Cache`] has one frontier, and each row one time, `since`: a key's newest row is its value in
 //! every snapshot from `since` to the frontier. That stays true because the owner hands over every
-//! change to a cached key before it moves the frontier, so no entry is ever checked or refreshed.
+//! change to a cached key before it moves the frontier, so no row is ever checked or refreshed.
 //!
 //! The delicate moment is a fill, which races with that stream of changes. The owner calls
 //! [`Cache::expect`] when it asks, the cache keeps the key's changes until the answer comes, and
 //! [`Cache::fill`] takes the answer only if the store's word and those changes leave no gap.
 //!
-//! Nothing is pinned. A request that cannot use an entry reads from a store instead.
+//! The cache is the one writer of a [`Region`] for each app, which other processes map and read in place
+//! with a [`Reader`]. Rows (`row`, `payload`, `collection`) are appended to a `log` and never changed.
+//! An `index` leads to each key's newest, which links to the one that it replaced, so a request that
+//! is under way finds its snapshot until the cleaner (`rows`) comes by.
+//!
+//! Nothing is pinned. A request that cannot use a row reads from a store instead.
+
+#![deny(unsafe_code)]
 
 mod cache;
-mod entry;
-mod retired;
+mod collection;
+mod hint;
+mod index;
+mod log;
+mod memory;
+mod packer;
+mod payload;
+mod reader;
+mod region;
+mod row;
+mod rows;
 mod shards;
 
-pub use cache::{Cache, Limits};
-pub use entry::Memo;
+pub use cache::{Cache, Limits, RegionId};
+pub use reader::{Hit, Name, Reader};
+pub use region::{Region, Regions};
+pub use row::RowId;
 pub use shards::Shards;

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use causal::{Stamp, Time, View};
-use hence_cache::{Cache, Limits};
+use hence_cache::{Cache, Limits, Reader, Region};
 use lattice::{Change, Count, Family, Key, Kind, Op, Origin, Value};
 use proptest::prelude::*;
 use wire::message::read::Fill;
@@ -34,6 +34,13 @@ fn key(k: u64) -> Key {
     Key { family: Family::new("app", "counts", Kind::Counter), id: k.to_string().into() }
 }
 
+fn cache() -> (Cache, Reader) {
+    let (mut cache, region) = (Cache::default(), Arc::new(Region::create(0, 0).unwrap()));
+    cache.add_region(0, region.clone());
+    cache.add_family(0, key(1).family);
+    (cache, Reader::new(region))
+}
+
 fn truth(k: u64, time: u64) -> Value {
     Value::Counter(Count((time / k).into()))
 }
@@ -48,8 +55,8 @@ fn change(k: u64, after: u64, through: u64) -> Option<Arc<Change>> {
 
 proptest! {
     #[test]
-    fn a_hit_is_the_value_at_its_snapshot(events in events(), bytes in 1000..4000usize, unread_changes in 0..4u8) {
-        let (mut cache, mut frontier, mut asked) = (Cache::<()>::new(0), 100, Vec::new());
+    fn a_hit_is_the_value_at_its_snapshot(events in events(), bytes in 200..4000usize, unread_changes in 0..4u8) {
+        let ((mut cache, mut reader), mut frontier, mut asked) = (cache(), 100, Vec::new());
         cache.limits = Limits { bytes, unread_changes, probation: false };
         cache.reset(Time(frontier));
         for event in events {
@@ -76,8 +83,8 @@ proptest! {
             prop_assert!(cache.bytes() <= bytes);
             for (k, snapshot) in KEYS.flat_map(|k| (frontier - 12..frontier + 6).map(move |time| (k, time))) {
                 let key = key(k);
-                if let Some((value, _)) = cache.get(key.tag(), key.family, &key.id, Time(snapshot)) {
-                    prop_assert_eq!(value, &truth(k, snapshot), "key {} at {}", k, snapshot);
+                if let Some(value) = reader.value((key.tag(), key.family, &key.id), Time(snapshot), None) {
+                    prop_assert_eq!(value, truth(k, snapshot), "key {} at {}", k, snapshot);
                 }
             }
         }
@@ -86,12 +93,12 @@ proptest! {
 
 #[test]
 fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
-    let (mut cache, key) = (Cache::<()>::new(0), key(1));
+    let ((mut cache, mut reader), key) = (cache(), key(1));
     cache.limits = Limits { bytes: 1 << 20, unread_changes: 8, probation: false };
     cache.reset(Time(10));
     cache.expect(&key);
     cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
     cache.advance(Time(15), change(1, 10, 15).as_slice());
-    let at = |time| cache.get(key.tag(), key.family, &key.id, Time(time)).map(|(value, _)| value.clone());
+    let mut at = |time| reader.value((key.tag(), key.family, &key.id), Time(time), None);
     assert_eq!([at(10), at(12), at(15), at(16)], [Some(truth(1, 10)), None, Some(truth(1, 15)), None]);
 }

@@ -98,7 +98,6 @@ fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'sta
     let is_wanted = |kind: &&Kind| {
         (kind.in_short_form || !options.short)
             && (can_partition || !kind.needs_namespaces)
-            && (options.layout.hubs || !kind.needs_hubs)
             && (options.only.is_empty() || options.only.iter().any(|part| kind.name.contains(part)))
     };
     let round = |_| {

@@ -21,6 +21,6 @@ mod news;
 mod office;
 mod placement;
 
-pub use agent::{Agent, AgentConfig, Launch, Launched, Launcher, Processes, Processors};
+pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
 pub use edits::{code_id, found, join};

@@ -1,4 +1,4 @@
-//! Which versions of the map concern gateways, agents and hubs.
+//! Which versions of the map concern gateways, agents and cache servers.
 //!
 //! Most versions only move a ledger or a range, and they come in bursts, when something has failed.
 //! That is the worst time to send a fleet's map to hundreds of roles that make no use of either.

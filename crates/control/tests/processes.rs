@@ -22,14 +22,16 @@ fn children_are_started_heard_drained_and_killed() {
     std::fs::write(&program, SCRIPT).unwrap();
     std::fs::set_permissions(&program, PermissionsExt::from_mode(0o700)).unwrap();
     let (wake, woken) = mpsc::channel();
-    let mut launcher = Processes::spawn(program, move || wake.send(()).unwrap_or(())).unwrap();
+    let mut launcher =
+        Processes::spawn(program, Box::new(|_, _| Ok(Box::new(()))), move || wake.send(()).unwrap_or(()))
+            .unwrap();
     let next = |launcher: &mut Processes| {
         woken.recv_timeout(Duration::from_secs(60)).unwrap();
         launcher.next().unwrap()
     };
     let launch = |app: &str| {
         let at = |port| ([127, 0, 0, 1], port).into();
-        Launch { app: app.into(), listen: at(1), relays: vec![at(2), at(3)] }
+        Launch { app: app.into(), listen: at(1), cache_server: at(2) }
     };
 
     launcher.start(0, launch("broken"));
@@ -37,7 +39,7 @@ fn children_are_started_heard_drained_and_killed() {
     for id in [1, 2] {
         launcher.start(id, launch("app"));
         assert!(matches!(next(&mut launcher), Launched::Ready { .. }));
-        let line = "executor --app app --listen 127.0.0.1:1 --relays 127.0.0.1:2,127.0.0.1:3".into();
+        let line = "executor --app app --listen 127.0.0.1:1 --cache 127.0.0.1:2".into();
         assert_eq!(next(&mut launcher), Launched::Printed { id, line });
         assert!(matches!(next(&mut launcher), Launched::Printed { line, .. } if line.len() < 100_000));
         assert!(launcher.cpu(id) > Duration::ZERO);

@@ -24,13 +24,16 @@ impl Executor {
         let id = self.work.new_id();
         let is_request = job.is_request();
         let swamped = is_request
-            && (self.load.is_swamped(self.work.ready.len()) || self.misses.reads.is_backed_up(job.since));
+            && (self.load.is_swamped(self.work.ready.len()) || self.misses.is_backed_up(job.since));
         let crowded = is_request
             && self.load.is_slow(&job.root.function)
             && self.load.slow_lane_is_full(self.remote.in_slow_lane(job.since));
         self.work.jobs.insert(id, job);
         if !ours || swamped || self.draining || self.work.jobs.len() > MAX_JOBS {
             return self.refuse(id, Refusal::Busy, io);
+        }
+        if self.link.is_silent(io.now()) {
+            return self.refuse(id, Refusal::Unavailable, io);
         }
         if crowded {
             return self.refuse(id, Refusal::Crowded, io);
@@ -69,7 +72,7 @@ impl Executor {
     fn admit(&mut self, id: JobId, now: Moment, io: &mut dyn Io) -> Option<()> {
         let job = self.work.jobs.get_mut(&id)?;
         let manifest = self.programs.manifest(job.scope.code, job.from, io);
-        let (manifest, directory) = manifest.zip(self.subscription.directory())?;
+        let (manifest, directory) = manifest.zip(self.link.ready(io))?;
 
         let frontier = self.work.cache.frontier();
         let (is_request, view) = (job.is_request(), &mut job.scope.view);
@@ -77,10 +80,10 @@ impl Executor {
             view.raise(frontier);
         }
         job.run.distinct_since = view.snapshot() - directory.settings.history / 2;
-        let records = self.references.gather(view.references(), directory, io);
-        // Another executor's frontier is usually ahead by a moment. Waiting for ours keeps the cache
+        let records = self.references.gather(view.references(), &directory, io);
+        // Another machine's frontier is usually ahead by a moment. Waiting for ours keeps the cache
         // in use; but if our relay is stuck, the stores can answer without it.
-        if view.snapshot() > frontier && self.subscription.worth_waiting(job.since, now) {
+        if view.snapshot() > frontier && self.link.awaits(view.snapshot(), frontier, job.since, io) {
             return None;
         }
         job.run.referenced = Referenced::new(view, records?);

@@ -74,7 +74,7 @@ impl Executor {
             return self.refuse(id, Refusal::Unavailable, io);
         }
         let Stage::Committing { attempt, leader, sent_to, again } = &mut job.stage else { return };
-        let Some(directory) = self.subscription.directory() else { return };
+        let Some(directory) = self.link.directory() else { return };
         let ledger = claim::ledger(attempt, directory.ledgers.len());
         let members = &directory.ledgers[usize::from(ledger)];
         let Some(&first) = members.first() else { return };

@@ -1,13 +1,15 @@
+use std::sync::Arc;
 use std::time::Duration;
 
+use cache::Region;
 use lattice::Text;
 use runtime::Limits;
-use subscription::{Fed, Subscription};
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Refusal};
-use wire::message::watch::Watch;
+use wire::message::miss::Miss;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
+use crate::cache_link::CacheLink;
 use crate::commit::Detours;
 use crate::job::{Job, JobId, Stage, Work};
 use crate::load::Load;
@@ -31,8 +33,9 @@ pub struct Config {
     pub app: Text,
     /// As the roster names this executor.
     pub address: Address,
-    /// The most preferred first.
-    pub relays: Vec<Address>,
+    /// The app's share of this machine's cache, and the server that writes it.
+    pub region: Arc<Region>,
+    pub cache_server: Address,
     /// The key from which ids and random numbers are drawn. It must be secret, and never used again.
     pub seed: [u8; 32],
     pub limits: Limits,
@@ -44,7 +47,7 @@ pub struct Executor {
     pub(crate) app: Text,
     pub(crate) work: Work,
     pub(crate) programs: Programs,
-    pub(crate) subscription: Subscription,
+    pub(crate) link: CacheLink,
     pub(crate) references: References,
     pub(crate) misses: Misses,
     pub(crate) detours: Detours,
@@ -60,9 +63,9 @@ pub struct Executor {
 impl Executor {
     pub fn new(config: Config) -> Executor {
         Executor {
-            work: Work::new(config.seed, config.log),
+            link: CacheLink::new(config.cache_server, config.app.clone(), config.region.secret()),
+            work: Work::new(config.region, config.seed, config.log),
             programs: Programs::new(config.app.clone(), config.limits),
-            subscription: Subscription::new(config.relays),
             references: References::default(),
             misses: Misses::default(),
             detours: Detours::default(),
@@ -107,7 +110,7 @@ impl Executor {
         io.send(job.from, message.into());
     }
 
-    fn jobs_where(&self, test: impl Fn(&Job) -> bool) -> Vec<JobId> {
+    pub(crate) fn jobs_where(&self, test: impl Fn(&Job) -> bool) -> Vec<JobId> {
         self.work.jobs.iter().filter(|(_, job)| test(job)).map(|(&id, _)| id).collect()
     }
 
@@ -152,17 +155,10 @@ impl Machine for Executor {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Invoke(message) => self.invoked(from, message, io),
-            Message::Watch(Watch::Filled { id, watched_after, results }) => {
-                self.filled(from, id, watched_after, results, io);
-            }
-            Message::Watch(message) => {
-                let cache = &mut self.work.cache;
-                if let Some(Fed::Directory(directory)) =
-                    self.subscription.receive(from, message, cache, io.now())
-                {
-                    let (bytes, unread_changes) =
-                        (directory.settings.cache_bytes as usize, directory.settings.push_limit);
-                    cache.limits = cache::Limits { bytes, unread_changes, probation: false };
+            Message::Miss(message) if self.link.is_with(from) => {
+                self.link.hear(&message, io.now());
+                if let Miss::Filled { id, values } = message {
+                    self.filled(id, values, io);
                 }
             }
             Message::Append(Append::Verdict { id, verdict }) => self.judged(from, id, verdict, io),
@@ -176,17 +172,16 @@ impl Machine for Executor {
         for id in self.jobs_where(|job| job.from == peer) {
             self.remove_job(id);
         }
-        self.subscription.lost(peer, io.now());
-        self.misses.reads.lost(peer, &mut self.work.cache, io.now());
+        if self.link.is_with(peer) {
+            self.link.lost();
+            self.give_up_on_cache(io);
+        }
         self.lost_leader(peer, io.now());
         self.lost_callee(peer, io);
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let busy = !self.is_idle();
-        if let Some(left) = self.subscription.poll(busy, &mut self.work.cache, Vec::new, io) {
-            self.misses.reads.lost(left, &mut self.work.cache, io.now());
-        }
+        let hang_up = self.link.rest(self.is_idle(), io);
         if io.now() >= self.next_patrol {
             self.patrol(io);
             self.references.drop_through(self.work.cache.frontier());
@@ -201,7 +196,7 @@ impl Machine for Executor {
         if !self.work.ready.is_empty() {
             io.now()
         } else if self.is_idle() {
-            self.subscription.deadline()
+            hang_up
         } else {
             self.next_patrol
         }

@@ -1,7 +1,7 @@
 //! What a function's `ctx` does.
 
 use causal::{View, rules};
-use lattice::{Json, Key, Kind, Tag, Value, Write};
+use lattice::{Json, Key, Kind, Part, Tag, Write};
 use rand::Rng;
 use runtime::{BATCH, Found, Host, Memo, Question};
 use smallvec::{SmallVec, smallvec};
@@ -14,43 +14,34 @@ use crate::overlay::OwnWrites;
 const MAX_DEPTH: u32 = 32;
 const MAX_CALLS: u32 = 20_000;
 
-/// A cached value's JavaScript form.
-#[derive(Default)]
-pub struct Decoded(Memo);
-
-impl cache::Memo for Decoded {
-    fn weight(value: &Value) -> usize {
-        Memo::weight(value)
-    }
-}
-
 impl Host for Work {
-    fn read(&mut self, question: &Question, id: &str) -> Option<(&Value, Option<&Memo>)> {
+    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&Memo>)> {
         let Question { call: call_id, mark, family, ref selector } = *question;
         let call = self.calls.get_mut(&call_id)?;
         let job = self.jobs.get_mut(&call.job)?;
         let (run, view) = (&mut job.run, &job.scope.view);
         let name = (Tag::of(family, id), family, id);
-        let cached = self.cache.get(name.0, family, id, view.snapshot());
 
         let overlaid =
             (mark > 0 || !run.referenced.is_empty()) && call.writes.touches(name, mark, &run.referenced);
-        if !overlaid && let Some((value, memo)) = cached.filter(|(value, _)| value.answers(selector)) {
+        if !overlaid && let Some(hit) = self.cache.find(name, view.snapshot(), selector) {
             run.found += 1;
-            return Some((value, memo.map(|memo| &memo.0)));
+            let (row, part) = (hit.row, self.cache.part(hit, selector));
+            let memo = self.decoded.memo(row, family.kind(), &part);
+            return Some((part, memo));
         }
 
         let fetched = run.fetched.get(name);
         let found = if overlaid {
-            let bases = cached.map(|(value, _)| value).into_iter().chain(fetched);
-            call.writes.fold(name, mark, selector, (view, &run.referenced), bases)
+            let cached = |selectors: Option<&[_]>| self.cache.value(name, view.snapshot(), selectors);
+            call.writes.fold(name, mark, selector, (view, &run.referenced), cached, fetched)
         } else {
             fetched.filter(|value| value.answers(selector)).ok_or_else(|| smallvec![selector.clone()])
         };
         let needed = match found {
             Ok(value) => {
                 run.found += 1;
-                return Some((value, None));
+                return Some((value.part(selector, &mut self.items), None));
             }
             Err(needed) => needed,
         };
@@ -72,19 +63,16 @@ impl Host for Work {
 
         let tags: SmallVec<[Tag; BATCH]> = ids.iter().map(|id| Tag::of(family, id)).collect();
         self.cache.prefetch(&tags);
-        // All are found before any is used, so that their values come from memory together.
-        let mut hits = SmallVec::<[_; BATCH]>::new();
-        for (at, (&tag, id)) in tags.iter().zip(ids).enumerate() {
-            if let Some((value, memo)) = self.cache.get(tag, family, id, snapshot)
-                && !(may_be_overlaid && call.writes.touches((tag, family, id), mark, &run.referenced))
+        for (at, (&tag, &id)) in tags.iter().zip(ids).enumerate() {
+            let name = (tag, family, id);
+            if !(may_be_overlaid && call.writes.touches(name, mark, &run.referenced))
+                && let Some(hit) = self.cache.find(name, snapshot, selector)
             {
-                value.prefetch();
-                hits.push((at, value, memo));
+                run.found += 1;
+                let (row, part) = (hit.row, self.cache.part(hit, selector));
+                let memo = self.decoded.memo(row, family.kind(), &part);
+                found(at, part, memo);
             }
-        }
-        for &(at, value, memo) in hits.iter().filter(|(_, value, _)| value.answers(selector)) {
-            run.found += 1;
-            found(at, value, memo.map(|memo| &memo.0));
         }
     }
 

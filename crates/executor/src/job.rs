@@ -4,20 +4,20 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cache::Cache;
+use cache::{Reader, Region};
 use causal::Time;
-use lattice::{Json, Text, Write};
+use lattice::{Json, Tag, Text, Write};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use wire::map::Manifest;
 use wire::message::append::Attempt;
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Scope, Stats};
 use wire::message::read::Want;
 use wire::message::span::Span;
-use wire::{Address, Io, Moment, Peer, Table};
+use wire::{Address, Io, Moment, Peer, Table, TableSet};
 
+use crate::decoded::Decoded;
 use crate::executor::Log;
-use crate::host::Decoded;
 use crate::overlay::{OwnWrites, Parts, Referenced};
 use crate::trace::Trace;
 
@@ -75,7 +75,9 @@ pub struct Run {
     /// Stores can tell a member's concurrent inserts apart back to this time, and well beyond.
     pub distinct_since: Time,
     pub referenced: Referenced,
-    /// Its misses, kept because the cache may not keep them.
+    /// The keys that it has missed. One that it misses again is sent to it, since the cache may not keep it.
+    pub asked: TableSet<Tag>,
+    /// The values that it has been sent.
     pub fetched: Parts,
     pub fetched_bytes: usize,
     /// Misses that have not been sent yet, and the calls that wait for misses.
@@ -120,7 +122,10 @@ pub enum Wake {
 
 /// Everything that a running function can reach.
 pub struct Work {
-    pub cache: Cache<Decoded>,
+    pub cache: Reader,
+    pub decoded: Decoded,
+    /// Holds a list that has been read from anywhere but the cache.
+    pub items: String,
     pub jobs: Table<JobId, Box<Job>>,
     pub calls: Table<CallId, Call>,
     pub ready: VecDeque<Wake>,
@@ -178,10 +183,12 @@ impl Run {
 }
 
 impl Work {
-    pub fn new(seed: [u8; 32], log: Log) -> Work {
-        let mut random = StdRng::from_seed(seed);
+    pub fn new(region: Arc<Region>, seed: [u8; 32], log: Log) -> Work {
+        let random = StdRng::from_seed(seed);
         Work {
-            cache: Cache::new(random.next_u64()),
+            cache: Reader::new(region),
+            decoded: Decoded::default(),
+            items: String::new(),
             jobs: Table::default(),
             calls: Table::default(),
             ready: VecDeque::new(),

@@ -4,8 +4,8 @@
 //!
 //! 1. [`admission`] picks its view: the cache's frontier, or the session's floor if that is higher,
 //!    and the session's own records above that ([`references`]).
-//! 2. [`steps`] runs its calls. They read the cache through [`host`], with their own writes laid
-//!    over it ([`overlay`]). What they miss goes to the relay in one message ([`misses`]), and a call
+//! 2. [`steps`] runs its calls. They read the machine's cache in place through [`host`], with their own writes laid
+//!    over it ([`overlay`]). What they miss goes to the cache server in one message ([`misses`]), and a call
 //!    with an affinity goes to another executor, view and all ([`remote`]).
 //! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
 //!
@@ -13,8 +13,10 @@
 //! attempt. So any of this may be dropped and begun again, here or elsewhere, at any moment.
 
 mod admission;
+mod cache_link;
 mod claim;
 mod commit;
+mod decoded;
 mod executor;
 mod host;
 mod job;

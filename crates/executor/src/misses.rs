@@ -3,89 +3,107 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Time, View};
-use subscription::{Answer, Reads};
+use causal::View;
+use lattice::Value;
 use wire::message::invoke::{Outcome, Refusal};
-use wire::message::read::{Fill, Unable, Want};
+use wire::message::miss::Miss;
+use wire::message::read::{Unable, Want};
 use wire::message::span::Activity;
-use wire::{Io, Moment, Peer};
+use wire::{Io, Moment, Table};
 
 use crate::Executor;
-use crate::job::JobId;
+use crate::job::{JobId, Stage};
 
 const MAX_RESTARTS: u8 = 2;
-/// Dropped keys are reported along with the next read, or after this long.
-const FORGET: Duration = Duration::from_millis(100);
+/// So many reads that have each waited so long, while answers are slow too, make a queue.
+const BACKED_UP_READS: usize = 4;
+const BACKED_UP_WAIT: Duration = Duration::from_millis(75);
+/// A longer trip counts as this long, so that a few which are stuck do not make all seem slow.
+const MAX_SAMPLE: Duration = Duration::from_millis(100);
 
+struct Read {
+    job: JobId,
+    wants: Arc<[Want]>,
+    begun: Moment,
+}
+
+/// The reads that the cache server has yet to answer. It answers every one, or the connection ends.
 #[derive(Default)]
 pub struct Misses {
-    pub reads: Reads<JobId>,
-    next_forget: Moment,
+    reads: Table<u64, Read>,
+    /// A moving average.
+    round_trip: Duration,
+}
+
+impl Misses {
+    /// Whether storage has more to do than it can. More requests would only make these wait until
+    /// nobody wants them. A few reads that are stuck among many quick ones do not count.
+    pub fn is_backed_up(&self, now: Moment) -> bool {
+        let mut overdue = self.reads.values().filter(|read| now.since(read.begun) > BACKED_UP_WAIT);
+        self.round_trip > BACKED_UP_WAIT / 3 && overdue.nth(BACKED_UP_READS - 1).is_some()
+    }
 }
 
 impl Executor {
     pub(crate) fn send_misses(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        if !self.work.missed.is_empty() || now >= self.misses.next_forget {
-            self.subscription.forget(self.work.cache.take_dropped(), io);
-            self.misses.next_forget = now + FORGET;
-        }
         while let Some(job_id) = self.work.missed.pop() {
-            let id = self.work.new_id();
+            let (id, now) = (self.work.new_id(), io.now());
             let Some(job) = self.work.jobs.get_mut(&job_id) else { continue };
             // One read at a time: when it is back, the calls say again what they still lack.
-            if job.run.read.is_some() || job.run.wants.is_empty() {
+            let run = &mut job.run;
+            let Some(manifest) =
+                run.manifest.as_ref().filter(|_| run.read.is_none() && !run.wants.is_empty())
+            else {
                 continue;
-            }
-            let (wants, snapshot): (Arc<[Want]>, _) =
-                (job.run.wants.drain(..).collect(), job.scope.view.snapshot());
-            job.run.read = Some(id);
+            };
+            let wants: Arc<[Want]> = run.wants.drain(..).collect();
+            let tags = || wants.iter().map(|want| want.key.tag());
+            let copies = tags().any(|tag| run.asked.contains(&tag));
+            run.asked.extend(tags());
+            run.read = Some(id);
+            run.missed += wants.len() as u32;
             if let Some(trace) = &mut job.trace {
-                trace.open(id, job.run.missing.first().copied(), Activity::Miss { keys: wants.len() }, now);
+                trace.open(id, run.missing.first().copied(), Activity::Miss { keys: wants.len() }, now);
             }
-            job.run.missed += wants.len() as u32;
-            self.misses.reads.begin(
-                (id, job_id),
-                (snapshot, wants),
-                &self.subscription,
-                &mut self.work.cache,
-                io,
-            );
+            let read = Miss::Read { id, snapshot: job.scope.view.snapshot(), wants: wants.clone(), copies };
+            self.link.read(read, job.scope.code, manifest, io);
+            self.misses.reads.insert(id, Read { job: job_id, wants, begun: now });
         }
     }
 
     pub(crate) fn patrol_misses(&mut self, io: &mut dyn Io) {
-        let jobs = &self.work.jobs;
-        let awaited = |id, job: &JobId| jobs.get(job).is_some_and(|job| job.run.read == Some(id));
-        let mut over = self.misses.reads.patrol(awaited, &mut self.subscription, &mut self.work.cache, io);
-        over.retain(|(id, job)| awaited(*id, job));
-        over.into_iter().for_each(|(_, job)| self.refuse(job, Refusal::Unavailable, io));
+        self.link.patrol(!self.misses.reads.is_empty(), io);
+        if self.link.is_silent(io.now()) {
+            self.give_up_on_cache(io);
+        }
     }
 
-    pub(crate) fn filled(
-        &mut self,
-        from: Peer,
-        id: u64,
-        watched_after: Option<Time>,
-        results: Vec<Result<Fill, Unable>>,
-        io: &mut dyn Io,
-    ) {
-        let (subscription, cache) = (&mut self.subscription, &mut self.work.cache);
-        let answer =
-            self.misses.reads.filled((from, id, watched_after), results, subscription, cache, io.now());
-        let Some(Answer { purpose: job, wants, fills, .. }) = answer else { return };
+    /// Refuses the jobs that wait for the cache server, so that they are sent elsewhere.
+    pub(crate) fn give_up_on_cache(&mut self, io: &mut dyn Io) {
+        self.misses.reads.clear();
+        for id in self.jobs_where(|job| {
+            matches!((&job.stage, job.run.read), (Stage::Waiting, _) | (Stage::Running, Some(_)))
+        }) {
+            self.refuse(id, Refusal::Unavailable, io);
+        }
+    }
+
+    pub(crate) fn filled(&mut self, id: u64, values: Result<Vec<Option<Value>>, Unable>, io: &mut dyn Io) {
+        let Some(Read { job, wants, begun }) = self.misses.reads.remove(&id) else { return };
+        self.misses.round_trip = (self.misses.round_trip * 15 + io.now().since(begun).min(MAX_SAMPLE)) / 16;
         if let Some(trace) = self.work.trace(job) {
             trace.close(id, io.now());
         }
         let run = self.work.jobs.get_mut(&job).map(|job| &mut job.run);
         let Some(run) = run.filter(|run| run.read == Some(id)) else { return };
-        let fills = match fills {
-            Ok(fills) => fills,
+        let values = match values {
+            Ok(values) => values,
             Err(Unable::TooLarge) => return self.read_too_much(job, io),
-            Err(_) => return self.expired(job, io),
+            Err(Unable::Expired) => return self.expired(job, io),
+            Err(_) => return self.refuse(job, Refusal::Unavailable, io),
         };
-        run.fetched.reserve(fills.len());
-        for (Want { key, .. }, Fill { mut value, .. }) in wants.iter().zip(fills) {
+        for (Want { key, .. }, value) in wants.iter().zip(values) {
+            let Some(mut value) = value else { continue };
             run.fetched_bytes += value.weight();
             let name = (key.tag(), key.family, key.id.as_str());
             if let Some(mut earlier) = run.fetched.take(name) {

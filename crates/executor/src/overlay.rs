@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
+use cache::Name;
 use causal::{Stamp, View, rules};
 use hashbrown::HashTable;
-use lattice::{Family, Key, Op, Origin, Record, Selector, Tag, Value, Write};
+use lattice::{Key, Op, Origin, Record, Selector, Tag, Value, Write};
 use smallvec::SmallVec;
 use wire::Table;
 
@@ -63,9 +64,6 @@ impl Index {
         })
     }
 }
-
-/// A key, borrowed.
-pub type Name<'a> = (Tag, Family, &'a str);
 
 /// The records that a view names above its snapshot, in stamp order.
 #[derive(Default)]
@@ -167,19 +165,22 @@ impl OwnWrites {
         referenced.ops(name).next().is_some() || self.index.ops(&self.writes, 0..mark, name).next().is_some()
     }
 
-    /// A key's value with those writes folded over one of `bases`, its known parts at the snapshot.
-    /// If none of them is enough to answer `selector` afterwards, says what would be.
-    pub fn fold<'a>(
+    /// A key's value with those writes folded over its value at the snapshot, which is `cached` or `fetched`.
+    /// If neither is enough to answer `selector` afterwards, says what would be.
+    pub fn fold(
         &mut self,
         name: Name,
         mark: u32,
         selector: &Selector,
         (view, referenced): (&View, &Referenced),
-        mut bases: impl Iterator<Item = &'a Value>,
+        cached: impl FnOnce(Option<&[Selector]>) -> Option<Value>,
+        fetched: Option<&Value>,
     ) -> Result<&Value, SmallVec<[Selector; 1]>> {
         let unsaved = Origin { stamp: Stamp::UNSAVED, view: view.clone() };
         let own = |range| self.index.ops(&self.writes, range, name).map(|op| (op, &unsaved));
-        if let Some((mut value, folded)) = self.folded.take(name).filter(|(_, folded)| *folded <= mark) {
+        let earlier = self.folded.take(name);
+        let is_read_again = earlier.is_some();
+        if let Some((mut value, folded)) = earlier.filter(|(_, folded)| *folded <= mark) {
             own(folded..mark).for_each(|(op, origin)| value.apply(op, origin));
             if value.answers(selector) {
                 return Ok(&self.folded.put(name, (value, mark)).0);
@@ -187,8 +188,10 @@ impl OwnWrites {
         }
         let ops = referenced.ops(name).chain(own(0..mark));
         let needed = selector.before(ops.clone().map(|(op, _)| op));
-        let base = bases.find(|base| needed.iter().all(|part| base.answers(part)));
-        let mut value = base.ok_or(needed)?.clone();
+        let is_enough = |base: &Value| needed.iter().all(|part| base.answers(part));
+        // A loop over one collection takes all that is cached of it, so as to fold each write once.
+        let cached = cached((!is_read_again).then_some(&needed)).filter(is_enough);
+        let mut value = cached.or_else(|| fetched.filter(|base| is_enough(base)).cloned()).ok_or(needed)?;
         if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
             feed.widen(*limit);
         }
@@ -224,9 +227,5 @@ impl<T> Parts<T> {
     pub fn put(&mut self, (tag, family, id): Name, value: T) -> &T {
         let held = (tag, Key { family, id: id.into() }, value);
         &self.0.insert_unique(tag.0, held, |held| held.0.0).into_mut().2
-    }
-
-    pub fn reserve(&mut self, more: usize) {
-        self.0.reserve(more, |held| held.0.0);
     }
 }

@@ -257,7 +257,8 @@ impl Executor {
             (*since, *attempts) = (sent.at.min(*since), sent.attempts.min(*attempts));
         }
         remote.callees.retain(|address, _| owing.contains_key(address));
-        let (mut frozen, longest_wait) = (Vec::new(), self.subscription.longest_wait().max(FROZEN_AFTER));
+        let (mut frozen, longest_wait) =
+            (Vec::new(), (self.link.settings.request_limit / 8).max(FROZEN_AFTER));
         for (&address, callee) in &mut remote.callees {
             let (since, attempts) = owing[&address];
             let patience = (FROZEN_AFTER * u32::from(attempts).pow(3)).min(longest_wait);

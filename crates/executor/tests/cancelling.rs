@@ -7,7 +7,8 @@ use causal::{Time, View};
 use hence_executor::{Config, Executor};
 use wire::map::CodeId;
 use wire::message::invoke::{Bundle, Call, Invoke, Roster, Scope};
-use wire::message::watch::{Directory, Watch};
+use wire::message::miss::Miss;
+use wire::message::watch::Directory;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const APP: &str = "import { query } from 'hence';
@@ -53,11 +54,14 @@ impl Io for Outbox {
 
 /// An executor in the middle of a chain, with the callee that it waits for and that call's id.
 fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
-    let (relay, bundle) = (address(1), Bundle::of(APP.to_owned()));
+    let (cache_server, bundle) = (address(1), Bundle::of(APP.to_owned()));
+    let (region, mut cache) = (Arc::new(cache::Region::create(0, 0).unwrap()), cache::Cache::default());
+    cache.add_region(0, region.clone());
     let mut executor = Executor::new(Config {
         app: "app".into(),
         address: address(2),
-        relays: vec![relay],
+        region,
+        cache_server,
         seed: [0; 32],
         limits: runtime::Limits::default(),
         slow_lane: None,
@@ -85,13 +89,12 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
     };
     let roster =
         Roster { app: "app".into(), version: 1, slots: (3..9).map(|port| Some(address(port))).collect() };
-    let directory = Directory { relays: vec![relay], ..Directory::default() };
+    cache.reset(frontier);
     for (from, message) in [
         (CALLER, Invoke::Code(code, Some(bundle.into())).into()),
         (CALLER, Invoke::Roster(roster.into()).into()),
         (CALLER, Invoke::Call(call).into()),
-        (Peer::At(relay), Watch::Directory(Arc::new(directory)).into()),
-        (Peer::At(relay), Watch::Subscribed { after: frontier, replayed: false }.into()),
+        (Peer::At(cache_server), Miss::Ready(Arc::new(Directory::default())).into()),
     ] {
         executor.receive(from, message, io);
         executor.poll(io);

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use lattice::{Json, Op, Value, Write};
+use lattice::{Json, Op, Part, Write};
 use runtime::{CallId, Host, Limits, Memo, Question, Runtime, Step};
 use wire::message::invoke::{Bundle, Outcome};
 
@@ -58,7 +58,7 @@ fn alike(a: &serde_json::Value, b: &serde_json::Value) -> bool {
 
 /// `None` if it threw.
 fn call(function: &str, arguments: &str) -> Option<Json> {
-    let mut host = OneRegister(Value::Register(None), Memo::default());
+    let mut host = OneRegister(None, Memo::default());
     match RUNTIME.with_borrow_mut(|runtime| runtime.start(0, function, arguments, &mut host)) {
         Step::Done(Outcome::Returned(json)) => Some(json),
         Step::Done(Outcome::Threw(_)) => None,
@@ -66,11 +66,11 @@ fn call(function: &str, arguments: &str) -> Option<Json> {
     }
 }
 
-struct OneRegister(Value, Memo);
+struct OneRegister(Option<Json>, Memo);
 
 impl Host for OneRegister {
-    fn read(&mut self, _: &Question, _: &str) -> Option<(&Value, Option<&Memo>)> {
-        Some((&self.0, Some(&self.1)))
+    fn read(&mut self, _: &Question, _: &str) -> Option<(Part<'_>, Option<&Memo>)> {
+        Some((self.0.as_deref().map_or(Part::Absent, Part::Json), Some(&self.1)))
     }
 
     fn mark(&self, _: CallId) -> u32 {
@@ -79,7 +79,7 @@ impl Host for OneRegister {
 
     fn write(&mut self, _: CallId, write: Write) -> Result<(), String> {
         let Op::Assign(json) = write.op else { return Err("there is only a register".into()) };
-        self.0 = Value::Register(json);
+        self.0 = json;
         Ok(())
     }
 

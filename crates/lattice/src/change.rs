@@ -37,6 +37,11 @@ impl Change {
         }
     }
 
+    /// Its ops, in the order to fold them.
+    pub fn ops(&self) -> impl DoubleEndedIterator<Item = &Op> + Clone {
+        self.ops.iter().map(|(op, _)| op)
+    }
+
     pub fn apply_to(&self, value: &mut Value) {
         self.ops.iter().for_each(|(op, origin)| value.apply(op, origin));
     }

@@ -17,13 +17,24 @@ pub struct Elements<T> {
 
 /// The names from `start` up to but not including `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Stretch {
-    start: Text,
-    end: Option<Text>,
+pub struct Stretch {
+    pub start: Text,
+    pub end: Option<Text>,
 }
 
 impl Stretch {
-    fn ends_after(&self, name: &str) -> bool {
+    /// The stretch that holds only this name.
+    pub fn only(name: &str) -> Stretch {
+        Stretch { start: name.into(), end: Some(successor(name)) }
+    }
+
+    /// The stretch of all names that follow `after`.
+    pub fn after(after: Option<&str>) -> Stretch {
+        Stretch { start: after.map_or_else(Text::default, successor), end: None }
+    }
+
+    /// Whether `name` is before its end.
+    pub fn ends_after(&self, name: &str) -> bool {
         self.end.as_ref().is_none_or(|end| name < end.as_str())
     }
 }
@@ -31,6 +42,18 @@ impl Stretch {
 /// The first name after this one.
 fn successor(name: &str) -> Text {
     Text::from(name) + "\0"
+}
+
+/// Puts stretches in order, and makes one of those that touch.
+fn join(known: &mut Vec<Stretch>) {
+    known.sort_by(|a, b| a.start.cmp(&b.start));
+    known.dedup_by(|next, kept| {
+        let touches = kept.end.as_ref().is_none_or(|end| next.start <= *end);
+        if touches {
+            kept.end = kept.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
+        }
+        touches
+    });
 }
 
 impl<T> Elements<T> {
@@ -48,8 +71,7 @@ impl<T> Elements<T> {
     /// One element, or its absence.
     pub fn one(name: &str, element: Option<T>) -> Self {
         let held = element.map(|element| (name.into(), element)).into_iter().collect();
-        let stretch = Stretch { start: name.into(), end: Some(successor(name)) };
-        Elements { held, known: Some(vec![stretch]), size: None }
+        Elements { held, known: Some(vec![Stretch::only(name)]), size: None }
     }
 
     /// The elements that follow `after`, in order, and whether they are the last.
@@ -58,6 +80,18 @@ impl<T> Elements<T> {
         let end = elements.last().map_or_else(|| start.clone(), |(name, _)| successor(name));
         let stretch = Stretch { start, end: (!to_the_end).then_some(end) };
         Elements { held: BTreeMap::from_iter(elements), known: Some(vec![stretch]), size: None }
+    }
+
+    /// All the elements within some stretches, which may overlap and be in any order, or with `None`
+    /// all that there are.
+    pub fn within(held: BTreeMap<Text, T>, mut known: Option<Vec<Stretch>>, size: Option<u64>) -> Self {
+        known.iter_mut().for_each(join);
+        Elements { held, known, size }
+    }
+
+    /// The stretches that are known, in order, or `None` if everything is.
+    pub fn known(&self) -> Option<&[Stretch]> {
+        self.known.as_deref()
     }
 
     pub fn size(&self) -> Option<u64> {
@@ -113,14 +147,7 @@ impl<T> Elements<T> {
         self.held.extend(other.held);
         self.size = self.size.or(other.size);
         known.extend(stretches);
-        known.sort_by(|a, b| a.start.cmp(&b.start));
-        known.dedup_by(|next, kept| {
-            let touches = kept.end.as_ref().is_none_or(|end| next.start <= *end);
-            if touches {
-                kept.end = kept.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
-            }
-            touches
-        });
+        join(known);
     }
 
     pub(crate) fn weight(&self, weigh: impl Fn(&T) -> usize) -> usize {

@@ -22,16 +22,51 @@ pub struct Feed {
     entries: String,
 }
 
+/// How large a feed is, and how much of it is held.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Window {
+    pub size: u64,
+    /// How many entries to hold, if the feed has that many.
+    pub width: u32,
+    pub held: u32,
+}
+
+impl Window {
+    /// Counts one more entry, of a feed that keeps `keep`.
+    pub fn append(&mut self, keep: u64) {
+        self.size = keep.min(self.size + 1);
+        self.held = (self.size.min(self.width.max(SMALL).into()) as u32).min(self.held + 1);
+    }
+
+    /// Whether it holds the newest `limit` entries, or all that there are.
+    pub fn knows_newest(&self, limit: u32) -> bool {
+        u64::from(self.held) >= self.size.min(limit.into())
+    }
+}
+
 impl Feed {
     /// A feed of `size` entries, of which `newest` are the newest `width`, or else all.
     pub fn new(size: u64, width: u32, newest: &[impl std::ops::Deref<Target = str>]) -> Feed {
         debug_assert_eq!(newest.len() as u64, size.min(width.into()));
+        Feed::with_window(Window { size, width, held: newest.len() as u32 }, newest)
+    }
+
+    /// A feed with the entries that its window holds, newest first.
+    pub fn with_window(
+        Window { size, width, held }: Window,
+        newest: &[impl std::ops::Deref<Target = str>],
+    ) -> Feed {
         let mut entries = String::with_capacity(newest.iter().map(|entry| 1 + entry.len()).sum());
         for entry in newest.iter().rev() {
             entries.push(SEPARATOR);
             entries.push_str(entry);
         }
-        Feed { size, width, held: newest.len() as u32, stale: 0, entries }
+        Feed { size, width, held, stale: 0, entries }
+    }
+
+    /// Its size, and how many entries it holds.
+    pub fn window(&self) -> Window {
+        Window { size: self.size, width: self.width, held: self.held }
     }
 
     pub fn size(&self) -> u64 {
@@ -51,7 +86,7 @@ impl Feed {
     }
 
     pub fn knows_newest(&self, limit: u32) -> bool {
-        u64::from(self.held) >= self.size.min(limit.into())
+        self.window().knows_newest(limit)
     }
 
     /// Holds on to at least `width` entries from now on.
@@ -60,10 +95,9 @@ impl Feed {
     }
 
     pub fn append(&mut self, entry: &str, keep: u64) {
-        self.size = keep.min(self.size + 1);
-        let room = self.size.min(self.width.max(SMALL).into()) as u32;
-        let buffered = self.stale + self.held + 1;
-        self.held = room.min(self.held + 1);
+        let (mut window, buffered) = (self.window(), self.stale + self.held + 1);
+        window.append(keep);
+        (self.size, self.held) = (window.size, window.held);
         self.stale = buffered - self.held;
         if self.entries.capacity() - self.entries.len() <= entry.len() {
             self.entries.reserve_exact(1 + entry.len() + self.entries.len() / 2);

@@ -27,8 +27,19 @@ impl Adds {
         self.0.get(1..)?.last().map(|stamp| stamp.time())
     }
 
+    /// The stamps of the inserts, oldest first.
+    pub fn stamps(&self) -> &[Stamp] {
+        &self.0
+    }
+
     /// The member is in the set unless this is so.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+impl FromIterator<Stamp> for Adds {
+    fn from_iter<I: IntoIterator<Item = Stamp>>(stamps: I) -> Adds {
+        Adds(stamps.into_iter().collect())
     }
 }

@@ -8,11 +8,7 @@
 //!
 //! A relay holds nothing that matters. Its executors move to another, which replays the gap from its
 //! own recent records, and they keep their caches.
-//!
-//! Where a machine runs many executors, a [`Hub`] there makes them look like one.
 
-mod hub;
-mod nearest;
 mod reads;
 mod recent;
 mod relay;
@@ -20,5 +16,4 @@ mod source;
 mod stores;
 mod watchers;
 
-pub use hub::Hub;
 pub use relay::Relay;

@@ -37,9 +37,9 @@ impl Room {
     }
 
     /// What a shared cache has for a want, while there is room for it.
-    pub fn share(&mut self, want: &Want, snapshot: Time, cache: &Cache<()>) -> Option<Fill> {
-        let known = if self.is_overfull() { None } else { cache.share(&want.key, snapshot) };
-        known.filter(|fill| fill.value.answers(&want.selector)).inspect(|fill| self.take(fill))
+    pub fn share(&mut self, want: &Want, snapshot: Time, cache: &Cache) -> Option<Fill> {
+        let known = if self.is_overfull() { None } else { cache.share(want, snapshot) };
+        known.inspect(|fill| self.take(fill))
     }
 
     pub fn is_overfull(self) -> bool {

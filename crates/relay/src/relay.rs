@@ -26,7 +26,7 @@ pub struct Relay {
     watchers: Watchers,
     reads: Reads,
     /// What one executor has missed, for the others.
-    shared: Cache<()>,
+    shared: Cache,
     /// When to tell executors that the relay is alive, if the frontier has not moved by then.
     next_sign_of_life: Moment,
     wants_asked: u64,
@@ -129,8 +129,6 @@ impl Relay {
     /// Passes on what the ledgers have closed. Returns when executors must next hear something.
     fn follow(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
-        // Only a hub has anyone to tell of these.
-        self.watchers.unwatched.clear();
         if self.source.follower.trimmed() {
             self.start_over(io);
         } else if self.source.rest_unless(self.watchers.peers().len() > 0, now) {

@@ -30,21 +30,12 @@ pub struct Watchers {
     /// Ascending.
     by_tag: Shards<SmallVec<[WatcherId; 4]>>,
     unswept: usize,
-    /// Tags that have lost their last watcher, for the owner to take.
-    pub unwatched: Vec<Tag>,
 }
 
 impl Watchers {
     pub fn new(seed: u64) -> Watchers {
-        let (by_tag, unwatched) = (Shards::new(seed), Vec::new());
-        Watchers {
-            ids: Table::default(),
-            watchers: Table::default(),
-            next_id: 0,
-            by_tag,
-            unswept: 0,
-            unwatched,
-        }
+        let by_tag = Shards::new(seed);
+        Watchers { ids: Table::default(), watchers: Table::default(), next_id: 0, by_tag, unswept: 0 }
     }
 
     pub fn peers(&self) -> impl ExactSizeIterator<Item = Peer> {
@@ -53,16 +44,6 @@ impl Watchers {
 
     pub fn tags(&self) -> usize {
         self.by_tag.len()
-    }
-
-    pub fn all_tags(&self) -> impl Iterator<Item = Tag> {
-        self.by_tag.tags()
-    }
-
-    pub fn clear(&mut self) {
-        self.ids.clear();
-        self.watchers.clear();
-        self.by_tag.clear();
     }
 
     pub fn add(&mut self, peer: Peer, frontier: Time) {
@@ -101,7 +82,6 @@ impl Watchers {
             }
             if ids.is_empty() {
                 self.by_tag.remove(tag);
-                self.unwatched.push(tag);
             }
         }
     }
@@ -151,7 +131,6 @@ impl Watchers {
             ids.retain(|id| self.watchers.contains_key(id));
             if ids.is_empty() {
                 self.by_tag.remove(tag);
-                self.unwatched.push(tag);
             }
         }
     }

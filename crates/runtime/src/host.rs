@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use causal::View;
-use lattice::{Family, Json, Kind, Selector, Value, Write};
+use lattice::{Family, Json, Kind, Part, Selector, Write};
 use wire::message::invoke::Outcome;
 
 use crate::Memo;
@@ -24,13 +24,13 @@ pub struct Question {
     pub selector: Selector,
 }
 
-pub type Found<'a> = dyn FnMut(usize, &Value, Option<&Memo>) + 'a;
+pub type Found<'a> = dyn FnMut(usize, Part, Option<&Memo>) + 'a;
 
 /// A function's whole world. None of these methods may enter the runtime again.
 pub trait Host {
-    /// The value must answer the question's selector. `None` is a miss: the host fetches the key and
+    /// The answer to the question's selector. `None` is a miss: the host fetches the key and
     /// calls [`crate::Runtime::resume`].
-    fn read(&mut self, question: &Question, id: &str) -> Option<(&Value, Option<&Memo>)>;
+    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&Memo>)>;
 
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each
     /// with its place among `ids`. The others are then asked for one at a time.

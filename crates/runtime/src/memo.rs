@@ -1,4 +1,4 @@
-//! Decoded values, kept beside the cached JSON that they came from.
+//! Decoded values, which the host keeps for the cached rows that they came from.
 //!
 //! They are frozen, so every call can be handed the same objects. Only large values are kept. The
 //! decoded form of a small one is scattered over memory, takes more room than its JSON, and costs as
@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::fmt;
 use std::rc::Weak;
 
-use lattice::{Json, Value};
+use lattice::Part;
 
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Frozen, Js};
@@ -16,7 +16,7 @@ use crate::quickjs::{Attempt, Frozen, Js};
 /// In bytes of JSON.
 const SMALLEST_KEPT: usize = 1024;
 
-/// A slot for the JavaScript form of one [`Value`]. Its owner replaces it with an empty one whenever
+/// A slot for the JavaScript form of one register, feed or key's versions. Its owner replaces it with an empty one whenever
 /// that value changes. It may outlive the runtime that filled it, or be shown to another.
 #[derive(Default)]
 pub struct Memo(Cell<Option<Box<Kept>>>);
@@ -35,17 +35,16 @@ impl Drop for Kept {
 }
 
 impl Memo {
-    /// Roughly the bytes that a full memo of `value` holds.
-    pub fn weight(value: &Value) -> usize {
-        let (first, count) = match value {
-            Value::Register(json) => (json.as_deref(), 1),
-            Value::Versions(versions) => {
-                (versions.values().next().map(|json| &**json), versions.values().len())
-            }
-            Value::Feed(feed) => (feed.newest(1).next(), feed.newest(u32::MAX).len()),
-            _ => (None, 0),
-        };
-        first.filter(|first| is_worth_keeping(first, count)).map_or(0, |first| count * decoded_size(first))
+    /// The length of a part's JSON, if its decoded form is worth keeping.
+    #[inline]
+    pub fn json_bytes(part: &Part) -> Option<usize> {
+        let (first, count) = first_and_count(part)?;
+        is_worth_keeping(first, count).then(|| first.len() * count)
+    }
+
+    /// Roughly the bytes that a full memo of `part` holds.
+    pub fn weight(part: &Part) -> usize {
+        first_and_count(part).map_or(0, |(first, count)| count * decoded_size(first))
     }
 
     #[inline]
@@ -67,7 +66,7 @@ impl Memo {
 impl Engine {
     /// A register's value.
     #[inline]
-    pub fn decode_one(&self, json: &Json, memo: Option<&Memo>) -> Attempt<Js> {
+    pub fn decode_one(&self, json: &str, memo: Option<&Memo>) -> Attempt<Js> {
         let decode = || self.codec.decode_frozen(&self.vm, json);
         match memo.filter(|_| is_worth_keeping(json, 1)) {
             Some(memo) => memo.recall(self).map_or_else(|| memo.fill(self, decode), Ok),
@@ -89,6 +88,15 @@ impl Engine {
         let enough = |kept: &Js| kept.get().elements().is_some_and(|elements| elements.len() >= count);
         let kept = memo.recall(self).filter(enough).map_or_else(|| memo.fill(self, decode), Ok)?;
         self.vm.array_of((0..count).map(|index| self.vm.element(kept.get(), index as u32)))
+    }
+}
+
+#[inline]
+fn first_and_count<'a>(part: &Part<'a>) -> Option<(&'a str, usize)> {
+    match part {
+        Part::Json(json) => Some((json, 1)),
+        Part::List(entries) => Some((entries.clone().next()?, entries.len())),
+        _ => None,
     }
 }
 

@@ -20,8 +20,6 @@ pub struct Plan {
     pub shared_computers: bool,
     /// Whether relays are nodes of their own, and so can fall far behind while stores keep up.
     pub separate_relays: bool,
-    /// Whether executors read through a hub beside their agent.
-    pub hubs: bool,
     pub gateways: usize,
     pub ledgers: usize,
     pub settings: Settings,
@@ -106,7 +104,6 @@ impl Plan {
             slow_motion,
             trial: slow_motion == 1 && random.one_in(3),
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
-            hubs: random.one_in(2),
             disk_bytes: random.one_in(4).then(|| random.pick(&[16 << 10, 64 << 10, 256 << 10])),
             unattended: random.one_in(2),
         };

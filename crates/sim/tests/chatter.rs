@@ -1,4 +1,4 @@
-//! What a fleet says when nobody is calling it: 150 machines with a gateway, a hub and 20 executors
+//! What a fleet says when nobody is calling it: 150 machines with a gateway, a cache and 20 executors
 //! each, around 54 of storage and 5 controllers. Executors are only pretended. `--nocapture` prints it.
 
 use std::cell::RefCell;
@@ -24,7 +24,7 @@ const LAYOUT: [(usize, &[Role]); 5] = [
     (12, &[Role::Ledger]),
     (30, &[Role::Store]),
     (12, &[Role::Relay]),
-    (150, &[Role::Gateway, Role::Agent, Role::Hub]),
+    (150, &[Role::Gateway, Role::Agent, Role::Cache]),
 ];
 const EXECUTORS: u32 = 3000;
 
@@ -131,7 +131,9 @@ impl Fleet {
                     }
                     Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
                     Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
-                    Role::Hub => world.start(host, at, relay::Hub::new(me, node.into())),
+                    Role::Cache => {
+                        world.start(host, at, cache_server::CacheServer::new(me, Default::default()))
+                    }
                     Role::Gateway => world.start(host, at, gateway::Gateway::new(me)),
                     Role::Agent => {
                         let config = AgentConfig { host: at.ip(), ports: (100..200).collect(), cores: 1 };

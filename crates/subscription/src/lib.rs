@@ -1,4 +1,4 @@
-//! The near end of a conversation with relays. An executor has one, and so has a hub.
+//! The near end of a conversation with relays, which a machine's cache server has.
 //!
 //! A [`Subscription`] keeps a cache fed by one relay, and moves to another when that one fails. The
 //! cache's [`Reads`] go to the same relay, which thereby learns what to send, unless it seems to have

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Cache, Memo};
+use cache::Cache;
 use causal::{Time, rules};
 use wire::message::read::{Fill, Unable, Want};
 use wire::message::watch::Watch;
@@ -18,9 +18,6 @@ const LATEST_HEDGE: Duration = Duration::from_secs(1);
 const SOON: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const GIVE_UP: Duration = Duration::from_secs(3);
-/// So many reads that have each waited so long, while answers are slow too, make a queue.
-const BACKED_UP_READS: usize = 4;
-const BACKED_UP_WAIT: Duration = Duration::from_millis(75);
 
 struct Read<T> {
     purpose: T,
@@ -70,16 +67,15 @@ impl<T> Read<T> {
         self.attempts += 1;
     }
 
-    /// A relay that still ticks is busy, not stuck. So are the others, most likely. And a hub tries
-    /// other relays itself.
+    /// A relay that still ticks is busy, not stuck. So are the others, most likely.
     fn is_queued(&self, subscription: &Subscription, now: Moment) -> bool {
         let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait());
         self.under_way
             && self.last_sent_to.is_some_and(|relay| subscription.is_alive(relay, now))
-            && (is_recent || subscription.is_with_hub())
+            && is_recent
     }
 
-    fn unwatch<M: Memo>(&mut self, cache: &mut Cache<M>) {
+    fn unwatch(&mut self, cache: &mut Cache) {
         if self.watched_by.take().is_some() {
             self.wants.iter().for_each(|want| cache.fill(&want.key, None));
         }
@@ -95,24 +91,13 @@ impl<T> Reads<T> {
         self.reads.is_empty()
     }
 
-    /// Whether storage has more to do than it can. More requests would only make these wait until
-    /// nobody wants them. A few reads that are stuck among many quick ones do not count.
-    pub fn is_backed_up(&self, now: Moment) -> bool {
-        let mut overdue = self.reads.values().filter(|read| now.since(read.begun) > BACKED_UP_WAIT);
-        self.round_trip > BACKED_UP_WAIT / 3 && overdue.nth(BACKED_UP_READS - 1).is_some()
-    }
-
-    pub fn purposes(&mut self) -> impl Iterator<Item = &mut T> {
-        self.reads.values_mut().map(|read| &mut read.purpose)
-    }
-
     /// `id` must never be used again.
-    pub fn begin<M: Memo>(
+    pub fn begin(
         &mut self,
         (id, purpose): (u64, T),
         (snapshot, wants): (Time, Arc<[Want]>),
         subscription: &Subscription,
-        cache: &mut Cache<M>,
+        cache: &mut Cache,
         io: &mut dyn Io,
     ) {
         let watched_by = subscription.relay(0).filter(|&relay| subscription.feeds_from(relay));
@@ -136,7 +121,7 @@ impl<T> Reads<T> {
     }
 
     /// The connection to `peer` has ended, and with it whatever that relay watched.
-    pub fn lost<M: Memo>(&mut self, peer: Peer, cache: &mut Cache<M>, now: Moment) {
+    pub fn lost(&mut self, peer: Peer, cache: &mut Cache, now: Moment) {
         for read in self.reads.values_mut() {
             if read.watched_by == Some(peer) {
                 read.unwatch(cache);
@@ -147,12 +132,11 @@ impl<T> Reads<T> {
         }
     }
 
-    /// Sends overdue reads again. Returns those that it has given up, or that are no longer `awaited`.
-    pub fn patrol<M: Memo>(
+    /// Sends overdue reads again. Returns those that it has given up.
+    pub fn patrol(
         &mut self,
-        awaited: impl Fn(u64, &T) -> bool,
         subscription: &mut Subscription,
-        cache: &mut Cache<M>,
+        cache: &mut Cache,
         io: &mut dyn Io,
     ) -> Vec<(u64, T)> {
         let (now, usual) = (io.now(), self.round_trip);
@@ -160,7 +144,7 @@ impl<T> Reads<T> {
             if now < read.again {
                 return false;
             }
-            let is_over = !awaited(id, &read.purpose) || now.since(read.begun) >= GIVE_UP;
+            let is_over = now.since(read.begun) >= GIVE_UP;
             if is_over {
                 read.unwatch(cache);
             } else if read.is_queued(subscription, now) {
@@ -174,12 +158,12 @@ impl<T> Reads<T> {
     }
 
     /// Takes a [`Watch::Filled`]. `None` if the read goes on, or had ended already.
-    pub fn filled<M: Memo>(
+    pub fn filled(
         &mut self,
         (from, id, watched_after): (Peer, u64, Option<Time>),
         results: Vec<Result<Fill, Unable>>,
         subscription: &mut Subscription,
-        cache: &mut Cache<M>,
+        cache: &mut Cache,
         now: Moment,
     ) -> Option<Answer<T>> {
         subscription.hear(from, now);
@@ -198,10 +182,7 @@ impl<T> Reads<T> {
         let watched_after =
             watched_after.filter(|_| read.watched_by == Some(from) && subscription.feeds_from(from));
         let fills = hopeless.map_or_else(|| results.into_iter().collect::<Result<Vec<_>, _>>(), Err);
-        // A hub sets `through` to zero in a fill that must not be cached.
-        let holds_at = |fill: &Fill| {
-            fill.since <= read.snapshot && (read.snapshot <= fill.through || fill.through == Time::ZERO)
-        };
+        let holds_at = |fill: &Fill| (fill.since..=fill.through).contains(&read.snapshot);
         assert!(
             !rules::holds(10) || fills.iter().flatten().all(holds_at),
             "rule 10: {from:?} answered a read at {:?} with a value of another snapshot",

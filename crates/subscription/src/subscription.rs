@@ -2,7 +2,7 @@
 //!
 //! While no relay feeds it, the cache's frontier stands still, and so its entries stay true. The
 //! next relay either replays what was missed or says that it cannot, and only then is the cache
-//! emptied. An executor with nothing to do unsubscribes, and costs nothing at all.
+//! emptied. A machine with nothing to do unsubscribes, and costs nothing at all.
 //!
 //! The first choice of relay is *home*. Those who have left it go back once it keeps up again, or
 //! every failure would leave the load a little more uneven.
@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Cache, Memo};
+use cache::Cache;
 use causal::Time;
 use lattice::{Change, Tag};
 use wire::message::watch::{Directory, Watch};
@@ -19,10 +19,6 @@ use wire::{Address, Io, Moment, Peer, Settings};
 const RETRY: Duration = Duration::from_millis(10);
 /// A relay has a large cache's tags to take in before it answers.
 const SUBSCRIBING: Duration = Duration::from_millis(250);
-/// An idle executor stays subscribed for this long, and for longer the more it has to lose.
-const LINGER: Duration = Duration::from_secs(2);
-const LINGER_A_MEGABYTE: Duration = Duration::from_secs(2);
-const LONGEST_LINGER: Duration = Duration::from_secs(60);
 /// How long requests may keep bringing floors above the frontier before the relay is blamed.
 const LAGGING: Duration = Duration::from_millis(500);
 /// If the next relay is slow too, the cause is load, and every move adds to it. So all these waits
@@ -66,7 +62,6 @@ pub struct Subscription {
     may_be_deaf: bool,
     /// The frontier when it last moved.
     advanced: Time,
-    last_busy: Moment,
     /// Since when jobs have been giving up on the frontier.
     lagging_since: Option<Moment>,
     /// What the waits are multiplied by, and when it last grew.
@@ -75,13 +70,13 @@ pub struct Subscription {
     settings: Settings,
 }
 
-impl Subscription {
-    pub fn new(relays: Vec<Address>) -> Subscription {
+impl Default for Subscription {
+    fn default() -> Subscription {
         Subscription {
-            home: relays.first().copied(),
+            home: None,
             probed: Moment(0),
             home_keeps_up: false,
-            relays,
+            relays: Vec::new(),
             state: State::Off(Moment(0)),
             directory: None,
             fed: false,
@@ -89,14 +84,15 @@ impl Subscription {
             challenged: Moment(0),
             may_be_deaf: false,
             advanced: Time::ZERO,
-            last_busy: Moment(0),
             lagging_since: None,
             patience: 1,
             gave_up: Moment(0),
             settings: Settings::default(),
         }
     }
+}
 
+impl Subscription {
     /// Takes a new order of relays, best first. The one in use is left only for home.
     pub fn prefer(&mut self, relays: Vec<Address>) {
         self.home = relays.first().copied();
@@ -114,12 +110,6 @@ impl Subscription {
         &self.settings
     }
 
-    /// Hubs are not in the directory: each is known only on its own machine.
-    pub(crate) fn is_with_hub(&self) -> bool {
-        let is_listed = |directory: &Arc<Directory>| directory.relays.contains(&self.relays[0]);
-        self.is_home() && !self.directory.as_ref().is_none_or(is_listed)
-    }
-
     fn is_home(&self) -> bool {
         self.relays.first() == self.home.as_ref()
     }
@@ -129,27 +119,12 @@ impl Subscription {
         self.relays.get(attempt % self.relays.len().max(1)).copied().map(Peer::At)
     }
 
-    /// Whether a job that has waited `since` then for a higher frontier should go on waiting.
-    pub fn worth_waiting(&mut self, since: Moment, now: Moment) -> bool {
-        let patient = self.lagging_since.is_none() && now.since(since) < self.settings.tick * 2;
-        if !patient {
-            self.note_lag(now);
-        }
-        patient
-    }
-
     /// Someone needs a snapshot that others have had for a while, and this cache has not.
     pub fn note_lag(&mut self, now: Moment) {
         self.lagging_since.get_or_insert(now);
     }
 
-    pub fn receive<M: Memo>(
-        &mut self,
-        from: Peer,
-        message: Watch,
-        cache: &mut Cache<M>,
-        now: Moment,
-    ) -> Option<Fed> {
+    pub fn receive(&mut self, from: Peer, message: Watch, cache: &mut Cache, now: Moment) -> Option<Fed> {
         if let Watch::Reached(frontier) = message {
             let keeps_up = frontier + self.settings.tick * 2 >= cache.frontier();
             self.home_keeps_up = keeps_up && !self.is_home() && Some(from) == self.home.map(Peer::At);
@@ -256,21 +231,10 @@ impl Subscription {
         keeps_up
     }
 
-    /// `also_watched` gives the tags that are needed besides the cache's. Returns a relay whose
-    /// connection it has closed.
-    pub fn poll<M: Memo>(
-        &mut self,
-        busy: bool,
-        cache: &mut Cache<M>,
-        also_watched: impl FnOnce() -> Vec<Tag>,
-        io: &mut dyn Io,
-    ) -> Option<Peer> {
+    /// It stays subscribed only while `busy`. Returns a relay whose connection it has closed.
+    pub fn poll(&mut self, busy: bool, cache: &mut Cache, io: &mut dyn Io) -> Option<Peer> {
         let (now, relay) = (io.now(), self.relay(0)?);
-        if busy {
-            self.last_busy = now;
-        }
-        let linger = (LINGER + LINGER_A_MEGABYTE * (cache.bytes() >> 20) as u32).min(LONGEST_LINGER);
-        if self.fed && now.since(self.last_busy) > linger {
+        if self.fed && !busy {
             cache.reset(Time::ZERO);
             (self.state, self.fed) = (State::Off(now), false);
         } else if self.look_home(io) {
@@ -278,8 +242,7 @@ impl Subscription {
         } else if now < self.deadline() && !(busy && matches!(self.state, State::Off(when) if when <= now)) {
             return None;
         } else if let State::Off(_) = self.state {
-            let (after, mut tags) = (self.fed.then(|| cache.frontier()), also_watched());
-            tags.extend(cache.tags());
+            let (after, tags) = (self.fed.then(|| cache.frontier()), cache.tags().collect());
             io.send(relay, Watch::Subscribe { after, tags }.into());
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
             self.may_be_deaf = false;
@@ -301,8 +264,7 @@ impl Subscription {
             State::On => {
                 let silence = self.longest_silence();
                 let silent = self.heard + self.patiently(silence).min(silence * MOST_PATIENCE_WITH_SILENCE);
-                // A hub that lags will leave its own relay, given the time.
-                let lag = self.patiently(LAGGING * if self.is_with_hub() { 2 } else { 1 });
+                let lag = self.patiently(LAGGING);
                 silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + lag))
             }
         }

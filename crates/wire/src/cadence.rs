@@ -24,7 +24,7 @@ const RENEWALS_A_LEASE: u32 = 3;
 impl Role {
     /// Whether a fleet may have one on every executor machine. These know nothing of ledgers or ranges.
     pub fn is_numerous(self) -> bool {
-        matches!(self, Role::Gateway | Role::Agent | Role::Hub)
+        matches!(self, Role::Gateway | Role::Agent | Role::Cache)
     }
 }
 

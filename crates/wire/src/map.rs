@@ -85,8 +85,8 @@ pub enum Role {
     Controller,
     /// Starts and stops the executors of its machine.
     Agent,
-    /// Stands between the executors of its machine and a relay.
-    Hub,
+    /// Writes the cache that the executors of its machine read. It goes with every agent.
+    Cache,
 }
 
 /// A process. Each of its roles is a machine with a thread and a port of its own.

@@ -26,9 +26,9 @@ pub struct Settings {
     /// How long a storage node rests between one reading of all its files and the next.
     #[serde(default = "ten_minutes")]
     pub scrub_rest: Duration,
-    /// Each executor's cache.
+    /// Each serving machine's cache, for all of its apps together.
     pub cache_bytes: u64,
-    /// The cache that a relay keeps when several executors share it.
+    /// The cache that a relay keeps when several machines read through it.
     pub relay_cache_bytes: u64,
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
     /// would be plain invalidation.

@@ -22,7 +22,6 @@ pub struct Kind {
     pub bound: Option<Bound>,
     pub whole_within: Micros,
     pub needs_namespaces: bool,
-    pub needs_hubs: bool,
     pub in_short_form: bool,
 }
 
@@ -34,7 +33,6 @@ const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> K
         bound: None,
         whole_within: HEALED,
         needs_namespaces: false,
-        needs_hubs: false,
         in_short_form: false,
     }
 }
@@ -60,10 +58,6 @@ impl Kind {
         Kind { needs_namespaces: true, ..self }
     }
 
-    const fn needs_hubs(self) -> Kind {
-        Kind { needs_hubs: true, ..self }
-    }
-
     const fn short(self) -> Kind {
         Kind { in_short_form: true, ..self }
     }
@@ -81,9 +75,9 @@ pub const KINDS: &[Kind] = &[
     fault("kill a gateway", |nemesis| kill(nemesis, 1, Gateway)),
     fault("freeze a gateway", |nemesis| freeze(nemesis, 1, Gateway)),
     fault("kill an executors' machine", |nemesis| kill(nemesis, 1, Executor)),
-    fault("kill two hubs", |nemesis| kill(nemesis, 2, Hub)).needs_hubs(),
-    fault("freeze two hubs", |nemesis| freeze(nemesis, 2, Hub)).needs_hubs(),
-    fault("stutter two hubs", |nemesis| stutter(nemesis, Hub)).needs_hubs(),
+    fault("kill two caches", |nemesis| kill(nemesis, 2, Executor)),
+    fault("freeze two caches", |nemesis| freeze(nemesis, 2, Executor)),
+    fault("stutter two caches", |nemesis| stutter(nemesis, Executor)),
     fault("kill two controllers", |nemesis| kill(nemesis, 2, Controller)),
     fault("freeze two controllers", |nemesis| freeze(nemesis, 2, Controller)),
     fault("kill all controllers", |nemesis| kill(nemesis, 5, Controller)).may_stop_service(),

@@ -31,9 +31,8 @@ pub enum Role {
     Controller,
     Storage,
     Gateway,
-    /// The agent that starts a machine's executors.
+    /// The agent that starts a machine's executors, and their cache's server.
     Executor,
-    Hub,
 }
 
 impl Role {
@@ -51,9 +50,6 @@ pub struct Layout {
     /// Run all the roles of a gateway's machine as one node
     #[arg(long)]
     pub colocated: bool,
-    /// Give the executors' machines a hub each
-    #[arg(long)]
-    pub hubs: bool,
     /// How many executors the app has, on three machines
     #[arg(long, default_value_t = 6)]
     pub executors: usize,
@@ -138,7 +134,7 @@ impl Cluster {
     pub fn start(program: PathBuf, folder: PathBuf, layout: Layout, settings: &[String]) -> Result<Cluster> {
         let tools = folder.join("hardware");
         hardware::compile(&tools)?;
-        let beside_gateway = [Role::Executor].into_iter().chain(layout.hubs.then_some(Role::Hub));
+        let beside_gateway = [Role::Executor].into_iter();
         let (within, apart): (Vec<_>, Vec<_>) = beside_gateway.partition(|_| layout.colocated);
         let roles = [
             (Role::Etcd, 0..5),

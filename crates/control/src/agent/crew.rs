@@ -41,10 +41,6 @@ struct Executor {
     /// The launcher's id for it, from `start` until `Exited`.
     process: Option<u64>,
     launched: Moment,
-    /// The relay that was best for it when it started.
-    relay: Option<Address>,
-    /// It is to leave once another executor serves its slot.
-    outdated: bool,
     /// When it is next to be launched, pinged, drained or killed.
     due: Moment,
     drained: bool,
@@ -164,32 +160,16 @@ impl Crew {
         used
     }
 
-    /// An executor is told its relays once. So when relays come and go, executors whose best one
-    /// has changed are replaced, one at a time. Says if there may be more.
-    pub fn renew_one(&mut self, best_relay: impl Fn(u32) -> Option<Address>) -> bool {
-        let mut serving =
-            self.executors.values_mut().filter(|executor| executor.berth.stage == Stage::Serving);
-        let found =
-            serving.find(|executor| executor.outdated || executor.relay != best_relay(executor.berth.slot));
-        found.map(|executor| executor.outdated = true).is_some()
-    }
-
     /// Sends away the executors that are not assigned, and gives a berth to the slots that have none.
     pub fn follow(&mut self, assignment: &Assignment, now: Moment) {
-        let (mut berthed, mut served) = (BTreeSet::new(), BTreeSet::new());
-        for Executor { app, berth, .. } in self.executors.values().filter(|executor| !executor.outdated) {
-            if berth.stage != Stage::Leaving {
-                berthed.insert((app.clone(), berth.slot));
-            }
-            if berth.stage == Stage::Serving {
-                served.insert((app.clone(), berth.slot));
-            }
-        }
+        let staying = self.executors.values().filter(|executor| executor.berth.stage != Stage::Leaving);
+        let berthed: BTreeSet<_> =
+            staying.map(|executor| (executor.app.clone(), executor.berth.slot)).collect();
         for executor in self.executors.values_mut().filter(|executor| executor.berth.stage != Stage::Leaving)
         {
-            let Executor { app, berth, outdated, .. } = executor;
+            let Executor { app, berth, .. } = executor;
             let assigned = assignment.get(app).is_some_and(|slots| slots.contains(&berth.slot));
-            if !assigned || (*outdated && served.contains(&(app.clone(), berth.slot))) {
+            if !assigned {
                 (berth.stage, executor.due, self.changed) = (Stage::Leaving, now + NOTICE, true);
             }
         }
@@ -207,8 +187,6 @@ impl Crew {
                 berth: Berth { slot, address, pid: None, stage: Stage::Starting },
                 process: None,
                 launched: now,
-                relay: None,
-                outdated: false,
                 due: self.start_after,
                 drained: false,
                 cpu: Duration::ZERO,
@@ -220,12 +198,7 @@ impl Crew {
     }
 
     /// Does what is due, and returns when the next launch is: all else can wait for a regular turn.
-    pub fn tend(
-        &mut self,
-        relays: impl Fn(u32) -> (Option<Address>, Vec<Address>),
-        drain_limit: Duration,
-        io: &mut dyn Io,
-    ) -> Moment {
+    pub fn tend(&mut self, cache_server: Address, drain_limit: Duration, io: &mut dyn Io) -> Moment {
         let now = io.now();
         let never_launched = |_: &u16, executor: &mut Executor| {
             executor.berth.stage == Stage::Leaving && executor.process.is_none()
@@ -233,13 +206,14 @@ impl Crew {
         self.free_ports.extend(self.executors.extract_if(.., never_launched).map(|(port, _)| port));
 
         for (&port, executor) in self.executors.iter_mut().filter(|(_, executor)| now >= executor.due) {
-            let Berth { slot, address, pid, stage } = executor.berth;
+            let Berth { address, pid, stage, .. } = executor.berth;
             let wait = match (executor.process, stage, pid) {
                 (None, ..) => {
                     self.launches += 1;
-                    let (id, (best, relays)) = (self.launches << 16 | u64::from(port), relays(slot));
-                    self.launcher.start(id, Launch { app: executor.app.clone(), listen: address, relays });
-                    (executor.process, executor.launched, executor.relay) = (Some(id), now, best);
+                    let id = self.launches << 16 | u64::from(port);
+                    self.launcher
+                        .start(id, Launch { app: executor.app.clone(), listen: address, cache_server });
+                    (executor.process, executor.launched) = (Some(id), now);
                     executor.unanswered_pings = 0;
                     START_LIMIT
                 }

@@ -26,8 +26,8 @@ pub trait Launcher: Send {
 pub struct Launch {
     pub app: Text,
     pub listen: Address,
-    /// Best first.
-    pub relays: Vec<Address>,
+    /// Where the machine's cache server listens.
+    pub cache_server: Address,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -7,7 +7,6 @@ mod launcher;
 mod logs;
 mod processes;
 mod processors;
-mod relays;
 mod shares;
 
 use std::collections::BTreeSet;
@@ -20,13 +19,13 @@ use wire::message::admin::{Admin, Command, Declined, LogLine};
 use wire::message::control::{Control, Report};
 use wire::message::fleet::{Assignment, Fleet, Roll};
 use wire::message::invoke::Invoke;
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::desk;
 use crew::Crew;
 pub use launcher::{Launch, Launched, Launcher};
 use logs::Logs;
-pub use processes::Processes;
+pub use processes::{Equip, Processes};
 pub use processors::Processors;
 
 /// How often executors are looked at, if nothing happens to them.
@@ -59,7 +58,6 @@ pub struct Agent {
     leader: Option<(NodeId, Peer, Moment)>,
     /// Controllers that have had a roll since their connection last broke.
     informed: BTreeSet<Peer>,
-    relays_changed: bool,
     tend_due: Moment,
     last_round: Moment,
     last_roll: Moment,
@@ -78,7 +76,6 @@ impl Agent {
             assignment: Assignment::new(),
             leader: None,
             informed: BTreeSet::new(),
-            relays_changed: false,
             tend_due: Moment(0),
             last_round: Moment(0),
             last_roll: Moment(0),
@@ -128,26 +125,14 @@ impl Agent {
         }
         self.tell_controllers(load, io);
         self.rounds += 1;
-        if let (true, Some(map)) = (self.relays_changed, self.uplink.map()) {
-            self.relays_changed =
-                self.crew.renew_one(|slot| Some(relays::for_slot(map, agent, slot).first()?.1));
-        }
         self.tend_due = io.now();
     }
 
     fn tend(&mut self, io: &mut dyn Io) -> Moment {
         let Some(map) = self.uplink.map() else { return Moment::NEVER };
-        let relays = |slot| {
-            let mut relays = relays::for_slot(map, self.uplink.node(), slot);
-            let best = relays.first().map(|&(_, address)| address);
-            // Whatever the controllers last heard, this node is up.
-            relays.sort_by_key(|(node, _)| {
-                *node != self.uplink.node() && self.uplink.pulse().down.contains(node)
-            });
-            (best, relays.into_iter().map(|(_, address)| address).collect::<Vec<Address>>())
-        };
+        let Some(cache_server) = map.address(self.uplink.node(), Role::Cache) else { return Moment::NEVER };
         self.crew.follow(&self.assignment, io.now());
-        self.crew.tend(relays, map.settings.request_limit + Duration::from_secs(5), io)
+        self.crew.tend(cache_server, map.settings.request_limit + Duration::from_secs(5), io)
     }
 }
 
@@ -159,10 +144,7 @@ impl Machine for Agent {
                 if matches!(message, Control::Pulse(_)) && self.informed.insert(from) {
                     io.send(from, self.roll().into());
                 }
-                let before = self.uplink.map().cloned();
                 if self.uplink.receive(from, message, io) {
-                    self.relays_changed |=
-                        before.zip(self.uplink.map()).is_some_and(|(old, new)| old.nodes != new.nodes);
                     self.tend_due = now;
                 }
             }

@@ -2,9 +2,10 @@
 //!
 //! A child's standard input and output are one socket, so it costs one descriptor. It prints
 //! `ready` once it listens, and log lines after that. A line of input tells it to drain. So does
-//! the end of its input, a little later, so that it outlives its agent just long enough for its slot
-//! to be filled elsewhere. The end of its output tells the agent at once that it has died.
+//! the end of its input, since its cache has died with its agent.
+//! The end of its output tells the agent at once that it has died.
 
+use std::any::Any;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -24,6 +25,10 @@ const ORDERS: Token = Token(usize::MAX);
 const QUEUED_EVENTS: usize = 4096;
 const LONGEST_LINE: usize = 64 << 10;
 
+/// Sends a new executor of an app what it needs besides its arguments, on the socket that will be its
+/// standard input. What this returns is kept for as long as that executor lives.
+pub type Equip = Box<dyn Fn(&str, &UnixStream) -> io::Result<Box<dyn Any + Send>> + Send>;
+
 enum Order {
     Start(Launch),
     Drain,
@@ -39,15 +44,15 @@ pub struct Processes {
 }
 
 impl Processes {
-    /// Executors are run as `program executor --app APP --listen ADDRESS --relays A,B,..`, with this
+    /// Executors are run as `program executor --app APP --listen ADDRESS --cache ADDRESS`, with this
     /// process's environment and standard error. `wake` gives the agent a turn.
-    pub fn spawn(program: PathBuf, wake: impl Fn() + Send + 'static) -> io::Result<Processes> {
+    pub fn spawn(program: PathBuf, equip: Equip, wake: impl Fn() + Send + 'static) -> io::Result<Processes> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), ORDERS)?;
         let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::sync_channel(QUEUED_EVENTS));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let watcher =
-            Watcher { program, cores, poll, children: Table::default(), outbox, wake: Box::new(wake) };
+            Watcher { program, equip, cores, poll, children: Table::default(), outbox, wake: Box::new(wake) };
         std::thread::Builder::new().name("launcher".into()).spawn(move || watcher.run(&inbox))?;
         Ok(Processes {
             orders,
@@ -114,10 +119,12 @@ struct Watched {
     socket: UnixStream,
     ready: bool,
     unfinished_line: Vec<u8>,
+    _equipment: Box<dyn Any + Send>,
 }
 
 struct Watcher {
     program: PathBuf,
+    equip: Equip,
     cores: usize,
     poll: Poll,
     children: Table<u64, Watched>,
@@ -168,15 +175,18 @@ impl Watcher {
             Token(id as usize),
             Interest::READABLE,
         )?;
-        let relays: Vec<String> = launch.relays.iter().map(ToString::to_string).collect();
+        let _equipment = (self.equip)(&launch.app, &socket)?;
         let child = Command::new(&self.program)
             .args(["executor", "--app", &launch.app, "--listen", &launch.listen.to_string()])
-            .args(["--relays", &relays.join(",")])
+            .args(["--cache", &launch.cache_server.to_string()])
             .stdin(OwnedFd::from(childs_end.try_clone()?))
             .stdout(OwnedFd::from(childs_end))
             .spawn()?;
         let (app, unfinished_line) = (launch.app.clone(), Vec::new());
-        self.children.insert(id, Watched { child, app, niceness: 0, socket, ready: false, unfinished_line });
+        self.children.insert(
+            id,
+            Watched { child, app, niceness: 0, socket, ready: false, unfinished_line, _equipment },
+        );
         self.share_out(&launch.app);
         Ok(())
     }

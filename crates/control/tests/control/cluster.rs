@@ -51,7 +51,11 @@ impl Cluster {
             .chain(agents.map(|host| (host, Role::Agent, AGENT)))
             .chain([(ledger, Role::Ledger, 1)])
             .chain(gateways.map(|host| (host, Role::Gateway, 1)));
-        let nodes = roles.map(|(host, role, port)| node(world.name(host), &[(role, host.address(port))]));
+        let nodes = roles.map(|(host, role, port)| {
+            let mut roles = vec![(role, host.address(port))];
+            roles.extend((role == Role::Agent).then(|| (Role::Cache, host.address(port + 1))));
+            node(world.name(host), &roles)
+        });
         let mut map = hence_control::found([0; 32], Settings::default(), 1, nodes.collect());
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 7, disk: 0, run: 0 }], ..Epoch::default() };

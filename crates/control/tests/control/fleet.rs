@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use hence_control::Launcher;
 use wire::Peer;
-use wire::map::{Manifest, Role};
+use wire::map::Manifest;
 use wire::message::admin::{Command, Edit, Reply};
 use wire::message::control::{Control, Demand};
 
-use crate::cluster::{AGENT, CORES, Cluster, deploy, ms, node};
+use crate::cluster::{AGENT, CORES, Cluster, deploy, ms};
 
 impl Cluster {
     fn scaled(min: u32, max: u32) -> Cluster {
@@ -187,19 +187,4 @@ fn ports_in_use_are_skipped_and_logs_are_read_once() {
             cluster.command(cluster.agents[0].address(AGENT), Command::Logs { app: "app".into(), after });
         assert!(matches!(reply, Ok(Reply::Logs { lines, next: 1 }) if lines.len() == expected));
     }
-}
-
-#[test]
-fn executors_move_to_a_new_relay_without_a_gap() {
-    let mut cluster = Cluster::scaled(6, 6);
-    let (relay, seen) = ("10.9.9.9:1".parse().unwrap(), cluster.gateway(0).rosters.len());
-    cluster.edit(0, Edit::Join(node("relay", &[(Role::Relay, relay)]))).unwrap();
-    cluster.load(0.0, ms(4000));
-    assert_eq!((cluster.running(), cluster.started()), (6, 12));
-    for launcher in &cluster.launchers {
-        assert!(launcher.0.lock().unwrap().running.values().all(|(launch, _)| launch.relays == [relay]));
-    }
-    assert!(
-        cluster.gateway(0).rosters[seen..].iter().all(|roster| roster.slots.iter().flatten().count() == 6)
-    );
 }

@@ -67,8 +67,8 @@ macro_rules! flags {
 }
 
 flags! {
-    cache_mb: cache_bytes in MEGABYTES, 0.., "Each executor's cache";
-    relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "Each relay's or hub's cache";
+    cache_mb: cache_bytes in MEGABYTES, 0.., "Each serving machine's cache, which its executors share";
+    relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "Each relay's cache";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
     store_memory_mb: store_memory_bytes in MEGABYTES, 1.., "Each store's caches and recent history";
     store_disk_mb: store_disk_bytes in MEGABYTES, 0.., "The most of its disk that a store counts as its own; 0 is all";

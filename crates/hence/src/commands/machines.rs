@@ -158,11 +158,9 @@ pub struct Join {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Duty {
     Gateway,
-    /// Runs executors, as many as the controllers ask for
+    /// Runs executors, as many as the controllers ask for, and the cache that they share
     #[value(alias = "agent")]
     Executor,
-    /// Gathers the reads of this machine's executors, and caches for them. For a machine that runs many
-    Hub,
     Relay,
     Ledger,
     Store,
@@ -175,8 +173,7 @@ impl Duty {
     fn roles(&self) -> &'static [Role] {
         match self {
             Duty::Gateway => &[Role::Gateway],
-            Duty::Executor => &[Role::Agent],
-            Duty::Hub => &[Role::Hub],
+            Duty::Executor => &[Role::Agent, Role::Cache],
             Duty::Relay => &[Role::Relay],
             Duty::Ledger => &[Role::Ledger],
             Duty::Store => &[Role::Store],
@@ -198,8 +195,8 @@ impl Join {
         );
         let (Join { address: host, port, .. }, ip) = (&self, resolve(&self.address)?);
         let roles: BTreeSet<Role> = self.roles.iter().flat_map(Duty::roles).copied().collect();
-        // A hub's own turn would be the port of the metrics.
-        let offset = |role| if role == Role::Hub { WATCH_PORT + 1 } else { 1 + role as u16 };
+        // The cache server's own turn would be the port of the metrics.
+        let offset = |role| if role == Role::Cache { WATCH_PORT + 1 } else { 1 + role as u16 };
         let roles: BTreeMap<_, _> =
             roles.into_iter().map(|role| (role, Address::new(ip, port + offset(role)))).collect();
 

@@ -187,8 +187,8 @@ impl Planned {
 impl Kind {
     fn roles(self) -> &'static [Role] {
         match self {
-            Kind::Serving => &[Role::Gateway, Role::Agent],
-            Kind::Compute => &[Role::Agent],
+            Kind::Serving => &[Role::Gateway, Role::Agent, Role::Cache],
+            Kind::Compute => &[Role::Agent, Role::Cache],
             Kind::Gateway => &[Role::Gateway],
             Kind::Controller => &[Role::Controller],
             Kind::Storage => &[Role::Ledger, Role::Store, Role::Relay],

@@ -2,14 +2,16 @@
 
 use std::io::Write;
 use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use cache::Region;
 use net::{Driver, Listener, Waker};
 use wire::message::invoke::Invoke;
-use wire::message::watch::Watch;
+use wire::message::miss::Miss;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::huge_pages;
@@ -20,8 +22,6 @@ use crate::local::{Presence, Slot};
 const LONGEST_DRAIN: Duration = Duration::from_secs(60);
 /// A function that computes for longer without waiting is moved to the slow lane.
 const SLICE: Duration = Duration::from_millis(20);
-/// How long it serves on after its agent has died, while controllers fill its slot elsewhere.
-const ORPHAN_LIFE: Duration = Duration::from_secs(2);
 /// Huge pages make a busy executor quicker, but double the size of an idle one, of which a machine
 /// may have thousands. So an executor earns them by running this many calls.
 const CALLS_BEFORE_HUGE_PAGES: u64 = 2000;
@@ -32,7 +32,7 @@ const LONGEST_PACE: Duration = Duration::from_millis(2);
 const MOST_HURRY: u32 = 1000;
 const STACK_BYTES: usize = 8 << 20;
 
-/// Runs one executor until its standard input gives a line or closes. Agents do this; so could another scheduler.
+/// Runs one executor until its standard input gives a line or closes. Agents do this, and first send it its app's cache there.
 #[derive(Clone, clap::Args)]
 pub struct Executor {
     #[arg(long)]
@@ -40,9 +40,9 @@ pub struct Executor {
     /// Where gateways and other executors reach it
     #[arg(long, value_name = "ADDRESS")]
     listen: Address,
-    /// The relays to read through, best first
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', required = true)]
-    relays: Vec<Address>,
+    /// Where the machine's cache server listens
+    #[arg(long, value_name = "ADDRESS")]
+    cache: Address,
 }
 
 impl Executor {
@@ -55,14 +55,18 @@ impl Executor {
             Presence::open(&cluster.dir)?.take(Slot::Executor(std::process::id()))?;
         }
         let mut driver = Driver::new(Some(Listener::bind(self.listen)?), cluster.tls.clone())?;
-        let (options, tls) = (self.clone(), cluster.tls.clone());
+        let region = Arc::new(
+            Region::receive(std::io::stdin().as_fd()).context("only an agent can start an executor")?,
+        );
+        let (options, tls, twins_region) = (self.clone(), cluster.tls.clone(), region.clone());
         let slow_lane = move || {
-            let started = options.clone().start_slow_lane(tls.clone());
+            let started = options.clone().start_slow_lane(twins_region.clone(), tls.clone());
             started
                 .inspect_err(|error| tracing::warn!("cannot start a thread for slow functions: {error:#}"))
                 .ok()
         };
-        let config = executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(Some(SLICE)) };
+        let config =
+            executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(region, Some(SLICE)) };
         let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
         driver.pace(super::PACE);
         driver.pace_up_to(LONGEST_PACE);
@@ -71,12 +75,12 @@ impl Executor {
     }
 
     /// A second executor, on a thread of its own, for the functions that run long.
-    fn start_slow_lane(self, tls: Option<net::Tls>) -> Result<Address> {
+    fn start_slow_lane(self, region: Arc<Region>, tls: Option<net::Tls>) -> Result<Address> {
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let address = listener.address();
         let mut driver = Driver::new(Some(listener), tls)?;
         std::thread::Builder::new().name("slow lane".into()).stack_size(STACK_BYTES).spawn(move || {
-            let config = self.config(None);
+            let config = self.config(region, None);
             let ended = driver.run(&mut executor::Executor::new(config));
             tracing::error!("the slow lane stopped: {ended:?}");
             std::process::exit(1);
@@ -84,11 +88,12 @@ impl Executor {
         Ok(address)
     }
 
-    fn config(&self, slice: Option<Duration>) -> executor::Config {
+    fn config(&self, region: Arc<Region>, slice: Option<Duration>) -> executor::Config {
         executor::Config {
             app: self.app.as_str().into(),
             address: self.listen,
-            relays: self.relays.clone(),
+            region,
+            cache_server: self.cache,
             seed: crate::random(),
             limits: runtime::Limits { slice, ..Default::default() },
             slow_lane: None,
@@ -124,9 +129,7 @@ impl UntilDismissed {
             UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0, hurry: 0 };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
-            if std::io::stdin().read_line(&mut String::new()).unwrap_or(0) == 0 {
-                std::thread::sleep(ORPHAN_LIFE);
-            }
+            _ = std::io::stdin().read_line(&mut String::new());
             dismissed.store(true, Ordering::Relaxed);
             waker.wake();
             std::thread::sleep(LONGEST_DRAIN);
@@ -147,7 +150,7 @@ impl Machine for UntilDismissed {
         }
         self.hurry = match message {
             Message::Invoke(Invoke::Call(_) | Invoke::Return { .. }) => MOST_HURRY,
-            Message::Watch(Watch::Filled { .. }) => MOST_HURRY.min(self.hurry + 2),
+            Message::Miss(Miss::Filled { .. }) => MOST_HURRY.min(self.hurry + 2),
             Message::Invoke(Invoke::Request(_)) => self.hurry.saturating_sub(1),
             _ => self.hurry,
         };

@@ -10,7 +10,7 @@ mod huge_pages;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -53,7 +53,7 @@ pub fn role_name(role: Role) -> &'static str {
         Role::Store => "store",
         Role::Controller => "controller",
         Role::Agent => "agent",
-        Role::Hub => "hub",
+        Role::Cache => "cache",
     }
 }
 
@@ -123,9 +123,10 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         config.node.roles
     );
 
+    let regions = cache::Regions::default();
     let (ended, first_to_end) = mpsc::channel();
     for (role, mut driver) in drivers {
-        let is_on_reads_path = matches!(role, Role::Gateway | Role::Hub | Role::Relay | Role::Store);
+        let is_on_reads_path = matches!(role, Role::Gateway | Role::Cache | Role::Relay | Role::Store);
         driver.pace(config.pace.unwrap_or(if is_on_reads_path { PACE } else { Duration::ZERO }));
         if role == Role::Gateway && config.pace.is_none() {
             driver.pace_up_to(LONGEST_GATEWAY_PACE);
@@ -137,11 +138,11 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
                 gateway(driver, identity, http.take().expect("a gateway has an address for HTTP"))
             }
             Role::Relay => relay(driver, identity),
-            Role::Hub => hub(driver, identity),
+            Role::Cache => cache_server(driver, identity, regions.clone()),
             Role::Ledger => ledger(driver, identity, dir),
             Role::Store => store(driver, identity, dir),
             Role::Controller => controller(driver, identity, cluster.registry()?),
-            Role::Agent => agent(driver, identity, config.executors.clone()),
+            Role::Agent => agent(driver, identity, config.executors.clone(), regions.clone()),
         };
         let (name, ended) = (role_name(role), ended.clone());
         let thread = std::thread::Builder::new().name(name.into());
@@ -174,8 +175,8 @@ fn relay(mut driver: Driver, identity: Identity) -> Run {
     Box::new(move || Ok(driver.run(&mut relay::Relay::new(identity, crate::random_seed()))?))
 }
 
-fn hub(mut driver: Driver, identity: Identity) -> Run {
-    Box::new(move || Ok(driver.run(&mut relay::Hub::new(identity, crate::random_seed()))?))
+fn cache_server(mut driver: Driver, identity: Identity, regions: cache::Regions) -> Run {
+    Box::new(move || Ok(driver.run(&mut cache_server::CacheServer::new(identity, regions))?))
 }
 
 fn ledger(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
@@ -198,10 +199,21 @@ fn controller(mut driver: Driver, identity: Identity, registry: Box<dyn registry
     })
 }
 
-fn agent(mut driver: Driver, identity: Identity, config: control::AgentConfig) -> Run {
+fn agent(
+    mut driver: Driver,
+    identity: Identity,
+    config: control::AgentConfig,
+    regions: cache::Regions,
+) -> Run {
     let waker = driver.waker();
+    let hand_over_region: control::Equip = Box::new(move |app, socket| {
+        let region = regions.open(app, crate::random_seed)?;
+        region.send(socket.as_fd())?;
+        Ok(Box::new(region))
+    });
     Box::new(move || {
-        let processes = control::Processes::spawn(std::env::current_exe()?, move || waker.wake())?;
+        let processes =
+            control::Processes::spawn(std::env::current_exe()?, hand_over_region, move || waker.wake())?;
         Ok(driver.run(&mut control::Agent::new(identity, config, Box::new(processes)))?)
     })
 }

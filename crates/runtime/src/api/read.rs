@@ -1,7 +1,7 @@
 //! Reads. One that hits is answered with a promise that is already fulfilled. One that misses is
 //! put aside with what it has found so far, and the host is asked again when the call is resumed.
 
-use lattice::{Family, Kind, Selector, Text, Value};
+use lattice::{Family, Kind, Part, Selector, Text};
 use smallvec::SmallVec;
 
 use crate::engine::Engine;
@@ -82,9 +82,9 @@ impl Engine {
             let mut found = [const { None }; BATCH];
             self.with_host(|host| {
                 let mut failure = Ok(());
-                host.read_batch(question, batch, &mut |at, value, memo| {
+                host.read_batch(question, batch, &mut |at, part, memo| {
                     if failure.is_ok() {
-                        failure = self.answer(value, memo, &question.selector).map(|it| found[at] = Some(it));
+                        failure = self.answer(part, memo).map(|it| found[at] = Some(it));
                     }
                 });
                 failure
@@ -168,59 +168,37 @@ impl Engine {
     fn ask(&self, question: &Question, id: &str) -> Attempt<Option<Js>> {
         self.with_host(|host| {
             let found = host.read(question, id);
-            found.map(|(value, memo)| self.answer(value, memo, &question.selector)).transpose()
+            found.map(|(part, memo)| self.answer(part, memo)).transpose()
         })
     }
 
     #[inline]
-    fn answer(&self, value: &Value, memo: Option<&Memo>, selector: &Selector) -> Attempt<Js> {
-        debug_assert!(value.answers(selector));
-        if has_too_many_elements(value, selector) {
+    fn answer(&self, part: Part, memo: Option<&Memo>) -> Attempt<Js> {
+        let elements = match &part {
+            Part::List(entries) => entries.len(),
+            Part::Members(pairs) | Part::Entries(pairs) => pairs.len() / 2,
+            _ => 0,
+        };
+        if elements > MAX_ELEMENTS as usize {
             return Err(self.break_limit(format!(
                 "a read may give at most {MAX_ELEMENTS} elements: page through a set or a map with `after` and \
                  `limit`, and give a feed's `newest` a limit"
             )));
         }
         let vm = &self.vm;
-        let decode = |json: &lattice::Json| self.codec.decode_frozen(vm, json);
-        match (value, selector) {
-            (Value::Register(None) | Value::Max(None), _) => Ok(Js::UNDEFINED),
-            (Value::Register(Some(json)), _) => self.decode_one(json, memo),
-            (Value::Counter(count), _) => Ok(Js::number(count.to_number())),
-            (Value::Max(Some(number)), _) => Ok(Js::number(*number)),
-            (Value::Versions(versions), _) => self.decode_list(versions.values().map(|json| &**json), memo),
-            (Value::Feed(feed), Selector::Newest(limit)) => self.decode_list(feed.newest(*limit), memo),
-            (Value::Feed(feed), _) => Ok(Js::number(feed.size() as f64)),
-            (Value::Set(set), Selector::Element(member)) => Ok(Js::boolean(set.get(member).is_some())),
-            (Value::Set(set), Selector::Page { after, limit }) => {
-                vm.array_of(set.page(after.as_deref(), *limit).map(|(member, _)| vm.string(member)))
-            }
-            (Value::Set(set), _) => {
-                Ok(Js::number(set.size().expect("the value answers the selector") as f64))
-            }
-            (Value::Map(map), Selector::Element(field)) => map.get(field).map_or(Ok(Js::UNDEFINED), decode),
-            (Value::Map(map), Selector::Page { after, limit }) => vm.array_of(
-                map.page(after.as_deref(), *limit)
-                    .map(|(field, json)| vm.array_of([Ok(vm.string(field)?), decode(json)])),
+        match part {
+            Part::Absent => Ok(Js::UNDEFINED),
+            Part::Number(number) => Ok(Js::number(number)),
+            Part::Boolean(is_member) => Ok(Js::boolean(is_member)),
+            Part::Json(json) => self.decode_one(json, memo),
+            Part::List(entries) => self.decode_list(entries, memo),
+            Part::Members(members) => vm.array_of(members.pairs().map(|(member, _)| vm.string(member))),
+            Part::Entries(entries) => vm.array_of(
+                entries
+                    .pairs()
+                    .map(|(field, json)| vm.array_of([vm.string(field), self.codec.decode_frozen(vm, json)])),
             ),
-            (Value::Map(_), _) => unreachable!("a map is read by field or by page"),
         }
-    }
-}
-
-#[inline]
-fn has_too_many_elements(value: &Value, selector: &Selector) -> bool {
-    let allowed = MAX_ELEMENTS as usize;
-    match (value, selector) {
-        (_, Selector::Page { limit, .. } | Selector::Newest(limit)) if *limit <= MAX_ELEMENTS => false,
-        (Value::Set(set), Selector::Page { after, limit }) => {
-            set.page(after.as_deref(), *limit).count() > allowed
-        }
-        (Value::Map(map), Selector::Page { after, limit }) => {
-            map.page(after.as_deref(), *limit).count() > allowed
-        }
-        (Value::Feed(feed), Selector::Newest(_)) => feed.size() > u64::from(MAX_ELEMENTS),
-        _ => false,
     }
 }
 

@@ -2,7 +2,7 @@
 #![allow(dead_code, reason = "each test uses a part of this")]
 
 use causal::{Stamp, View};
-use lattice::{Family, Json, Origin, Text, Value, Write};
+use lattice::{Family, Json, Origin, Part, Text, Value, Write};
 use runtime::{CallId, Host, Limits, Memo, Question, Runtime, Step};
 use wire::message::invoke::{Bundle, Outcome};
 use wire::{Table, TableSet};
@@ -21,17 +21,23 @@ pub struct Memory {
     pub now: u64,
     pub without_memos: bool,
     seed: u64,
+    items: String,
 }
 
 impl Host for Memory {
-    fn read(&mut self, &Question { family, .. }: &Question, id: &str) -> Option<(&Value, Option<&Memo>)> {
+    fn read(
+        &mut self,
+        &Question { family, ref selector, .. }: &Question,
+        id: &str,
+    ) -> Option<(Part<'_>, Option<&Memo>)> {
         let key = (family, Text::from(id));
         if self.cached.as_ref().is_some_and(|cached| !cached.contains(&key)) {
             self.missed.push(key);
             return None;
         }
         let (value, memo) = self.values.entry(key).or_insert_with(|| (empty(family), Memo::default()));
-        Some((value, (!self.without_memos).then_some(memo)))
+        let has_memo = !self.without_memos && !matches!(value, Value::Map(_));
+        Some((value.part(selector, &mut self.items), has_memo.then_some(memo)))
     }
 
     fn mark(&self, _: CallId) -> u32 {

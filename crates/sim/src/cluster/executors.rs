@@ -1,9 +1,11 @@
 //! Executor processes: agents order them through a launcher, and the cluster starts and ends them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use cache::Regions;
+use cache_server::CacheServer;
 use control::{Agent, AgentConfig, Launch, Launched, Launcher};
 use executor::Executor;
 use follow::Identity;
@@ -55,6 +57,8 @@ impl SharedExchange {
 
 pub struct Executors {
     berths: Vec<Berth>,
+    /// By agent, the shared memory of its present process.
+    regions: BTreeMap<usize, Regions>,
     exchange: SharedExchange,
 }
 
@@ -69,12 +73,17 @@ impl Executors {
                 berths.push(Berth { agent, host, address: node.host.address(port), process: None });
             }
         }
-        Executors { berths, exchange: SharedExchange::default() }
+        Executors { berths, regions: BTreeMap::new(), exchange: SharedExchange::default() }
     }
 
     pub fn agent(&self, agent: usize, identity: Identity, address: Address) -> Agent {
         let config = AgentConfig { host: address.ip(), ports: PORTS.collect(), cores: 2 };
         Agent::new(identity, config, Box::new(Orders { agent, exchange: self.exchange.clone() }))
+    }
+
+    pub fn cache_server(&mut self, agent: usize, identity: Identity) -> CacheServer {
+        self.regions.insert(agent, Regions::default());
+        CacheServer::new(identity, self.regions[&agent].clone())
     }
 
     pub fn has_orders(&self) -> bool {
@@ -124,7 +133,7 @@ impl Cluster {
         }
     }
 
-    fn launch(&mut self, agent: usize, id: u64, Launch { app, listen: address, relays }: Launch) {
+    fn launch(&mut self, agent: usize, id: u64, Launch { app, listen: address, cache_server }: Launch) {
         let berth = self
             .executors
             .berths
@@ -134,7 +143,19 @@ impl Cluster {
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&self.world.random().bits().to_le_bytes());
         let log = Box::new(|_: &str, _: &str, _: &str| {});
-        let config = executor::Config { app, address, relays, seed, limits: LIMITS, slow_lane: None, log };
+        let region = self.executors.regions[&agent]
+            .open(&app, || self.world.random().bits())
+            .expect("there is memory");
+        let config = executor::Config {
+            app,
+            address,
+            region,
+            cache_server,
+            seed,
+            limits: LIMITS,
+            slow_lane: None,
+            log,
+        };
         berth.process = Some(id);
         self.world.start(berth.host, address, Process { executor: Executor::new(config), draining: false });
         self.world.set_turn_time(address, Duration::ZERO..self.plan.turn);

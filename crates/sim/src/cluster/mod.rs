@@ -175,7 +175,7 @@ impl Cluster {
                 }
                 Role::Store => world.start(host, address, store::Store::simulated(identity, disks().store)),
                 Role::Relay => world.start(host, address, relay::Relay::new(identity, seed)),
-                Role::Hub => world.start(host, address, relay::Hub::new(identity, seed)),
+                Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),
                 Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),
                 Role::Controller => world.start(
                     host,
@@ -316,9 +316,9 @@ impl Node {
     }
 }
 
-/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 hub.
+/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
-    let control = &[Role::Controller, Role::Agent, Role::Hub][..2 + usize::from(plan.hubs)];
+    let control = &[Role::Controller, Role::Agent, Role::Cache][..];
     let (relays, storage): (_, &[Role]) = if plan.separate_relays {
         (3, &[Role::Ledger, Role::Store])
     } else {

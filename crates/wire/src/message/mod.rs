@@ -5,6 +5,7 @@ pub mod append;
 pub mod control;
 pub mod fleet;
 pub mod invoke;
+pub mod miss;
 pub mod oversee;
 pub mod publish;
 pub mod read;
@@ -41,7 +42,9 @@ conversations! {
     Oversee(oversee::Oversee),
     /// Ledger and follower.
     Publish(publish::Publish),
-    /// Executor and relay.
+    /// Executor and cache server.
+    Miss(miss::Miss),
+    /// Cache server and relay.
     Watch(watch::Watch),
     /// Relay and store.
     Read(read::Read),

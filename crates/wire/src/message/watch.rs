@@ -1,4 +1,4 @@
-//! An executor reads through its relay, which from then on sends it the changes to those keys.
+//! A cache server reads through its relay, which from then on sends it the changes to those keys.
 
 use std::sync::Arc;
 
@@ -11,14 +11,13 @@ use crate::{Address, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Watch {
-    /// At most once on a connection. An executor that comes from another relay says how far it had
+    /// At most once on a connection. A cache that comes from another relay says how far it had
     /// got and what it caches.
     Subscribe {
         after: Option<Time>,
         tags: Vec<Tag>,
     },
     /// `Changes` follow, from `after`. Unless the gap is `replayed`, none of the tags is watched.
-    /// A hub says this again whenever it has had a gap itself.
     Subscribed {
         after: Time,
         replayed: bool,

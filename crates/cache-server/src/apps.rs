@@ -1,0 +1,109 @@
+//! Which executors are attached, for which apps, and how long an app's rows outlive the last of them.
+
+use std::time::Duration;
+
+use cache::{Cache, RegionId, Regions};
+use causal::Time;
+use lattice::{Family, Kind, MAX_NAME_BYTES, Text};
+use wire::message::read::Want;
+use wire::{Moment, Peer, Table};
+
+/// An app that nobody calls keeps its rows for this long, and for longer the more it has to lose.
+/// Meanwhile the machine takes a relay's ticks and changes.
+const LINGER: Duration = Duration::from_secs(2);
+const LINGER_A_MEGABYTE: Duration = Duration::from_secs(5);
+const MAX_LINGER: Duration = Duration::from_secs(600);
+/// Far more than all the versions of an app declare.
+const MAX_FAMILIES: usize = 1 << 16;
+
+struct App {
+    region: RegionId,
+    executors: usize,
+    families: usize,
+    /// When its rows go, unless an executor is attached.
+    expires: Moment,
+}
+
+pub struct Attached {
+    app: Text,
+    region: RegionId,
+    /// It is to be told when the frontier reaches this.
+    pub awaits: Option<Time>,
+    /// How many of its reads are under way.
+    pub reads: usize,
+}
+
+pub struct Apps {
+    regions: Regions,
+    apps: Table<Text, App>,
+    pub executors: Table<Peer, Attached>,
+    last_region: RegionId,
+}
+
+impl Apps {
+    pub fn new(regions: Regions) -> Apps {
+        Apps { regions, apps: Table::default(), executors: Table::default(), last_region: 0 }
+    }
+
+    /// Whether any app has rows here, or an executor that wants some.
+    pub fn is_empty(&self) -> bool {
+        self.apps.is_empty()
+    }
+
+    /// `None` if the peer has not been handed the app's region, as one that a former process started has not.
+    pub fn attach(&mut self, peer: Peer, name: Text, secret: u64, cache: &mut Cache) -> Option<()> {
+        let region = self.regions.get(&name).filter(|region| region.secret() == secret)?;
+        if self.executors.contains_key(&peer) {
+            return None;
+        }
+        let app = self.apps.entry(name.clone()).or_insert_with(|| {
+            self.last_region += 1;
+            cache.add_region(self.last_region, region);
+            App { region: self.last_region, executors: 0, families: 0, expires: Moment::NEVER }
+        });
+        app.executors += 1;
+        app.expires = Moment::NEVER;
+        self.executors.insert(peer, Attached { app: name, region: app.region, awaits: None, reads: 0 });
+        Some(())
+    }
+
+    pub fn detach(&mut self, peer: Peer, cache: &Cache, now: Moment) {
+        let Some(app) = self.executors.remove(&peer).and_then(|it| self.apps.get_mut(&it.app)) else {
+            return;
+        };
+        app.executors -= 1;
+        if app.executors == 0 {
+            let megabytes = (cache.bytes_of(app.region) >> 20) as u32;
+            app.expires = now + MAX_LINGER.min(LINGER + LINGER_A_MEGABYTE * megabytes);
+        }
+    }
+
+    /// `None` if the peer may not have these families.
+    pub fn declare(&mut self, peer: Peer, families: &[(Text, Kind)], cache: &mut Cache) -> Option<()> {
+        let name = &self.executors.get(&peer)?.app;
+        let app = self.apps.get_mut(name)?;
+        families.iter().try_for_each(|(family, kind)| {
+            let family = Family::new(name, family, *kind);
+            app.families += usize::from(cache.region_of(family).is_none());
+            (app.families <= MAX_FAMILIES && cache.add_family(app.region, family)).then_some(())
+        })
+    }
+
+    /// The peer, if all that it wants is its own app's.
+    pub fn reader(&mut self, peer: Peer, wants: &[Want], cache: &Cache) -> Option<&mut Attached> {
+        let executor = self.executors.get_mut(&peer)?;
+        let is_its_own = |Want { key, .. }: &Want| {
+            cache.region_of(key.family) == Some(executor.region) && key.id.len() <= MAX_NAME_BYTES
+        };
+        wants.iter().all(is_its_own).then_some(executor)
+    }
+
+    /// Drops the rows of apps that have lingered long enough. Returns when the next will have.
+    pub fn expire(&mut self, cache: &mut Cache, now: Moment) -> Moment {
+        for (name, app) in self.apps.extract_if(|_, app| app.expires <= now) {
+            tracing::debug!("{name} is idle, so its {} cached bytes are dropped", cache.bytes_of(app.region));
+            cache.remove_region(app.region);
+        }
+        self.apps.values().map(|app| app.expires).min().unwrap_or(Moment::NEVER)
+    }
+}

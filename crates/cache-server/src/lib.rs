@@ -1,0 +1,18 @@
+//! The cache server: the one writer of a machine's cache, and the only party there that talks to relays.
+//!
+//! Executors read the cache in place, and come here only with what they miss (`misses`). The server
+//! reads that through a relay, which from then on sends it the changes. So a machine costs the network
+//! one stream of ticks and changes however many executors it runs, a change is applied once for all of
+//! them, and an executor that starts finds the cache as warm as its neighbours have left it.
+//!
+//! An executor may be running hostile code. It is served only the app whose region it was handed, and
+//! only that app's families (`apps`).
+
+#![forbid(unsafe_code)]
+
+mod apps;
+mod misses;
+mod nearest;
+mod server;
+
+pub use server::CacheServer;

@@ -1,0 +1,197 @@
+use std::time::Duration;
+
+use cache::{Cache, Limits, Regions};
+use follow::{Identity, Uplink};
+use subscription::{Answer, Fed, Reads, Subscription};
+use wire::map::Role;
+use wire::message::control::Report;
+use wire::message::miss::Miss;
+use wire::message::read::Unable;
+use wire::message::watch::Watch;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use crate::apps::Apps;
+use crate::misses::{Misses, Request};
+use crate::nearest;
+
+/// An executor has one read for each of its jobs, and takes no more jobs than this.
+const MAX_READS_AN_EXECUTOR: usize = 4096;
+const PATROL: Duration = Duration::from_millis(10);
+
+/// The role that writes a machine's cache. It must run in the same process as the machine's agent.
+pub struct CacheServer {
+    uplink: Uplink,
+    subscription: Subscription,
+    fetches: Reads<()>,
+    misses: Misses,
+    apps: Apps,
+    cache: Cache,
+    /// Executors that wait to hear of the frontier.
+    awaiting: Vec<Peer>,
+    next_patrol: Moment,
+}
+
+impl CacheServer {
+    /// `regions` are those that the agent hands to its executors.
+    pub fn new(identity: Identity, regions: Regions) -> CacheServer {
+        CacheServer {
+            uplink: Uplink::new(identity, Role::Cache),
+            subscription: Subscription::default(),
+            fetches: Reads::default(),
+            misses: Misses::default(),
+            apps: Apps::new(regions),
+            cache: Cache::default(),
+            awaiting: Vec::new(),
+            next_patrol: Moment(0),
+        }
+    }
+
+    fn learn_map(&mut self) {
+        let Some(map) = self.uplink.map() else { return };
+        let (bytes, unread_changes) = (map.settings.cache_bytes as usize, map.settings.push_limit);
+        self.cache.limits = Limits { bytes, unread_changes, probation: false };
+        self.subscription.prefer(nearest::relays(map, self.uplink.node()));
+    }
+
+    /// `None` if no executor of this machine would send that.
+    fn serve(&mut self, peer: Peer, message: Miss, io: &mut dyn Io) -> Option<()> {
+        match message {
+            Miss::Attach { app, secret } => {
+                self.apps.attach(peer, app, secret, &mut self.cache)?;
+                if let Some(directory) = self.subscription.directory() {
+                    io.send(peer, Miss::Ready(directory.clone()).into());
+                }
+            }
+            Miss::Declare(families) => self.apps.declare(peer, &families, &mut self.cache)?,
+            Miss::Await(time) => {
+                let awaits = &mut self.apps.executors.get_mut(&peer)?.awaits;
+                self.awaiting.extend(awaits.is_none().then_some(peer));
+                *awaits = Some(awaits.map_or(time, |earlier| earlier.min(time)));
+            }
+            Miss::Read { id, snapshot, wants, copies } => {
+                let executor = self.apps.reader(peer, &wants, &self.cache)?;
+                if executor.reads >= MAX_READS_AN_EXECUTOR {
+                    io.send(peer, Miss::Filled { id, values: Err(Unable::Behind) }.into());
+                    return Some(());
+                }
+                executor.reads += 1;
+                if snapshot > self.cache.frontier() {
+                    self.subscription.note_lag(io.now());
+                }
+                self.misses.begin(Request { peer, id, snapshot, wants, copies }, &self.cache);
+                self.send_fetches(io);
+            }
+            Miss::Ready(_) | Miss::Reached | Miss::Filled { .. } => return None,
+        }
+        Some(())
+    }
+
+    fn watched(&mut self, from: Peer, message: Watch, io: &mut dyn Io) {
+        let (subscription, cache) = (&mut self.subscription, &mut self.cache);
+        if let Watch::Filled { id, watched_after, results } = message {
+            let answer =
+                self.fetches.filled((from, id, watched_after), results, subscription, cache, io.now());
+            if let Some(Answer { fills, .. }) = answer {
+                self.misses.fetched(id, fills, cache);
+            }
+            return;
+        }
+        let was_ready = subscription.directory().is_some();
+        let fed = subscription.receive(from, message, cache, io.now());
+        if was_ready && matches!(fed, Some(Fed::Gap)) {
+            tracing::info!("the relay at {from:?} cannot replay what was missed, so the cache starts empty");
+        }
+        if let Some(directory) =
+            subscription.directory().filter(|_| !was_ready || matches!(fed, Some(Fed::Directory(_))))
+        {
+            self.apps.executors.keys().for_each(|&peer| io.send(peer, Miss::Ready(directory.clone()).into()));
+        }
+        subscription.forget(cache.take_dropped(), io);
+    }
+
+    fn send_fetches(&mut self, io: &mut dyn Io) {
+        for (id, snapshot, wants) in self.misses.unsent.drain(..) {
+            self.fetches.begin((id, ()), (snapshot, wants), &self.subscription, &mut self.cache, io);
+        }
+    }
+
+    fn send_answers(&mut self, io: &mut dyn Io) {
+        for (peer, answer) in self.misses.answers.drain(..) {
+            if let Some(executor) = self.apps.executors.get_mut(&peer) {
+                executor.reads -= 1;
+                io.send(peer, answer.into());
+            }
+        }
+        let frontier = self.cache.frontier();
+        self.awaiting.retain(|peer| {
+            let Some(executor) = self.apps.executors.get_mut(peer) else { return false };
+            if executor.awaits.take_if(|time| *time <= frontier).is_some() {
+                io.send(*peer, Miss::Reached.into());
+            }
+            executor.awaits.is_some()
+        });
+    }
+}
+
+impl Machine for CacheServer {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match (message, from) {
+            (Message::Miss(message), Peer::Caller(_)) => {
+                let is_served = self.serve(from, message, io).is_some();
+                if !is_served {
+                    tracing::debug!("closing the connection of an executor that is not served here");
+                    io.close(from);
+                    self.lost(from, io);
+                }
+            }
+            // Executors dial this server, and it dials relays and controllers. So no executor can pass for those.
+            (Message::Watch(message), Peer::At(_)) => self.watched(from, message, io),
+            (Message::Control(message), Peer::At(_)) => {
+                let changed = self.uplink.receive(from, message, io);
+                if changed {
+                    self.learn_map();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.apps.detach(peer, &self.cache, io.now());
+        self.subscription.lost(peer, io.now());
+        self.fetches.lost(peer, &mut self.cache, io.now());
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        let expiry = self.apps.expire(&mut self.cache, now);
+        if let Some(left) = self.subscription.poll(!self.apps.is_empty(), &mut self.cache, io) {
+            self.fetches.lost(left, &mut self.cache, now);
+        }
+        if now >= self.next_patrol {
+            self.next_patrol = now + PATROL;
+            for (id, ()) in self.fetches.patrol(&mut self.subscription, &mut self.cache, io) {
+                self.misses.fetched(id, Err(Unable::Behind), &self.cache);
+            }
+            self.misses.patrol();
+        }
+        self.send_fetches(io);
+        self.send_answers(io);
+        let heartbeat = self.uplink.poll(io, || {
+            let gauges = [
+                ("executors", self.apps.executors.len() as f64),
+                ("cached_keys", self.cache.keys() as f64),
+                ("cache_bytes", self.cache.bytes() as f64),
+                ("keys_read_total", self.misses.keys_read as f64),
+                ("keys_shared_total", self.misses.keys_read.saturating_sub(self.misses.keys_fetched) as f64),
+            ];
+            Report {
+                gauges: gauges.map(|(name, reading)| (name.into(), reading)).into(),
+                ..Report::default()
+            }
+        });
+        let patrol =
+            if self.fetches.is_empty() && self.misses.is_empty() { Moment::NEVER } else { self.next_patrol };
+        heartbeat.min(patrol).min(expiry).min(self.subscription.deadline())
+    }
+}

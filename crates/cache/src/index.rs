@@ -1,0 +1,215 @@
+//! From a key to its newest row: a hash table with linear probing, a word a slot.
+//!
+//! Probing starts at a cache line that the id alone picks, so a post and its counters are found in
+//! one trip to memory. The table is in shards that double one at a time, so growing stalls nobody.
+//! A shard moves to a new place when it doubles, beside the other shards of that size.
+//!
+//! A reader that races with a removal may fail to find an entry that is being moved up. That is
+//! only a miss.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+
+use lattice::Tag;
+
+use crate::region::{Region, acquire};
+
+pub const SHARDS: usize = 256;
+const LINE_SLOTS: usize = 8;
+const MAX_LEVEL: u32 = 17;
+/// Room for the table at every level.
+pub const WORDS: usize = (SHARDS * LINE_SLOTS) << (MAX_LEVEL + 1);
+/// Users choose ids, and may choose many that start at one line. Those beyond this are not cached.
+const MAX_PROBES: usize = 512;
+/// What an entry costs, with its hint, in a table that is between 3/8 and 3/4 full.
+pub const ENTRY_BYTES: usize = 17;
+
+const ID_BITS: u32 = 21;
+const FINGERPRINT: u32 = (1 << 29) - 1;
+
+/// Where a key is looked for, and 29 bits by which its slot is told from its neighbours.
+#[derive(Clone, Copy)]
+pub struct Hash {
+    shard: usize,
+    fingerprint: u32,
+}
+
+impl Hash {
+    #[inline]
+    pub fn of(seed: u64, tag: Tag) -> Hash {
+        let product = u128::from(tag.of_id_alone() ^ seed) * 0x9e37_79b9_7f4a_7c15;
+        let id = ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32;
+        let fingerprint = (id as u32 & ((1 << ID_BITS) - 1)) | ((tag.0 >> 56) as u32) << ID_BITS;
+        Hash { shard: (id >> 24) as usize, fingerprint }
+    }
+}
+
+/// A row's address in the log, three bits that say how many lines it spans, and its key's fingerprint.
+#[derive(Clone, Copy)]
+pub struct Slot(u64);
+
+impl Slot {
+    fn new(hash: Hash, address: u32, words: usize) -> Slot {
+        let lines = (address as usize % 8 + words).div_ceil(8).min(7) as u64;
+        Slot(u64::from(address) << 32 | lines << 29 | u64::from(hash.fingerprint))
+    }
+
+    #[inline]
+    pub fn address(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    #[inline]
+    pub fn lines(self) -> usize {
+        (self.0 >> 29 & 7) as usize
+    }
+
+    #[inline]
+    fn fingerprint(self) -> u32 {
+        self.0 as u32 & FINGERPRINT
+    }
+}
+
+/// One shard at one of its sizes.
+#[derive(Clone, Copy)]
+struct Shard {
+    first: usize,
+    mask: usize,
+}
+
+impl Shard {
+    #[inline]
+    fn at(shard: usize, level: u32) -> Shard {
+        let slots = LINE_SLOTS << level.min(MAX_LEVEL);
+        Shard { first: (SHARDS + shard) * slots, mask: slots - 1 }
+    }
+
+    #[inline]
+    fn of(region: &Region, shard: usize) -> Shard {
+        Shard::at(shard, acquire(&region.levels()[shard]) as u32)
+    }
+
+    fn range(self) -> Range<usize> {
+        self.first..self.first + self.mask + 1
+    }
+
+    #[inline]
+    fn home(self, fingerprint: u32) -> usize {
+        self.first + ((fingerprint as usize * LINE_SLOTS) & self.mask)
+    }
+
+    #[inline]
+    fn next(self, place: usize) -> usize {
+        self.first + ((place + 1) & self.mask)
+    }
+
+    fn distance(self, from: usize, to: usize) -> usize {
+        to.wrapping_sub(from) & self.mask
+    }
+
+    /// The first empty place for a key, if it is within `probes`.
+    fn vacancy(self, region: &Region, fingerprint: u32, probes: usize) -> Option<usize> {
+        let places = std::iter::successors(Some(self.home(fingerprint)), |&place| Some(self.next(place)));
+        places.take(probes).find(|&place| region.slots()[place].load(Relaxed) == 0)
+    }
+}
+
+/// The slots that may be a key's, each with its place.
+#[inline]
+pub fn candidates(region: &Region, hash: Hash) -> impl Iterator<Item = (usize, Slot)> {
+    let (shard, slots) = (Shard::of(region, hash.shard), region.slots());
+    let (mut next, mut probes) = (shard.home(hash.fingerprint), 0..shard.mask);
+    std::iter::from_fn(move || {
+        loop {
+            probes.next()?;
+            let (place, slot) = (next, Slot(acquire(&slots[next])));
+            next = shard.next(place);
+            if slot.0 == 0 {
+                return None;
+            } else if slot.fingerprint() == hash.fingerprint {
+                return Some((place, slot));
+            }
+        }
+    })
+}
+
+/// Starts loading the line where a key is looked for, and that line's hints.
+#[inline]
+pub fn prefetch(region: &Region, hash: Hash) {
+    let home = Shard::of(region, hash.shard).home(hash.fingerprint);
+    lattice::prefetch(&region.slots()[home]);
+    lattice::prefetch(&region.hints()[home]);
+}
+
+/// What only the writer knows of the index: how full it is.
+pub struct Index {
+    entries: Box<[u32; SHARDS]>,
+    total: usize,
+}
+
+impl Index {
+    pub fn new() -> Index {
+        Index { entries: Box::new([0; SHARDS]), total: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.total
+    }
+
+    /// Adds an entry, with its hint. Returns false if there is no room for it.
+    pub fn insert(&mut self, region: &Region, hash: Hash, address: u32, words: usize, hint: u8) -> bool {
+        let is_full = |shard: Shard| 4 * self.entries[hash.shard] as usize >= 3 * shard.range().len();
+        if is_full(Shard::of(region, hash.shard)) && !double(region, hash.shard) {
+            return false;
+        }
+        let Some(place) = Shard::of(region, hash.shard).vacancy(region, hash.fingerprint, MAX_PROBES) else {
+            return false;
+        };
+        region.hints()[place].store(hint, Relaxed);
+        Index::point(region, place, hash, address, words);
+        self.entries[hash.shard] += 1;
+        self.total += 1;
+        true
+    }
+
+    /// Makes an entry lead to another row, which must be wholly written.
+    pub fn point(region: &Region, place: usize, hash: Hash, address: u32, words: usize) {
+        region.slots()[place].store(Slot::new(hash, address, words).0, Release);
+    }
+
+    /// Removes an entry, and moves up those behind it that a probe would no longer reach.
+    pub fn remove(&mut self, region: &Region, hash: Hash, mut hole: usize) {
+        let (shard, slots, hints) = (Shard::of(region, hash.shard), region.slots(), region.hints());
+        let mut place = shard.next(hole);
+        while let slot @ 1.. = slots[place].load(Relaxed) {
+            if shard.distance(shard.home(Slot(slot).fingerprint()), place) >= shard.distance(hole, place) {
+                slots[hole].store(slot, Release);
+                hints[hole].store(hints[place].load(Relaxed), Relaxed);
+                hole = place;
+            }
+            place = shard.next(place);
+        }
+        slots[hole].store(0, Release);
+        self.entries[hash.shard] -= 1;
+        self.total -= 1;
+    }
+}
+
+fn double(region: &Region, shard: usize) -> bool {
+    let level = region.levels()[shard].load(Relaxed) as u32;
+    if level == MAX_LEVEL {
+        return false;
+    }
+    let (old, new) = (Shard::at(shard, level), Shard::at(shard, level + 1));
+    let (slots, hints) = (region.slots(), region.hints());
+    for from in old.range() {
+        let slot @ 1.. = slots[from].load(Relaxed) else { continue };
+        let to = new.vacancy(region, Slot(slot).fingerprint(), usize::MAX).expect("half of it is empty");
+        slots[to].store(slot, Relaxed);
+        hints[to].store(hints[from].load(Relaxed), Relaxed);
+    }
+    region.levels()[shard].store(u64::from(level) + 1, Release);
+    region.next_epoch();
+    region.release_slots(old.range());
+    true
+}

@@ -1,0 +1,167 @@
+//! The writer's account of the log: which segments are in use, and how much of each is still live.
+//!
+//! Rows are appended to one of three open segments, by how long they are likely to live, so that
+//! most segments die either almost wholly or hardly at all. This is the design of the
+//! [log-structured file system](https://doi.org/10.1145/146941.146943), as RAMCloud and Segcache use it for memory.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::memory::HUGE_PAGE;
+use crate::region::{Region, SEGMENT_WORDS, SEGMENTS};
+
+/// So many free segments keep their memory, since the kernel would only have to find it again.
+const MAX_SPARES: usize = 4;
+const SEGMENTS_A_HUGE_PAGE: usize = HUGE_PAGE / 8 / SEGMENT_WORDS;
+
+/// Why a row was written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stream {
+    /// A miss brought it, and it may never be read again.
+    Filled,
+    /// Its key has changed, and will probably change again soon.
+    Changed,
+    /// It has outlived a segment.
+    Survived,
+}
+
+/// Sizes are in words. A row that is larger than a segment has a run of them to itself.
+#[derive(Clone, Copy)]
+struct Segment {
+    serial: u64,
+    stream: Stream,
+    used: usize,
+    live: usize,
+}
+
+#[derive(Default)]
+pub struct Log {
+    /// By number. `None` for one that is free, or is the rest of a run.
+    segments: Vec<Option<Segment>>,
+    open: [Option<usize>; 3],
+    free: BTreeSet<usize>,
+    spares: Vec<usize>,
+    newest_serial: u64,
+    used: usize,
+    live: usize,
+}
+
+fn span(number: usize, words: usize) -> Range<usize> {
+    number * SEGMENT_WORDS..number * SEGMENT_WORDS + words
+}
+
+impl Log {
+    pub fn bytes(&self) -> usize {
+        self.used * 8
+    }
+
+    pub fn live_bytes(&self) -> usize {
+        self.live * 8
+    }
+
+    /// Writes a row, and returns its address. A segment is filled up to `capacity` bytes, so that a
+    /// small cache has many too.
+    pub fn append(&mut self, region: &Region, stream: Stream, row: &[u8], capacity: usize) -> u32 {
+        let (words, capacity) = (row.len() / 8, SEGMENT_WORDS.min(capacity / 8));
+        let has_room = |&number: &usize| self.segments[number].is_some_and(|it| it.used + words <= capacity);
+        let number = self.open[stream as usize].filter(has_room).unwrap_or_else(|| {
+            let number = self.allocate(region, words.div_ceil(SEGMENT_WORDS));
+            self.newest_serial = region.next_serial();
+            region.serials()[number].store(self.newest_serial, Relaxed);
+            self.segments[number] = Some(Segment { serial: self.newest_serial, stream, used: 0, live: 0 });
+            if words <= capacity / 4 {
+                self.open[stream as usize] = Some(number);
+            }
+            number
+        });
+        let segment = self.segments[number].as_mut().expect("it is in use");
+        let address = span(number, segment.used).end;
+        for (word, bytes) in region.log()[address..].iter().zip(row.as_chunks().0) {
+            word.store(u64::from_le_bytes(*bytes), Relaxed);
+        }
+        for total in [&mut segment.used, &mut segment.live, &mut self.used, &mut self.live] {
+            *total += words;
+        }
+        address as u32
+    }
+
+    fn allocate(&mut self, region: &Region, run: usize) -> usize {
+        if let Some(spare) = self.spares.pop_if(|_| run == 1) {
+            return spare;
+        }
+        let starts_run = |&first: &usize| (first..first + run).all(|number| self.free.contains(&number));
+        let first = self.free.iter().copied().find(starts_run).unwrap_or(self.segments.len());
+        assert!(first + run <= SEGMENTS, "a cache's limit leaves half of the log's addresses free");
+        self.segments.resize(self.segments.len().max(first + run), None);
+        (first..first + run).for_each(|number| _ = self.free.remove(&number));
+
+        let page = first / SEGMENTS_A_HUGE_PAGE * SEGMENTS_A_HUGE_PAGE;
+        let page = page..page + SEGMENTS_A_HUGE_PAGE;
+        if page.end <= self.segments.len() && self.free.range(page.clone()).next().is_none() {
+            region.collapse_log(span(page.start, HUGE_PAGE / 8));
+        }
+        first
+    }
+
+    /// Notes that the index no longer leads to a row. It stays readable until its segment is freed.
+    pub fn retire(&mut self, address: u32, words: usize) {
+        self.segments[address as usize / SEGMENT_WORDS]
+            .as_mut()
+            .expect("a live row's segment is in use")
+            .live -= words;
+        self.live -= words;
+    }
+
+    /// Stops appending to a segment. Returns its rows' addresses, or none of them if all are dead.
+    pub fn seal(&mut self, number: usize) -> Range<usize> {
+        self.open.iter_mut().for_each(|open| _ = open.take_if(|open| *open == number));
+        span(
+            number,
+            self.segments[number].filter(|segment| segment.live > 0).map_or(0, |segment| segment.used),
+        )
+    }
+
+    /// Frees a sealed segment that has no live rows.
+    pub fn free(&mut self, region: &Region, number: usize) {
+        let segment = self.segments[number].take().expect("it is in use");
+        assert_eq!(segment.live, 0, "the index still leads into a segment that is being freed");
+        self.used -= segment.used;
+        region.serials()[number].store(0, Relaxed);
+        region.next_epoch();
+        let run = segment.used.div_ceil(SEGMENT_WORDS);
+        if run == 1 && self.spares.len() < MAX_SPARES {
+            self.spares.push(number);
+        } else {
+            region.release_log(span(number, run * SEGMENT_WORDS));
+            self.free.extend(number..number + run);
+        }
+    }
+
+    fn in_use(&self) -> impl Iterator<Item = (usize, Segment)> {
+        self.segments.iter().enumerate().filter_map(|(number, segment)| Some((number, (*segment)?)))
+    }
+
+    /// The addresses of all rows, live or not.
+    pub fn spans(&self) -> impl Iterator<Item = Range<usize>> {
+        self.in_use().map(|(number, segment)| span(number, segment.used))
+    }
+
+    /// The segment to evict from next.
+    pub fn oldest(&self) -> Option<usize> {
+        self.in_use().min_by_key(|(_, segment)| segment.serial).map(|(number, _)| number)
+    }
+
+    /// The segment that is most worth cleaning: what it frees for what must be copied, times its age,
+    /// since the rest of a young one may yet die by itself.
+    pub fn dirtiest(&self) -> Option<usize> {
+        let worth = |Segment { serial, used, live, .. }| {
+            (used - live) as u64 * (1 + self.newest_serial - serial).isqrt() * 1024
+                / (used / 16 + live + 1) as u64
+        };
+        let sealed = self
+            .in_use()
+            .filter(|&(number, it)| it.live < it.used && self.open[it.stream as usize] != Some(number));
+        sealed.max_by_key(|&(_, segment)| worth(segment)).map(|(number, _)| number)
+    }
+}

@@ -1,0 +1,117 @@
+//! Memory that processes share. All of the crate's `unsafe` is here.
+//!
+//! A [`Mapping`] is only ever seen as a slice of atomics, so whatever another process does to its
+//! contents, and whenever, there is no data race: at worst a reader sees words that mean nothing.
+//! Its file is sealed at one size, so no access within it can fault.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_void;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicU8, AtomicU64};
+
+use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags};
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+
+pub const PAGE: usize = 4 << 10;
+pub const HUGE_PAGE: usize = 2 << 20;
+/// Linux 6.1.
+const MADV_COLLAPSE: libc::c_int = 25;
+
+/// A file of `bytes` zeroes, which takes memory only where it is written, and cannot change size.
+pub fn create(name: &str, bytes: usize) -> io::Result<OwnedFd> {
+    let file = fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    fs::ftruncate(&file, bytes as u64)?;
+    fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
+}
+
+/// A descriptor of the same file that cannot be used to write it, or to map it for writing.
+pub fn read_only(file: &OwnedFd) -> io::Result<OwnedFd> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    Ok(fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// The whole of a file that [`create`] made.
+pub struct Mapping {
+    /// Address space that is a little larger than the file, so that huge pages can line up.
+    reserved: *mut c_void,
+    start: *mut c_void,
+    bytes: usize,
+}
+
+// SAFETY: it owns its pages, and lends them out only as atomics.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// A store to a mapping that is not `writable` ends the process, as a protection fault does.
+    pub fn new(file: &OwnedFd, bytes: usize, writable: bool) -> io::Result<Mapping> {
+        if fs::fstat(file)?.st_size as usize != bytes
+            || !fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK)
+        {
+            return Err(io::Error::other("that is not a cache's memory, or is another build's"));
+        }
+        let (none, private) = (ProtFlags::empty(), MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: the kernel picks an address that is not in use.
+        let reserved = unsafe { mm::mmap_anonymous(null_mut(), bytes + HUGE_PAGE, none, private) }?;
+        let start = reserved.map_addr(|address| address.next_multiple_of(HUGE_PAGE));
+        let mapping = Mapping { reserved, start, bytes };
+        let access = if writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
+        // SAFETY: it replaces only a part of the space that was just reserved, which nothing refers to.
+        unsafe { mm::mmap(start, bytes, access, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
+        mapping.advise(0..bytes, |start, bytes| {
+            // SAFETY: the advice changes nothing that a program can see.
+            _ = unsafe { mm::madvise(start, bytes, Advice::LinuxDontDump) }
+        });
+        Ok(mapping)
+    }
+
+    #[inline]
+    pub fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the memory is mapped and aligned for as long as `self` lives, and any bits are a
+        // valid atomic. Relaxed loads of up to eight bytes are allowed on read-only memory.
+        unsafe { std::slice::from_raw_parts(self.start.cast(), self.bytes / 8) }
+    }
+
+    /// A mapping is used through this or through [`Mapping::words`], never both.
+    #[inline]
+    pub fn bytes(&self) -> &[AtomicU8] {
+        // SAFETY: as for `words`.
+        unsafe { std::slice::from_raw_parts(self.start.cast(), self.bytes) }
+    }
+
+    /// Gives the kernel back the whole pages within `range`, in every process. They then read as zeroes.
+    pub fn release(&self, range: Range<usize>) {
+        self.advise(range, |start, bytes| {
+            // SAFETY: to the program this is another thread storing zeroes to atomics.
+            let removed = unsafe { mm::madvise(start, bytes, Advice::LinuxRemove) };
+            removed.expect("a writable mapping of shared memory can be released");
+        });
+    }
+
+    /// Asks for huge pages in place of the small ones in `range`. Kernels may refuse, which does no harm.
+    pub fn collapse(&self, range: Range<usize>) {
+        // SAFETY: the advice changes nothing that a program can see.
+        self.advise(range, |start, bytes| _ = unsafe { libc::madvise(start, bytes, MADV_COLLAPSE) });
+    }
+
+    fn advise(&self, range: Range<usize>, advise: impl FnOnce(*mut c_void, usize)) {
+        assert!(range.end <= self.bytes);
+        let (start, end) = (range.start.next_multiple_of(PAGE), range.end / PAGE * PAGE);
+        if start < end {
+            advise(self.start.wrapping_byte_add(start), end - start);
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: every slice that was lent out has ended with its borrow of `self`.
+        _ = unsafe { mm::munmap(self.reserved, self.bytes + HUGE_PAGE) };
+    }
+}

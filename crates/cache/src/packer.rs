@@ -1,0 +1,134 @@
+//! Writes a key's next version, from a fill or from a change.
+
+use causal::{Time, rules};
+use lattice::{Change, Key, Kind, Op, Selector, Text, Value};
+
+use crate::collection::{self, Collection};
+use crate::payload;
+use crate::row::{Head, Previous, Row};
+
+/// What is known of a large set or map starts again, from what is read next, once it is larger than this.
+const MAX_PARTIAL_BYTES: usize = 128 << 10;
+const WHOLE: &str = "the writer's own rows are whole";
+
+/// Packs payloads, in buffers that it keeps.
+#[derive(Default)]
+pub struct Packer {
+    pub payload: Vec<u8>,
+    pub buffer: Vec<u8>,
+}
+
+/// How a change lies against a version of its key.
+#[derive(PartialEq)]
+pub enum Overlap {
+    /// Rule 12: a fill from a store that is ahead already has the change in it.
+    Whole,
+    /// The version has some of the change's ops, so it cannot be brought up to date.
+    Part,
+    None,
+}
+
+impl Overlap {
+    pub fn of(change: &Change, since: Time) -> Overlap {
+        match since {
+            _ if !rules::holds(12) => Overlap::None,
+            _ if change.last <= since => Overlap::Whole,
+            _ if change.first <= since => Overlap::Part,
+            _ => Overlap::None,
+        }
+    }
+}
+
+fn is_collection(key: &Key) -> bool {
+    matches!(key.family.kind(), Kind::Set | Kind::Map)
+}
+
+impl Packer {
+    pub fn pack(&mut self, value: &Value) {
+        self.payload.clear();
+        payload::pack(value, &mut self.payload);
+    }
+
+    /// Packs the version that a change makes of `row`.
+    pub fn change(&mut self, row: &Row, change: &Change) -> Head {
+        let previous = Some(Previous { link: row.link(), until: change.first });
+        let head = Head { since: change.last, previous, ..Head::default() };
+        self.payload.clear();
+        if change.key.family.kind() == Kind::Feed {
+            payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
+            return head;
+        }
+        let changed = |selectors, buffer: &mut _| {
+            let mut value = payload::unpack(row, selectors, buffer).expect(WHOLE);
+            change.apply_to(&mut value);
+            value
+        };
+        let names = change.ops().filter_map(Op::element);
+        let touched: Vec<_> = names.clone().cloned().map(Selector::Element).collect();
+        if let Some(held) =
+            is_collection(&change.key).then(|| Collection::of(row).expect(WHOLE)).filter(Collection::is_large)
+        {
+            let part = changed(Some(&touched), &mut self.buffer);
+            let (size, names) = (collection::size(&part), names.map(Text::as_str));
+            if held.pack_patch(&part, size, names, &mut self.payload, &mut self.buffer) {
+                return Head { base: row.head().base.or(Some(row.link())), ..head };
+            }
+        }
+        let value = changed(None, &mut self.buffer);
+        self.pack(&value);
+        head
+    }
+
+    /// Packs a version from `row` and a fill of the same key, which both hold from their `since` through
+    /// every change that has come. `None` if the fill adds nothing.
+    pub fn merge(
+        &mut self,
+        row: &Row,
+        key: &Key,
+        (mut value, since): (Value, Time),
+        frontier: Time,
+    ) -> Option<Head> {
+        let merged_since = since.max(row.since());
+        let mut head = Head { since, ..Head::default() };
+        if !is_collection(key) && key.family.kind() != Kind::Feed {
+            (since < row.since()).then_some(())?;
+        } else if merged_since <= frontier {
+            // Two parts of one collection, both as they are at the frontier, make a larger part.
+            let held = is_collection(key).then(|| Collection::of(row).expect(WHOLE));
+            if held.as_ref().is_some_and(|held| !held.is_partial() && since >= row.since()) {
+                return None;
+            }
+            if held.as_ref().is_none_or(|held| held.base_bytes() <= MAX_PARTIAL_BYTES) {
+                head.since = merged_since;
+                self.payload.clear();
+                if let Some((held, name)) =
+                    held.filter(Collection::is_large).zip(collection::only_name(&value))
+                {
+                    let size = held.size().or(collection::size(&value));
+                    let is_patch = held.pack_patch(
+                        &value,
+                        size,
+                        [name].into_iter(),
+                        &mut self.payload,
+                        &mut self.buffer,
+                    );
+                    head.base = is_patch.then(|| row.head().base.unwrap_or(row.link()));
+                }
+                if head.base.is_none() {
+                    value.absorb(payload::unpack(row, None, &mut self.buffer).expect(WHOLE));
+                }
+            }
+        }
+        if head.base.is_none() {
+            self.pack(&value);
+        }
+        // The row is vouched for as far as the frontier, and no further.
+        let until = head.since.min(Time(frontier.0 + 1));
+        head.previous = if head.since == row.since() {
+            row.head().previous
+        } else {
+            Some(Previous { link: row.link(), until })
+        };
+        Some(head)
+    }
+}

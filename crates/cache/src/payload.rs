@@ -1,0 +1,159 @@
+//! How each kind of value is packed into a row. A key that was never written takes no bytes, or for
+//! a feed three.
+//!
+//! | Kind | Payload |
+//! |---|---|
+//! | register | Its JSON |
+//! | counter | Its billionths, zigzagged, without their leading zeroes |
+//! | max | Eight bytes |
+//! | versions | Postcard |
+//! | feed | Its [`Window`], then its entries as [`Items`], newest first |
+//! | set, map | See [`crate::collection`] |
+
+use lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value, Window};
+
+use crate::collection::{self, Collection};
+use crate::row::{Bytes, Row};
+
+/// Appends a value's payload.
+pub fn pack(value: &Value, payload: &mut Vec<u8>) {
+    match value {
+        Value::Register(json) => payload.extend_from_slice(json.as_deref().unwrap_or_default().as_bytes()),
+        Value::Counter(Count(count)) => {
+            let zigzag = (count << 1 ^ count >> 127) as u128;
+            payload.extend_from_slice(&zigzag.to_le_bytes()[..16 - zigzag.leading_zeros() as usize / 8]);
+        }
+        Value::Max(number) => payload.extend(number.iter().flat_map(|number| number.to_le_bytes())),
+        Value::Versions(versions) => _ = postcard::to_io(versions, payload).expect("a Vec takes every write"),
+        Value::Feed(feed) => pack_feed(feed.window(), feed.newest(u32::MAX), payload),
+        Value::Set(_) | Value::Map(_) => collection::pack(value, payload),
+    }
+}
+
+fn pack_feed<'a>(window: Window, newest: impl Iterator<Item = &'a str>, payload: &mut Vec<u8>) {
+    let mut text = String::from_utf8(std::mem::take(payload)).expect("a payload starts empty");
+    for number in [window.size, window.width.into(), window.held.into()] {
+        Items::push_number(&mut text, number);
+    }
+    newest.for_each(|entry| Items::push(&mut text, entry));
+    *payload = text.into_bytes();
+}
+
+/// A feed's window, and the entries that it holds.
+#[inline]
+fn feed(mut payload: Bytes<'_>) -> Option<(Window, Bytes<'_>)> {
+    let (size, width, held) = (payload.take_number()?, payload.take_number()?, payload.take_number()?);
+    (held <= payload.len() as u64)
+        .then_some((Window { size, width: width as u32, held: held as u32 }, payload))
+}
+
+/// The first `count` of a window's entries.
+#[inline]
+fn newest(window: Window, entries: Bytes<'_>, count: u32) -> Option<Bytes<'_>> {
+    if count >= window.held {
+        return Some(entries);
+    }
+    let mut rest = entries;
+    (0..count).try_for_each(|_| rest.take_item().map(drop))?;
+    entries.slice(0..entries.len() - rest.len())
+}
+
+#[inline]
+fn count(payload: Bytes) -> Count {
+    let high = if payload.len() > 8 { payload.word_at(8) } else { 0 };
+    let zigzag = u128::from(payload.word_at(0)) | u128::from(high) << 64;
+    Count((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
+}
+
+#[inline]
+fn max(payload: Bytes) -> Option<f64> {
+    (!payload.is_empty()).then(|| f64::from_bits(payload.word_at(0)))
+}
+
+/// A row's value. Of a large set or map it takes only what `selectors` ask for, if they are given.
+pub fn unpack(row: &Row, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -> Option<Value> {
+    let payload = row.payload();
+    Some(match row.family().kind() {
+        Kind::Register if payload.is_empty() => Value::Register(None),
+        Kind::Register => Value::Register(Some(payload.text(buffer)?.into())),
+        Kind::Counter => Value::Counter(count(payload)),
+        Kind::Max => Value::Max(max(payload)),
+        Kind::Versions => {
+            let range = payload.copy(buffer);
+            Value::Versions(postcard::from_bytes(&buffer[range]).ok()?)
+        }
+        Kind::Feed => {
+            let (window, entries) = feed(payload)?;
+            let entries: Vec<&str> = Items::new(entries.text(buffer)?, window.held as usize).collect();
+            (entries.len() == window.held as usize).then_some(())?;
+            Value::Feed(Box::new(Feed::with_window(window, &entries)))
+        }
+        Kind::Set | Kind::Map => Collection::of(row)?.unpack(selectors, buffer)?,
+    })
+}
+
+/// Packs a feed as it is after a change, without taking its older entries apart.
+pub fn append(row: &Row, change: &Change, payload: &mut Vec<u8>, buffer: &mut Vec<u8>) -> Option<()> {
+    let (before, entries) = feed(row.payload())?;
+    let appends = change.ops().filter_map(|op| match op {
+        Op::Append { entry, keep } => Some((&**entry, *keep)),
+        _ => None,
+    });
+    let mut window = before;
+    let added = appends.clone().map(|(_, keep)| window.append(keep)).count().min(window.held as usize);
+    pack_feed(window, appends.rev().take(added).map(|(entry, _)| entry), payload);
+    let kept = newest(before, entries, window.held - added as u32)?.copy(buffer);
+    payload.extend_from_slice(&buffer[kept]);
+    Some(())
+}
+
+/// Where in a row the answer to a selector is.
+pub enum Located<'a> {
+    Nowhere,
+    Plain(Part<'static>),
+    Text(Form, Bytes<'a>),
+    /// It has to be worked out from the [unpacked](unpack) value.
+    InValue,
+}
+
+/// Which kind of [`Part`] some text is, with its number of items.
+#[derive(Clone, Copy)]
+pub enum Form {
+    Json,
+    List(usize),
+    Members(usize),
+    Entries(usize),
+}
+
+impl Form {
+    #[inline]
+    pub fn of(self, text: &str) -> Part<'_> {
+        match self {
+            Form::Json => Part::Json(text),
+            Form::List(count) => Part::List(Items::new(text, count)),
+            Form::Members(count) => Part::Members(Items::new(text, count)),
+            Form::Entries(count) => Part::Entries(Items::new(text, count)),
+        }
+    }
+}
+
+/// Finds the answer to a selector, and copies nothing.
+#[inline]
+pub fn locate<'a>(row: &Row<'a>, kind: Kind, selector: &Selector) -> Option<Located<'a>> {
+    let payload = row.payload();
+    Some(match kind {
+        Kind::Register if payload.is_empty() => Located::Plain(Part::Absent),
+        Kind::Register => Located::Text(Form::Json, payload),
+        Kind::Counter => Located::Plain(Part::Number(count(payload).to_number())),
+        Kind::Max => Located::Plain(max(payload).map_or(Part::Absent, Part::Number)),
+        Kind::Versions => Located::InValue,
+        Kind::Feed => match (feed(payload)?, selector) {
+            ((window, _), Selector::Newest(limit)) if !window.knows_newest(*limit) => Located::Nowhere,
+            ((window, entries), Selector::Newest(limit)) => {
+                Located::Text(Form::List(window.held.min(*limit) as usize), newest(window, entries, *limit)?)
+            }
+            ((window, _), _) => Located::Plain(Part::Number(window.size as f64)),
+        },
+        Kind::Set | Kind::Map => Collection::of(row)?.locate(selector)?,
+    })
+}

@@ -1,0 +1,179 @@
+//! Reading a region in place, while another process writes it.
+//!
+//! A reader takes no lock and pins nothing, so one that dies or freezes holds nobody up. It notes the
+//! region's epoch, copies out what it needs, and trusts the copy only if the epoch is still the same.
+//! The writer moves the epoch on after it has removed every way to some memory, and before it reuses
+//! that. So a reader either cannot reach the memory, or learns that it must try again. Unlike a
+//! seqlock, this has no state in which readers wait, so a writer that dies holds nobody up either.
+
+use std::sync::Arc;
+
+use causal::{Time, rules};
+use lattice::{Family, Part, Selector, Tag, Value};
+
+use crate::hint;
+use crate::index::{self, Hash};
+use crate::payload::{self, Located};
+use crate::region::Region;
+use crate::row::{Row, RowId};
+use crate::rows::Entry;
+
+/// A reader that is overtaken this often reports a miss, and is sent a copy.
+const ATTEMPTS: usize = 4;
+/// How many versions back a reader looks for its snapshot.
+const MAX_VERSIONS: usize = 32;
+/// A buffer that one large value has grown past this is not kept.
+const MAX_KEPT_BUFFER: usize = 1 << 20;
+
+/// A key, borrowed.
+pub type Name<'a> = (Tag, Family, &'a str);
+
+/// One thread's means of reading a [`Region`].
+pub struct Reader {
+    region: Arc<Region>,
+    seed: u64,
+    buffer: Vec<u8>,
+    value: Option<Value>,
+    items: String,
+}
+
+/// A checked copy of an answer, which lies in its [`Reader`] until the next read.
+pub struct Hit {
+    /// The row that it came from. While that is the same, so is the value.
+    pub row: RowId,
+    copy: Copied,
+}
+
+enum Copied {
+    Plain(Part<'static>),
+    Text(payload::Form, std::ops::Range<usize>),
+    Value,
+}
+
+/// The row that holds a key's value in `snapshot`, and the key's place in the index.
+#[inline]
+pub(crate) fn version<'a>(
+    region: &'a Region,
+    hash: Hash,
+    name: Name,
+    snapshot: Time,
+) -> Option<(usize, Row<'a>)> {
+    // Rule 31: the frontier is read first. Read later, it might have passed a change that the row lacks.
+    let early = rules::holds(31).then(|| region.frontier());
+    let Entry { place, mut row, .. } = Entry::find(region, hash, name.1, name.2)?;
+    let frontier = early.unwrap_or_else(|| region.frontier());
+    if !rules::holds(10) {
+        return Some((place, row));
+    }
+    if snapshot > frontier || frontier == Time::ZERO {
+        return None;
+    }
+    for _ in 0..MAX_VERSIONS {
+        if row.since() <= snapshot {
+            return Some((place, row));
+        }
+        row = row.before(snapshot)?;
+    }
+    None
+}
+
+/// Hands `copy` the row for a snapshot, as often as it takes to get a result that can be trusted.
+#[inline]
+fn read<T>(
+    (region, seed): (&Region, u64),
+    name: Name,
+    snapshot: Time,
+    mut copy: impl FnMut(&Row) -> Option<T>,
+) -> Option<T> {
+    let hash = Hash::of(seed, name.0);
+    for _ in 0..ATTEMPTS {
+        let epoch = region.epoch();
+        let copied = version(region, hash, name, snapshot).and_then(|(place, row)| {
+            hint::note_read(&region.hints()[place]);
+            copy(&row)
+        });
+        // Rule 32: the memory may have been reused since the index led to it.
+        if region.is_still(epoch) || !rules::holds(32) {
+            return copied;
+        }
+    }
+    None
+}
+
+impl Reader {
+    pub fn new(region: Arc<Region>) -> Reader {
+        Reader { seed: region.seed(), region, buffer: Vec::new(), value: None, items: String::new() }
+    }
+
+    pub fn region(&self) -> &Region {
+        &self.region
+    }
+
+    /// The newest snapshot that the cache can answer for. Zero while it has no relay's word for any.
+    pub fn frontier(&self) -> Time {
+        self.region.frontier()
+    }
+
+    /// Says that these keys are about to be read. Their trips to main memory then overlap.
+    #[inline]
+    pub fn prefetch(&self, tags: &[Tag]) {
+        prefetch(&self.region, self.seed, tags.iter().copied());
+    }
+
+    /// Copies out the answer to a selector in `snapshot`, if the cache has it. [`Reader::part`] then gives it.
+    #[inline]
+    pub fn find(&mut self, name: Name, snapshot: Time, selector: &Selector) -> Option<Hit> {
+        if self.buffer.len() > MAX_KEPT_BUFFER {
+            (self.buffer, self.value, self.items) = Default::default();
+        }
+        let Reader { region, seed, buffer, value, .. } = self;
+        read((region, *seed), name, snapshot, |row| {
+            let copy = match payload::locate(row, name.1.kind(), selector)? {
+                Located::Nowhere => return None,
+                Located::Plain(part) => Copied::Plain(part),
+                Located::Text(form, bytes) => Copied::Text(form, bytes.copy(buffer)),
+                Located::InValue => {
+                    *value = payload::unpack(row, Some(std::slice::from_ref(selector)), buffer);
+                    value.as_ref().filter(|value| value.answers(selector)).map(|_| Copied::Value)?
+                }
+            };
+            Some(Hit { row: row.id(), copy })
+        })
+    }
+
+    /// The answer that the last [`Reader::find`] found.
+    #[inline]
+    pub fn part(&mut self, hit: Hit, selector: &Selector) -> Part<'_> {
+        match hit.copy {
+            Copied::Plain(part) => part,
+            Copied::Text(form, range) => form
+                .of(simdutf8::basic::from_utf8(&self.buffer[range])
+                    .expect("a checked copy is what was packed")),
+            Copied::Value => self.value.as_ref().expect("a hit has left it").part(selector, &mut self.items),
+        }
+    }
+
+    /// A copy of the key's value in `snapshot`, or if it is large of as much as `selectors` ask for.
+    pub fn value(&mut self, name: Name, snapshot: Time, selectors: Option<&[Selector]>) -> Option<Value> {
+        let buffer = &mut self.buffer;
+        read((&self.region, self.seed), name, snapshot, |row| payload::unpack(row, selectors, buffer))
+    }
+
+    /// Whether the key is known to have one value from `a` to `b`. It counts as a read of the key.
+    #[inline]
+    pub fn is_unchanged(&self, tag: Tag, family: Family, id: &str, a: Time, b: Time) -> bool {
+        let since = read((&self.region, self.seed), (tag, family, id), a.max(b), |row| Some(row.since()));
+        since.is_some_and(|since| since <= a.min(b))
+    }
+}
+
+/// Starts loading the index for all of these, and then their rows.
+#[inline]
+pub(crate) fn prefetch(region: &Region, seed: u64, tags: impl Iterator<Item = Tag> + Clone) {
+    let hashes = tags.map(|tag| Hash::of(seed, tag));
+    hashes.clone().for_each(|hash| index::prefetch(region, hash));
+    for (_, slot) in hashes.filter_map(|hash| index::candidates(region, hash).next()) {
+        let lines = region.log()[slot.address() as usize..].iter().step_by(8);
+        lines.take(slot.lines()).for_each(lattice::prefetch);
+    }
+}

@@ -1,0 +1,216 @@
+//! One app's share of a cache, as it lies in memory, and how an executor is handed it.
+//!
+//! ```text
+//! rows   │ header │ segment table │ index, at each of its sizes │ log: segments of rows │
+//! hints  │ a byte for each slot of the index │
+//! ```
+//!
+//! Both files are sparse. Their layout is the same for a cache of any size, so a change of size
+//! needs nobody to map them again. Executors may write only the hints.
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU8, AtomicU64, fence};
+use std::sync::{Arc, Mutex, Weak};
+
+use causal::Time;
+use lattice::Text;
+use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+
+use crate::index;
+use crate::memory::{self, HUGE_PAGE, Mapping};
+
+// Places and sizes are in words of eight bytes. The words that change often have a line each.
+const SEED: usize = 0;
+const SECRET: usize = 1;
+const LAST_SEGMENT: usize = 2;
+const EPOCH: usize = 8;
+const FRONTIER: usize = 16;
+const LEVELS: usize = 24;
+const SEGMENT_TABLE: usize = 512;
+const INDEX: usize = HUGE_PAGE / 8;
+const LOG: usize = INDEX + index::WORDS;
+const LOG_WORDS: usize = 1 << 32;
+
+pub const SEGMENT_WORDS: usize = (256 << 10) / 8;
+pub const SEGMENTS: usize = LOG_WORDS / SEGMENT_WORDS;
+
+const ROWS_BYTES: usize = (LOG + LOG_WORDS) * 8;
+const HINTS_BYTES: usize = index::WORDS;
+
+/// The memory that holds one app's rows on one machine.
+pub struct Region {
+    rows: Mapping,
+    hints: Mapping,
+    /// Only the process that made it keeps these.
+    files: Option<[OwnedFd; 2]>,
+}
+
+impl Region {
+    /// An empty region. Its readers know `seed` and `secret`, and nobody else should be able to guess them.
+    pub fn create(seed: u64, secret: u64) -> io::Result<Region> {
+        let files = [memory::create("hence-rows", ROWS_BYTES)?, memory::create("hence-hints", HINTS_BYTES)?];
+        let region = Region { files: None, ..Region::map(&files, true)? };
+        region.rows.words()[SEED].store(seed, Relaxed);
+        region.rows.words()[SECRET].store(secret, Relaxed);
+        Ok(Region { files: Some(files), ..region })
+    }
+
+    fn map([rows, hints]: &[OwnedFd; 2], writable: bool) -> io::Result<Region> {
+        let rows = Mapping::new(rows, ROWS_BYTES, writable)?;
+        Ok(Region { rows, hints: Mapping::new(hints, HINTS_BYTES, true)?, files: None })
+    }
+
+    /// Lets the process at the other end of a Unix socket read the region. It takes one byte of the stream.
+    pub fn send(&self, socket: BorrowedFd) -> io::Result<()> {
+        let [rows, hints] = self.files.as_ref().ok_or_else(|| io::Error::other("the region is another's"))?;
+        let rows = memory::read_only(rows)?;
+        let (files, mut space) = ([rows.as_fd(), hints.as_fd()], ANCILLARY_SPACE);
+        let mut ancillary = SendAncillaryBuffer::new(&mut space);
+        ancillary.push(SendAncillaryMessage::ScmRights(&files));
+        net::sendmsg(socket, &[IoSlice::new(b"\n")], &mut ancillary, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// Maps the region that [`Region::send`] sent. The descriptors are closed once that is done.
+    pub fn receive(socket: BorrowedFd) -> io::Result<Region> {
+        let mut space = ANCILLARY_SPACE;
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut ancillary, RecvFlags::CMSG_CLOEXEC)?;
+        let files: Vec<OwnedFd> = match ancillary.drain().next() {
+            Some(RecvAncillaryMessage::ScmRights(files)) => files.collect(),
+            _ => Vec::new(),
+        };
+        Region::map(&files.try_into().map_err(|_| io::Error::other("no region was sent"))?, false)
+    }
+
+    /// What an executor shows to the cache server, as proof that it was handed this region.
+    pub fn secret(&self) -> u64 {
+        self.rows.words()[SECRET].load(Relaxed)
+    }
+
+    pub(crate) fn seed(&self) -> u64 {
+        self.rows.words()[SEED].load(Relaxed)
+    }
+
+    /// Rows that are looked up after this is read hold through the time that it gives.
+    #[inline]
+    pub fn frontier(&self) -> Time {
+        Time(acquire(&self.rows.words()[FRONTIER]))
+    }
+
+    pub(crate) fn set_frontier(&self, frontier: Time) {
+        self.rows.words()[FRONTIER].store(frontier.0, Release);
+    }
+
+    /// What is read between this and [`Region::is_still`] may be trusted if that returns true.
+    #[inline]
+    pub(crate) fn epoch(&self) -> u64 {
+        acquire(&self.rows.words()[EPOCH])
+    }
+
+    #[inline]
+    pub(crate) fn is_still(&self, epoch: u64) -> bool {
+        fence(Acquire);
+        self.rows.words()[EPOCH].load(Relaxed) == epoch
+    }
+
+    /// The writer calls this once nothing leads to some memory any more, and before it reuses it.
+    pub(crate) fn next_epoch(&self) {
+        self.rows.words()[EPOCH].fetch_add(1, Release);
+        fence(Release);
+    }
+
+    /// A number for a segment that no segment of this region has had.
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.rows.words()[LAST_SEGMENT].fetch_add(1, Relaxed) + 1
+    }
+
+    /// For each shard of the index, how often it has doubled.
+    #[inline]
+    pub(crate) fn levels(&self) -> &[AtomicU64] {
+        &self.rows.words()[LEVELS..][..index::SHARDS]
+    }
+
+    /// For each segment its serial number, or zero while it is free.
+    #[inline]
+    pub(crate) fn serials(&self) -> &[AtomicU64] {
+        &self.rows.words()[SEGMENT_TABLE..][..SEGMENTS]
+    }
+
+    #[inline]
+    pub(crate) fn slots(&self) -> &[AtomicU64] {
+        &self.rows.words()[INDEX..LOG]
+    }
+
+    #[inline]
+    pub(crate) fn hints(&self) -> &[AtomicU8] {
+        self.hints.bytes()
+    }
+
+    #[inline]
+    pub(crate) fn log(&self) -> &[AtomicU64] {
+        &self.rows.words()[LOG..]
+    }
+
+    pub(crate) fn release_slots(&self, slots: std::ops::Range<usize>) {
+        self.rows.release((INDEX + slots.start) * 8..(INDEX + slots.end) * 8);
+        self.hints.release(slots);
+    }
+
+    pub(crate) fn release_log(&self, words: std::ops::Range<usize>) {
+        self.rows.release((LOG + words.start) * 8..(LOG + words.end) * 8);
+    }
+
+    pub(crate) fn collapse_log(&self, words: std::ops::Range<usize>) {
+        self.rows.collapse((LOG + words.start) * 8..(LOG + words.end) * 8);
+    }
+
+    /// Empties it, and leaves it with no frontier.
+    pub(crate) fn clear(&self) {
+        self.set_frontier(Time::ZERO);
+        self.next_epoch();
+        self.levels().iter().for_each(|level| level.store(0, Relaxed));
+        self.rows.release(SEGMENT_TABLE * 8..ROWS_BYTES);
+        self.hints.release(0..HINTS_BYTES);
+    }
+}
+
+const ANCILLARY_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(2))] =
+    [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+
+/// An acquiring load, in the form that is allowed on read-only memory.
+#[inline]
+pub(crate) fn acquire(word: &AtomicU64) -> u64 {
+    let value = word.load(Relaxed);
+    fence(Acquire);
+    value
+}
+
+/// A machine's regions, by app. Its agent hands them to executors, and its cache server fills them.
+/// A region lasts for as long as either has a use for it.
+#[derive(Clone, Default)]
+pub struct Regions(Arc<Mutex<BTreeMap<Text, Weak<Region>>>>);
+
+impl Regions {
+    /// The app's region, which is made from two `random` numbers if it has none.
+    pub fn open(&self, app: &str, mut random: impl FnMut() -> u64) -> io::Result<Arc<Region>> {
+        let mut regions = self.0.lock().expect("nothing panics while it holds the lock");
+        regions.retain(|_, region| region.strong_count() > 0);
+        if let Some(region) = regions.get(app).and_then(Weak::upgrade) {
+            return Ok(region);
+        }
+        let region = Arc::new(Region::create(random(), random())?);
+        regions.insert(app.into(), Arc::downgrade(&region));
+        Ok(region)
+    }
+
+    /// The app's region, if it has one.
+    pub fn get(&self, app: &str) -> Option<Arc<Region>> {
+        self.0.lock().expect("nothing panics while it holds the lock").get(app)?.upgrade()
+    }
+}

@@ -1,0 +1,165 @@
+//! The writer's side of one region: it keeps the index and the log in step, and reclaims segments.
+
+use std::ops::Range;
+
+use lattice::{Family, Key, Kind, Tag};
+
+use crate::hint;
+use crate::index::{self, Hash, Index};
+use crate::log::{Log, Stream};
+use crate::region::{Region, SEGMENT_WORDS};
+use crate::row::{Head, Row};
+
+/// How many rows ahead the index is prefetched while a segment is reclaimed.
+const LOOK_AHEAD: usize = 8;
+
+/// A key's place in the index, and its newest row. It is good until the next write.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub place: usize,
+    pub hash: Hash,
+    pub row: Row<'a>,
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    pub fn find(region: &'a Region, hash: Hash, family: Family, id: &str) -> Option<Entry<'a>> {
+        index::candidates(region, hash).find_map(|(place, slot)| {
+            let row = Row::at(region, slot.address()).filter(|row| row.is(family, id))?;
+            Some(Entry { place, hash, row })
+        })
+    }
+}
+
+/// Which live rows outlive a segment that is reclaimed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Keep {
+    All,
+    /// Second chance: those that have been read since eviction last came by.
+    Used,
+    None,
+}
+
+pub struct Rows {
+    pub index: Index,
+    pub log: Log,
+    /// How many bytes go in a segment.
+    pub capacity: usize,
+    scratch: Vec<u8>,
+}
+
+/// The tag of one of the writer's own rows.
+pub fn tag_of(row: &Row, buffer: &mut Vec<u8>) -> Tag {
+    Tag::of(row.family(), row.key_id().text(buffer).expect("an id is text"))
+}
+
+/// The rows that lie end to end at these addresses.
+pub fn rows_in(region: &Region, mut addresses: Range<usize>) -> impl Iterator<Item = Row<'_>> {
+    std::iter::from_fn(move || {
+        let row = Row::at(region, addresses.clone().next()? as u32).expect("the writer's own rows are whole");
+        addresses.start += row.words.len();
+        Some(row)
+    })
+}
+
+impl Rows {
+    pub fn new() -> Rows {
+        Rows { index: Index::new(), log: Log::default(), capacity: 0, scratch: Vec::new() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.log.bytes() + self.index.len() * index::ENTRY_BYTES
+    }
+
+    /// Adds a key that has no entry. Returns false if the index has no room for it.
+    pub fn insert(
+        &mut self,
+        region: &Region,
+        hash: Hash,
+        key: &Key,
+        (head, payload): (Head, &[u8]),
+        hint: u8,
+    ) -> bool {
+        head.pack(key.family, &key.id, payload, &mut self.scratch);
+        let (address, words) = self.append(region, Stream::Filled);
+        let is_indexed = self.index.insert(region, hash, address, words, hint);
+        if !is_indexed {
+            self.log.retire(address, words);
+        }
+        is_indexed
+    }
+
+    /// Gives an entry a newer row. If that is a patch, it is to the entry's row or to that row's base.
+    pub fn replace(&mut self, region: &Region, entry: Entry, key: &Key, (head, payload): (Head, &[u8])) {
+        head.pack(key.family, &key.id, payload, &mut self.scratch);
+        let (address, words) = self.append(region, Stream::Changed);
+        Index::point(region, entry.place, entry.hash, address, words);
+        match head.base {
+            None => self.retire(entry.row),
+            Some(_) if entry.row.is_patch() => self.log.retire(entry.row.address, entry.row.words.len()),
+            Some(_) => {}
+        }
+    }
+
+    pub fn remove(&mut self, region: &Region, entry: Entry) {
+        self.index.remove(region, entry.hash, entry.place);
+        self.retire(entry.row);
+    }
+
+    fn retire(&mut self, row: Row) {
+        let base = row.is_patch().then(|| row.base().expect("a live patch's base is live"));
+        base.into_iter().chain([row]).for_each(|row| self.log.retire(row.address, row.words.len()));
+    }
+
+    fn append(&mut self, region: &Region, stream: Stream) -> (u32, usize) {
+        (self.log.append(region, stream, &self.scratch, self.capacity), self.scratch.len() / 8)
+    }
+
+    /// Frees a segment. Its live rows are moved, or else evicted, and then their tags are `dropped`.
+    pub fn reclaim(&mut self, region: &Region, segment: usize, keep: Keep, dropped: &mut Vec<Tag>) {
+        let (seed, addresses) = (region.seed(), self.log.seal(segment));
+        let rows: Vec<_> =
+            rows_in(region, addresses).map(|row| (row.address, tag_of(&row, &mut self.scratch))).collect();
+        for (at, &(address, tag)) in rows.iter().enumerate() {
+            if let Some(&(_, ahead)) = rows.get(at + LOOK_AHEAD) {
+                index::prefetch(region, Hash::of(seed, ahead));
+            }
+            let Some(entry) = entry_that_needs(region, Hash::of(seed, tag), address) else { continue };
+            if keep == Keep::All
+                || keep == Keep::Used && hint::take_second_chance(&region.hints()[entry.place])
+            {
+                self.move_out(region, entry, segment);
+            } else {
+                self.remove(region, entry);
+                dropped.push(tag);
+            }
+        }
+        self.log.free(region, segment);
+    }
+
+    /// Copies an entry's row, and its base too if that is in the segment.
+    fn move_out(&mut self, region: &Region, Entry { place, hash, row }: Entry, segment: usize) {
+        let base = row.is_patch().then(|| row.base()).flatten();
+        let moved_base = base.filter(|base| base.address as usize / SEGMENT_WORDS == segment).map(|base| {
+            base.copy_to(None, &mut self.scratch);
+            self.log.retire(base.address, base.words.len());
+            Row::at(region, self.append(region, Stream::Survived).0).expect("it was just written").link()
+        });
+        row.copy_to(moved_base, &mut self.scratch);
+        let (address, words) = self.append(region, Stream::Survived);
+        Index::point(region, place, hash, address, words);
+        self.log.retire(row.address, words);
+    }
+}
+
+/// The entry whose row, or whose row's base, is at `address`.
+fn entry_that_needs(region: &Region, hash: Hash, address: u32) -> Option<Entry<'_>> {
+    let may_be_base = matches!(Row::at(region, address)?.family().kind(), Kind::Set | Kind::Map);
+    index::candidates(region, hash).filter(|(_, slot)| may_be_base || slot.address() == address).find_map(
+        |(place, slot)| {
+            let row = Row::at(region, slot.address())?;
+            let is_needed = row.address == address || row.base().is_some_and(|base| base.address == address);
+            is_needed.then_some(Entry { place, hash, row })
+        },
+    )
+}

@@ -1,0 +1,197 @@
+//! Every kind of value, small and large, whole and in parts, through fills, changes, patches, cleaning
+//! and eviction. Whatever a reader finds must be what plain lattice values give at its snapshot.
+
+use std::sync::Arc;
+
+use causal::{Stamp, Time, View};
+use fastrand::Rng;
+use hence_cache::{Cache, Limits, Reader, Region};
+use lattice::{Change, Count, Elements, Family, Feed, Key, Kind, Op, Origin, Part, Selector, Text, Value};
+use wire::message::read::{Fill, Want};
+
+struct Model {
+    rng: Rng,
+    cache: Cache,
+    reader: Reader,
+    now: u64,
+    /// How many names a collection draws from.
+    names: u32,
+    /// Each key's whole values, with the times from which they hold.
+    keys: Vec<(Key, Vec<(u64, Value)>)>,
+}
+
+impl Model {
+    fn new(seed: u64) -> Model {
+        let mut rng = Rng::with_seed(seed);
+        let (mut cache, region) = (Cache::default(), Arc::new(Region::create(seed, 0).unwrap()));
+        cache.limits = Limits { bytes: 1 << rng.u32(13..22), unread_changes: rng.u8(4..), probation: false };
+        cache.add_region(0, region.clone());
+        cache.reset(Time(1));
+        let mut keys = Vec::new();
+        for (kind, id) in
+            Kind::ALL.into_iter().flat_map(|kind| ["", "a", "a longer id, é"].map(|id| (kind, id)))
+        {
+            let (family, mut value) = (Family::new("app", "family", kind), Value::empty(kind));
+            if let Value::Feed(feed) = &mut value {
+                feed.widen(u32::MAX);
+            }
+            cache.add_family(0, family);
+            keys.push((Key { family, id: id.into() }, vec![(0, value)]));
+        }
+        let names = [5, 60, 400][rng.usize(..3)];
+        Model { rng, cache, reader: Reader::new(region), now: 1, names, keys }
+    }
+
+    fn name(&mut self) -> Text {
+        let number = self.rng.u32(..self.names);
+        format!("{}{}", number / 3, ["", "\0", " ünd so weiter"][number as usize % 3])
+            .trim_start_matches('0')
+            .into()
+    }
+
+    fn op(&mut self, kind: Kind) -> Op {
+        let json = format!("\"{}é{}\"", self.now, "x".repeat(self.rng.usize(..70))).as_str().into();
+        let removes = self.rng.u8(..4) == 0;
+        match kind {
+            Kind::Register => Op::Assign((!removes).then_some(json)),
+            Kind::Versions => Op::Revise(json),
+            Kind::Counter => Op::Add(Count(self.rng.i128(..) >> self.rng.u32(20..128))),
+            Kind::Max => Op::Raise(self.rng.f64() * self.now as f64),
+            Kind::Set if removes => Op::Remove(self.name()),
+            Kind::Set => Op::Insert(self.name()),
+            Kind::Map => Op::AssignField(self.name(), (!removes).then_some(json)),
+            Kind::Feed => Op::Append { entry: json, keep: if self.rng.u8(..50) == 0 { 2 } else { 40 } },
+        }
+    }
+
+    fn selector(&mut self, kind: Kind) -> Selector {
+        let limit = [0, 1, 3, 20, 1000][self.rng.usize(..5)];
+        match (kind, self.rng.u8(..8)) {
+            (Kind::Set | Kind::Feed, 0) => Selector::Size,
+            (Kind::Feed, _) => Selector::Newest(limit),
+            (Kind::Set | Kind::Map, 1) => Selector::Page { after: None, limit },
+            (Kind::Set | Kind::Map, 2) => Selector::Page { after: Some(self.name()), limit },
+            (Kind::Set | Kind::Map, _) => Selector::Element(self.name()),
+            _ => Selector::Whole,
+        }
+    }
+
+    fn change(&mut self, index: usize) {
+        let (key, mut value) = (self.keys[index].0.clone(), self.keys[index].1.last().unwrap().1.clone());
+        let mut change: Option<Change> = None;
+        for _ in 0..[1, 1, 1, 3, 30][self.rng.usize(..5)] {
+            self.now += 1;
+            let view = View::at(Time(self.now.saturating_sub(self.rng.u64(1..60))));
+            let (op, origin) =
+                (self.op(key.family.kind()), Origin { stamp: Stamp::new(Time(self.now), 0), view });
+            value.apply(&op, &origin);
+            self.keys[index].1.push((self.now, value.clone()));
+            match &mut change {
+                Some(change) => change.push(&op, &origin),
+                None => change = Some(Change::new(key.clone(), &op, &origin)),
+            }
+        }
+        let change = change.filter(|_| self.cache.watches(key.tag())).map(Arc::new);
+        self.cache.advance(Time(self.now), change.as_slice());
+    }
+
+    /// Returns whether it hit. A miss is filled with as little as a store might send.
+    fn read(&mut self, index: usize) -> bool {
+        let key = self.keys[index].0.clone();
+        let (selector, name) = (self.selector(key.family.kind()), (key.tag(), key.family, key.id.as_str()));
+        let snapshot = self.now.saturating_sub(if self.rng.bool() { 0 } else { self.rng.u64(..100) });
+        let (since, truth) =
+            self.keys[index].1.iter().rfind(|(since, _)| *since <= snapshot).unwrap().clone();
+        let (want, mut items) = (Want { key: key.clone(), selector: selector.clone() }, String::new());
+        let expected = describe(truth.part(&selector, &mut items));
+        let hit = self.reader.find(name, Time(snapshot), &selector);
+        assert_eq!(hit.is_some(), self.cache.answers(&want, Time(snapshot)));
+        if let Some(hit) = hit {
+            assert_eq!(describe(self.reader.part(hit, &selector)), expected, "{want:?} at {snapshot}");
+            let shared = self.cache.share(&want, Time(snapshot)).unwrap();
+            assert_eq!(describe(shared.value.part(&selector, &mut items)), expected);
+            assert!(since <= shared.since.0 && (shared.since..=shared.through).contains(&Time(snapshot)));
+            return true;
+        }
+        if snapshot == self.now {
+            let value = if self.rng.u8(..30) == 0 { truth } else { least(&truth, &selector) };
+            self.cache.expect(&key);
+            self.cache.fill(
+                &key,
+                Some((Fill { value, since: Time(since), through: Time(self.now) }, Time(self.now))),
+            );
+        }
+        false
+    }
+}
+
+fn least(whole: &Value, selector: &Selector) -> Value {
+    fn part<T: Clone>(whole: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
+        Arc::new(match selector {
+            Selector::Element(name) => Elements::one(name, whole.get(name).cloned()),
+            Selector::Page { after, limit } => {
+                let page = whole.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone()));
+                let page: Vec<_> = page.collect();
+                let to_the_end = page.len() < *limit as usize;
+                Elements::stretch(after.as_deref(), page, to_the_end)
+            }
+            _ => Elements::sized(whole.size().unwrap()),
+        })
+    }
+    match whole {
+        Value::Set(set) => Value::Set(part(set, selector)),
+        Value::Map(map) => Value::Map(part(map, selector)),
+        Value::Feed(feed) => {
+            let width = if let Selector::Newest(limit) = selector { *limit } else { 0 };
+            Value::Feed(Box::new(Feed::new(feed.size(), width, &Vec::from_iter(feed.newest(width)))))
+        }
+        _ => whole.clone(),
+    }
+}
+
+fn describe(part: Part) -> String {
+    match part {
+        Part::List(items) | Part::Entries(items) => format!("{:?}", Vec::from_iter(items)),
+        Part::Members(items) => format!("{:?}", Vec::from_iter(items.step_by(2))),
+        plain => format!("{plain:?}"),
+    }
+}
+
+#[test]
+fn a_hit_is_what_the_whole_value_gives() {
+    let (mut reads, mut hits) = (0, 0);
+    for seed in 0..40 {
+        let mut model = Model::new(seed);
+        for _ in 0..12_000 {
+            let index = model.rng.usize(..model.keys.len());
+            if model.rng.u8(..10) == 0 {
+                model.change(index);
+            } else {
+                reads += 1;
+                hits += usize::from(model.read(index));
+            }
+            assert!(model.cache.bytes() <= model.cache.limits.bytes);
+        }
+    }
+    assert!(hits > reads / 2, "only {hits} of {reads} reads hit");
+}
+
+#[test]
+fn a_change_to_a_large_set_does_not_write_it_again() {
+    let mut model = Model::new(0);
+    model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX, probation: false };
+    let index = model.keys.iter().position(|(key, _)| key.family.kind() == Kind::Set).unwrap();
+    let key = model.keys[index].0.clone();
+    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let mut value = Value::empty(Kind::Set);
+    (0..10_000).for_each(|member| value.apply(&Op::Insert(member.to_string().into()), &origin(1)));
+    model.cache.expect(&key);
+    model.cache.fill(&key, Some((Fill { value, since: Time(1), through: Time(1) }, Time(1))));
+    let before = model.cache.bytes();
+    model
+        .cache
+        .advance(Time(2), &[Arc::new(Change::new(key.clone(), &Op::Insert("new".into()), &origin(2)))]);
+    assert!(model.cache.bytes() - before < 200);
+    let hit = model.reader.find((key.tag(), key.family, &key.id), Time(2), &Selector::Size).unwrap();
+    assert_eq!(model.reader.part(hit, &Selector::Size), Part::Number(10_001.0));
+}
