@@ -25,7 +25,7 @@ causes refusals, and count from when they are planned.
 
 **One full store refuses nothing.** We considered refusing whenever any store is full, which is simpler. But then a log file that
 fills one machine stops all writes, though the loss of that machine would not. So writes are refused only when the store's ranges have
-nowhere to go, or a range has at most one replica left that can keep up.
+nowhere to go, or a range has no replica left with room.
 
 **The ledger's leader refuses**, after it has looked for a receipt. A gateway could refuse sooner, but would hide the outcome of a
 mutation that was already saved, and cannot tell a delete from a put. The status is 507: the contract's "send it again with the same key".
@@ -50,11 +50,16 @@ removal makes room.
   waits until a quarter more is free.
 - A ledger on a full disk moved to any node that had its reserve free, and filled that with a copy of its log. A node now declines
   a log that it has no room for.
+- Writes were first refused as soon as two replicas of a range were full, and a store that could not fold shed only a third of its
+  ranges at a time. With hundreds of ranges, two full machines then stopped writes for over 10 s, though two dead ones would not have.
+  One of 24,000 seeds found it.
+- A store that could not fold stopped following at a quarter of its memory, like one whose folds are merely slow. Another of those seeds
+  had three replicas at that point when the disks filled, and reads stopped. It may now use all of its memory.
 - The log library reports a failed write by printing to standard error, which panics if that is the same full file.
 - The node rewrote `owner.json` at every start, so it could not start on a full disk even before a role had run.
 
 ## What is left
 
-A store that cannot fold stops following once its unfolded records take a quarter of its memory. If all three replicas of a range reach
+A store that cannot fold stops following once its unfolded records take all its memory. If all three replicas of a range reach
 that before writes are refused, the range cannot be read at new snapshots until there is room. With the default memory that takes
-256 MB of records, and the ledgers refuse within a second.
+768 MB more than a store ever holds while it can fold, and the ledgers refuse within a second.

@@ -67,7 +67,8 @@ some stores of 24 then had fewer than six peers. Balancing now prefers a target 
 
 ## Many moves, few writes
 
-A move names its source. A store is the source of at most four and the target of at most eight, and two of each for balancing. In the
+A move names its source. A store is the source of at most four and the target of at most eight, and two of each for balancing. A range
+under 64 MiB counts for less: one seed had 500 tiny ones, and at eight a heartbeat or two their repair took over 30 s. In the
 model, all 12 ranges of a lost store begin to move in one write of the map. The time between writes grows with the map, to 1.6 s at
 6,400 ranges. The rate of a real refill has not been measured with this placement.
 

@@ -9,9 +9,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use wire::Table;
 use wire::map::{Move, NodeId, Range};
 use wire::message::control::Effort;
+use wire::{Space, Table};
 
 use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
 use super::moves::planned;
@@ -19,16 +19,24 @@ use super::sightings::Sightings;
 use super::{COPIES, LEAST_ZONES};
 
 /// How many ranges one store may be joining. It copies fewer at a time; the rest are queued.
-const JOINS: usize = 8;
+const JOINS: f64 = 8.0;
 /// How many copies one store may be the source of. It has reads to answer too.
-const SENDS: usize = 4;
+const SENDS: f64 = 4.0;
 /// How many of either balancing may cause. It is never urgent, and leaves room for repair.
-const FOR_BALANCING: usize = 2;
+const FOR_BALANCING: f64 = 2.0;
+/// A range that is smaller than this counts as part of a copy, down to an eighth. Moving one takes a few
+/// heartbeats and hardly any bandwidth, so a repair of many would otherwise spend its time waiting.
+const WHOLE_COPY_BYTES: f64 = (64 << 20) as f64;
 /// A move for balance must leave its target this far below where its source was. Less may be noise.
 const MARGIN: f64 = 0.1;
 /// Among moves that are about as good, each range that the target already shares with the other replicas
 /// counts as this much more utilization. So a cluster that grows becomes scattered.
 const OVERLAP: f64 = 0.01;
+
+/// How much of a copy it is to move the range.
+fn copies(range: Demand) -> f64 {
+    (range.bytes / WHOLE_COPY_BYTES).clamp(0.125, 1.0)
+}
 
 /// A store that is up and has measured its disk, as it will be once the moves under way are done.
 struct Store {
@@ -41,7 +49,7 @@ struct Store {
     outgoing: f64,
     /// Its bytes for each part of all places that it holds, rubbish included.
     density: f64,
-    joins: usize,
+    joins: f64,
     duty: Duty,
 }
 
@@ -73,7 +81,7 @@ struct Offer {
     zones: usize,
     cost: f64,
     is_standby: bool,
-    joins: usize,
+    joins: f64,
 }
 
 /// The stores and ranges of one round of placement.
@@ -83,7 +91,7 @@ pub struct Planner<'a> {
     zones: BTreeMap<NodeId, usize>,
     stores: BTreeMap<NodeId, Store>,
     /// How many copies each store is the source of.
-    sends: BTreeMap<NodeId, usize>,
+    sends: BTreeMap<NodeId, f64>,
     /// How many ranges each pair of stores has in common, either way round.
     shared: Table<(NodeId, NodeId), usize>,
     /// By range.
@@ -126,7 +134,7 @@ impl<'a> Planner<'a> {
                 committed: space.used as f64,
                 outgoing: 0.0,
                 density: space.used as f64 / seen.whole_width(node).max(f64::MIN_POSITIVE),
-                joins: 0,
+                joins: 0.0,
                 duty,
             };
             Some((node, store))
@@ -151,7 +159,10 @@ impl<'a> Planner<'a> {
         for &one in &planned {
             planned.iter().for_each(|&other| *self.shared.entry((one, other)).or_default() += 1);
         }
-        range.joining.iter().for_each(|joining| *self.sends.entry(joining.source).or_default() += 1);
+        range
+            .joining
+            .iter()
+            .for_each(|joining| *self.sends.entry(joining.source).or_default() += copies(demand));
         let joiners = range.joining.iter().map(|joining| &joining.to);
         for &node in range.replicas.iter().chain(&range.leaving).chain(joiners) {
             let Some(store) = self.stores.get_mut(&node) else { continue };
@@ -159,7 +170,7 @@ impl<'a> Planner<'a> {
             if planned.contains(&node) {
                 store.demand = store.demand + demand;
                 store.committed += if is_whole { 0.0 } else { demand.bytes };
-                store.joins += usize::from(!range.replicas.contains(&node));
+                store.joins += if range.replicas.contains(&node) { 0.0 } else { copies(demand) };
             } else if is_whole {
                 store.outgoing += store.density * demand.width;
             }
@@ -169,10 +180,11 @@ impl<'a> Planner<'a> {
     /// Begins the moves that are called for: repairs first, and balancing only if no store is gone.
     pub fn begin_moves(&mut self, ranges: &mut [Range]) {
         let seen = self.seen;
-        // The ranges that have lost the most replicas get the first turns to copy.
+        // The ranges with the fewest replicas that can keep up get the first turns to copy.
+        let is_unable = |node: NodeId| seen.gone(node) || seen.space(node).is_some_and(Space::is_full);
         let mut order: Vec<usize> = (0..ranges.len()).collect();
         order.sort_by_cached_key(|&index| {
-            Reverse(ranges[index].replicas.iter().filter(|&&node| seen.gone(node)).count())
+            Reverse(ranges[index].replicas.iter().filter(|&&node| is_unable(node)).count())
         });
         order.into_iter().for_each(|index| self.repair(&mut ranges[index], index));
         if !ranges.iter().flat_map(|range| &range.replicas).any(|&node| seen.gone(node)) {
@@ -180,10 +192,12 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Whether the store is full, and either lacks the range or has not yet been relieved of enough.
+    /// Whether the store is full, and either lacks the range or has not yet been relieved of enough. For
+    /// one that cannot fold, no amount is known to be enough.
     fn must_shed(&self, node: NodeId, range: &Range) -> bool {
         self.stores.get(&node).is_some_and(|store| {
-            let is_relieved = store.capacity.fits(store.committed - store.outgoing);
+            let is_relieved =
+                !store.capacity.space.is_blocked && store.capacity.fits(store.committed - store.outgoing);
             store.capacity.space.is_full() && !(is_relieved && self.seen.durable(node, range).is_some())
         })
     }
@@ -227,16 +241,19 @@ impl<'a> Planner<'a> {
     /// The whole copy to take the range from, if one has fewer than `limit` others to send. With nothing
     /// to copy from, a move would only put the last copies at risk. The store that is being relieved
     /// comes last among equals.
-    fn source(&self, range: &Range, from: NodeId, limit: usize) -> Option<NodeId> {
-        let sends = |node: NodeId| self.sends.get(&node).copied().unwrap_or(0);
+    fn source(&self, range: &Range, from: NodeId, limit: f64) -> Option<NodeId> {
+        let sends = |node: NodeId| self.sends.get(&node).copied().unwrap_or(0.0);
         let holders = range.replicas.iter().chain(&range.leaving).copied();
-        let whole = holders.filter(|&node| self.seen.durable(node, range).is_some() && sends(node) < limit);
-        whole.min_by_key(|&node| (sends(node), node == from))
+        let whole = holders.filter(|&node| self.seen.durable(node, range).is_some());
+        // One that cannot fold soon falls too far behind to give a copy.
+        let is_blocked = |node: NodeId| self.seen.space(node).is_some_and(|space| space.is_blocked);
+        let best = whole.min_by_key(|&node| (is_blocked(node), sends(node).to_bits(), node == from));
+        best.filter(|&node| sends(node) < limit)
     }
 
     fn begin(&mut self, range: &mut Range, index: usize, from: NodeId, to: NodeId, source: NodeId) {
-        *self.sends.entry(source).or_default() += 1;
         let demand = self.demands[index];
+        *self.sends.entry(source).or_default() += copies(demand);
         if let Some(store) = self.stores.get_mut(&from) {
             store.demand = store.demand - demand;
             if self.seen.durable(from, range).is_some() {
@@ -246,7 +263,7 @@ impl<'a> Planner<'a> {
         let store = self.stores.get_mut(&to).expect("it made an offer");
         store.demand = store.demand + demand;
         store.committed += demand.bytes;
-        store.joins += 1;
+        store.joins += copies(demand);
         if std::mem::replace(&mut store.duty, Duty::Serving) == Duty::Standby {
             self.brought_in.push(to);
         }

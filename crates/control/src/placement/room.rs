@@ -9,9 +9,9 @@ use super::sightings::Sightings;
 
 /// Which mutations the ledgers should save.
 ///
-/// One full store stops nothing while its ranges can go elsewhere: it is no worse than a dead one.
+/// A full store stops nothing while its ranges can go elsewhere: it is no worse than a dead one.
 /// Writes are refused when they cannot, because the ledgers could then never trim. They are also
-/// refused when a range is down to one replica with room, so that some replica keeps up and answers.
+/// refused when every replica of a range is full or gone, so that some replica keeps up and answers.
 /// If none can fold at all, deletes are refused too: they would only use up the memory that it answers from.
 pub fn room(map: &Map, stores: &Stores) -> Room {
     if !stores.values().any(|store| store.space.is_some_and(Space::is_full)) {
@@ -28,8 +28,8 @@ pub fn room(map: &Map, stores: &Stores) -> Room {
         return Room::Exhausted;
     }
     let is_at_risk = |range: &Range| {
-        let unable = range.replicas.iter().filter(|&&node| is_full(node) || seen.gone(node));
-        unable.count() >= 2 && range.replicas.iter().any(|&node| is_full(node))
+        range.replicas.iter().all(|&node| is_full(node) || seen.gone(node))
+            && range.replicas.iter().any(|&node| is_full(node))
     };
     let is_any_stuck = || {
         let planner = Planner::new(&map.ranges, &seen);

@@ -162,8 +162,9 @@ impl Model {
             assert!(!founded || range.replicas.iter().all(|&node| self.has(node, range.span)));
         }
         assert_eq!(next, 0);
-        assert!(self.moves_by(|joining| joining.source).values().all(|&count| count <= 4));
-        assert!(self.moves_by(|joining| joining.to).values().all(|&count| count <= 8));
+        let at_once = if self.bytes < 1e9 { 8 } else { 1 };
+        assert!(self.moves_by(|joining| joining.source).values().all(|&count| count <= 4 * at_once));
+        assert!(self.moves_by(|joining| joining.to).values().all(|&count| count <= 8 * at_once));
         changed
     }
 
@@ -337,16 +338,17 @@ fn a_repair_that_fits_nowhere_waits_for_storage() {
 }
 
 #[test]
-fn one_full_store_sheds_its_ranges_and_stops_no_write() {
+fn two_full_stores_shed_their_ranges_and_stop_no_write() {
     let mut model = Model::new(6, 3);
     model.bytes = 0.4 * DISK;
     model.settle();
-    model.disks.insert(1, 0.0);
+    assert!(model.map.ranges.iter().any(|range| range.involves(1) && range.involves(2)));
+    model.disks = [(1, 0.0), (2, 0.0)].into();
     for _ in 0..400 {
         assert_eq!(model.room(), Room::Ample);
         model.round();
     }
-    assert_eq!(model.holds(1), 0.0);
+    assert_eq!(model.holds(1) + model.holds(2), 0.0);
 }
 
 #[test]
@@ -413,4 +415,14 @@ fn a_slow_store_gets_less_but_only_under_load() {
     let busy = |node| model.effort(node).unwrap().busy;
     assert!(model.holds(1) > 0.0 && (1..=12).all(|node| busy(node) < 0.6), "it is {} busy", busy(1));
     assert!(model.map.ranges.iter().all(|range| model.zones(range) == 3));
+}
+
+#[test]
+fn many_small_ranges_are_repaired_many_at_a_time() {
+    let mut model = Model::new(6, 3);
+    model.map.settings.range_bytes = 2 << 10;
+    model.settle();
+    model.dead = [(1, model.now)].into();
+    while !model.round() {}
+    assert_eq!(model.moves_by(|joining| joining.to).values().sum::<usize>(), 64);
 }

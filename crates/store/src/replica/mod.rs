@@ -188,7 +188,10 @@ impl Replica {
         }
         // Other replicas answer meanwhile. Giving up a slow copy instead might repeat for ever.
         let unfolded = self.history.as_ref().map_or(0, |history| history.newest.weight);
-        if unfolded.max(self.copies.iter().map(|copy| copy.weight).sum()) > self.memory() / 4 {
+        // On a full disk no fold is coming, and the others may have none either. Writes are being refused
+        // then, so what is left to take in is little, and older history gives way to it.
+        let limit = if self.writer.is_blocked() { self.memory() } else { self.memory() / 4 };
+        if unfolded.max(self.copies.iter().map(|copy| copy.weight).sum()) > limit {
             return;
         }
         let Some(Advance { after, frontier, records }) = self.follower.as_mut().and_then(Follower::advance)
