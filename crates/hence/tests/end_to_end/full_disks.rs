@@ -1,4 +1,4 @@
-//! Disks that fill. All but the first test mount small file systems, in a namespace of their own.
+//! Disks that fill. Some tests only lower a setting. The others mount small file systems, in a namespace of their own.
 
 use std::fs::{self, File};
 use std::io;
@@ -75,7 +75,17 @@ fn a_full_cluster_says_so_early_takes_only_deletes_and_recovers() {
     client.send("write", &key, json!({ "steps": puts(batch) })).ok();
     assert_eq!(client.read(json!([["counter.get", "n"]])), json!([0]));
     assert_readable(&mut client, 0..batch + 1);
-    client.write(deletes(0));
+}
+
+#[test]
+fn an_app_gets_out_of_a_full_cluster_by_deleting() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("--storage 3 {BRISK}"));
+    (0..30).for_each(|batch| drop(client.write(puts(batch))));
+    cluster.run("settings --store-disk-mb 16");
+    await_status(&cluster, "storage is full");
+    (0..15).for_each(|batch| drop(client.write(deletes(batch))));
+    client.write(puts(30));
+    assert_readable(&mut client, 15..31);
 }
 
 /// Runs the named test again in a mount namespace, unless this is that run.
