@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
-use crate::{Driver, Tls, now};
+use crate::{Driver, Tenant, Tls, now};
 
 /// A blocking conversation with one node, for commands and tests.
 pub struct Client {
@@ -24,8 +24,9 @@ impl Client {
 
     /// What cannot leave at once leaves during `receive`, which also reports any failure.
     pub fn send(&mut self, message: impl Into<Message>) {
-        self.driver.links.send(self.peer, message.into());
-        self.driver.links.flush();
+        let links = &mut self.driver.endpoints[0].links;
+        links.send(self.peer, message.into());
+        links.flush();
     }
 
     /// The next message. The error is `TimedOut`, or why the connection was lost.
@@ -33,12 +34,14 @@ impl Client {
         let deadline = now() + patience;
         loop {
             if self.inbox.0.is_empty() {
-                self.driver.turn(&mut self.inbox, |_, _, _| {}, deadline)?;
+                self.driver.endpoints[0].deadline = deadline;
+                self.driver.turn(&mut [Tenant::Machine(&mut self.inbox)]).map_err(io::Error::other)?;
             }
             match self.inbox.0.pop_front() {
                 Some(Some(message)) => return Ok(message),
                 Some(None) => {
-                    return Err(self.driver.links.last_error.take().unwrap_or(ErrorKind::BrokenPipe.into()));
+                    let error = self.driver.endpoints[0].links.last_error.take();
+                    return Err(error.unwrap_or(ErrorKind::BrokenPipe.into()));
                 }
                 None if now() >= deadline => return Err(ErrorKind::TimedOut.into()),
                 None => {}

@@ -1,30 +1,35 @@
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::FromRawFd;
+//! The loop: one thread waits for all its machines at once, and gives a turn to those with work.
+
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use wire::{Io, Machine, Message, Moment};
+use wire::{Io, Machine, Moment};
 
-use crate::links::{Links, count};
-use crate::pace::Pace;
-use crate::poller::{EDGE, READ, check};
-use crate::{Counters, Event, Listener, Poller, Scratch, Tls, now};
+use crate::coalescing::Coalescing;
+use crate::endpoint::Buffers;
+use crate::poller::{Pollers, READ};
+use crate::waker::Alarm;
+use crate::{Endpoint, Event, Listener, Poller, Tls, Waker, now};
 
-const WAKER: u64 = 0;
-const LISTENER: u64 = 1;
-const FIRST_LINK: u64 = 2;
+const ALARM: u64 = 0;
+/// Stands for the set of urgent sockets, in the set of all.
+const URGENT: u64 = 1;
+/// The bits from here up say whose a token is: zero is the driver's own, and then come its endpoints'.
+const OWNER_SHIFT: u32 = 56;
 /// A [`Host`]'s own sockets have this token and those above it.
 pub const FIRST_HOST_TOKEN: u64 = 1 << 63;
-const ACCEPTS_A_TURN: usize = 64;
 
 /// Why a driver stopped, if nobody asked it to.
 #[derive(Debug, thiserror::Error)]
 pub enum Ended {
-    /// The machine called [`Io::halt`]. Its whole node is to stop.
-    #[error("{0}")]
-    Halted(String),
+    /// A machine called [`Io::halt`]. Its whole node is to stop.
+    #[error("{reason}")]
+    Halted {
+        /// Which machine it was, in the order of their endpoints.
+        machine: usize,
+        reason: String,
+    },
     #[error("cannot wait for the network: {0}")]
     Failed(#[from] io::Error),
 }
@@ -35,170 +40,146 @@ pub trait Host: Machine {
     fn ready(&mut self, event: Event, io: &mut dyn Io);
 }
 
-/// Lets any thread give the machine a turn, or end its run.
-#[derive(Clone)]
-pub struct Waker(Arc<Signals>);
-
-struct Signals {
-    event: File,
-    woken: AtomicBool,
-    stopped: AtomicBool,
+/// One of the machines that share a thread. At most one is a [`Host`].
+pub enum Tenant<'a> {
+    Machine(&'a mut dyn Machine),
+    Host(&'a mut dyn Host),
 }
 
-impl Waker {
-    /// A `poll` will begin after this call. Calls that share one cost one system call.
-    pub fn wake(&self) {
-        if !self.0.woken.swap(true, SeqCst) {
-            // Each write is an edge, so the count need never be read. It cannot fill.
-            let _ = (&self.0.event).write(&1u64.to_ne_bytes());
+impl Tenant<'_> {
+    fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Tenant::Machine(machine) => *machine,
+            Tenant::Host(host) => *host,
         }
     }
-
-    /// Makes `run` return, once it has sent what the current turn queues.
-    pub fn stop(&self) {
-        self.0.stopped.store(true, SeqCst);
-        self.wake();
-    }
 }
 
-/// Made on any thread; [`Driver::run`] then takes over the one that calls it.
+/// Runs one or more machines on one thread. It is made on any; `run` takes over the one that calls it.
 pub struct Driver {
-    poller: Poller,
-    listener: Option<Listener>,
-    pub(crate) links: Links,
-    waker: Waker,
-    pace: Pace,
-    scratch: Scratch,
+    pollers: Pollers,
+    alarm: Arc<Alarm>,
+    pub(crate) endpoints: Vec<Endpoint>,
+    coalescing: Coalescing,
+    buffers: Buffers,
     events: Vec<Event>,
-    messages: Vec<Message>,
 }
 
 impl Driver {
-    /// With `tls`, only holders of the cluster's certificates can connect or be connected to.
-    pub fn new(mut listener: Option<Listener>, tls: Option<Tls>) -> io::Result<Driver> {
-        let poller = Poller::new()?;
-        // SAFETY: the descriptor is new, and nothing else owns it.
-        let event =
-            unsafe { File::from_raw_fd(check(libc::eventfd(0, libc::EFD_CLOEXEC | libc::EFD_NONBLOCK))?) };
-        poller.add(&event, WAKER, READ | EDGE)?;
-        if let Some(listener) = &mut listener {
-            listener.watch(&poller, LISTENER)?;
+    /// Makes a driver for one machine, which is woken at once for everything.
+    pub fn new(listener: Option<Listener>, tls: Option<Tls>) -> io::Result<Driver> {
+        let mut driver = Driver::coalescing(Duration::ZERO)?;
+        driver.add(listener, tls)?;
+        Ok(driver)
+    }
+
+    /// Makes a driver with no endpoint yet. While it is busy, new work from the network wakes it at most
+    /// once in each `window`.
+    pub fn coalescing(window: Duration) -> io::Result<Driver> {
+        let urgent = Poller::new()?;
+        let all = if window.is_zero() { urgent.clone() } else { Poller::new()? };
+        if !window.is_zero() {
+            all.add(&urgent, URGENT, READ)?;
         }
         Ok(Driver {
-            links: Links::new(poller.clone(), tls, FIRST_LINK)?,
-            poller,
-            listener,
-            waker: Waker(Arc::new(Signals { event, woken: false.into(), stopped: false.into() })),
-            pace: Pace::default(),
-            scratch: Scratch::default(),
+            alarm: Alarm::new(&urgent, ALARM)?,
+            pollers: Pollers { urgent, all },
+            endpoints: Vec::new(),
+            coalescing: Coalescing::new(window),
+            buffers: Buffers::default(),
             events: Vec::new(),
-            messages: Vec::new(),
         })
     }
 
-    /// While its sockets keep it busy, has the machine take at most one turn in each `period`.
-    pub fn pace(&mut self, period: Duration) {
-        self.pace.period = period;
+    /// Makes room for one more machine. With `tls`, only holders of the cluster's certificates can reach it
+    /// over the network, or be reached by it.
+    pub fn add(&mut self, listener: Option<Listener>, tls: Option<Tls>) -> io::Result<&mut Endpoint> {
+        let first_token = (self.endpoints.len() as u64 + 1) << OWNER_SHIFT;
+        let waker = Waker::new(self.alarm.clone());
+        Ok(self.endpoints.push_mut(Endpoint::new(listener, tls, self.pollers.clone(), waker, first_token)?))
     }
 
-    /// Lets that period grow with the work.
-    pub fn pace_up_to(&mut self, longest: Duration) {
-        self.pace.longest = longest;
-    }
-
+    /// Returns the first machine's waker.
     pub fn waker(&self) -> Waker {
-        self.waker.clone()
+        self.endpoints[0].waker()
     }
 
-    pub fn counters(&self) -> Arc<Counters> {
-        self.links.counters.clone()
-    }
-
+    /// Returns the set for a [`Host`]'s own sockets.
     pub fn poller(&self) -> &Poller {
-        &self.poller
+        &self.pollers.all
     }
 
-    /// Gives the machine its turns, the first at once, until [`Waker::stop`].
-    pub fn run<M: Machine + ?Sized>(&mut self, machine: &mut M) -> Result<(), Ended> {
-        self.run_with(machine, |_, _, _| {})
+    /// Gives the only machine its turns, the first at once, until [`Waker::stop`].
+    pub fn run(&mut self, machine: &mut dyn Machine) -> Result<(), Ended> {
+        self.run_all(&mut [Tenant::Machine(machine)])
     }
 
-    pub fn run_host<H: Host>(&mut self, host: &mut H) -> Result<(), Ended> {
-        self.run_with(host, H::ready)
+    /// Does as [`Driver::run`] does, for a machine on each endpoint. None of them may block.
+    pub fn run_all(&mut self, tenants: &mut [Tenant]) -> Result<(), Ended> {
+        assert_eq!(tenants.len(), self.endpoints.len());
+        while !self.alarm.is_stopped() {
+            self.turn(tenants)?;
+        }
+        Ok(())
     }
 
-    fn run_with<M: Machine + ?Sized>(
-        &mut self,
-        machine: &mut M,
-        ready: fn(&mut M, Event, &mut dyn Io),
-    ) -> Result<(), Ended> {
-        let mut deadline = Moment(0);
-        while !self.waker.0.stopped.load(SeqCst) {
-            deadline = self.turn(machine, ready, deadline)?;
-            if let Some(reason) = &self.links.halted {
-                return Err(Ended::Halted(reason.clone()));
+    /// Waits for something to happen, and gives a turn to each machine that it concerns.
+    pub(crate) fn turn(&mut self, tenants: &mut [Tenant]) -> Result<(), Ended> {
+        let needed = tenants.iter_mut().zip(&self.endpoints);
+        let needed =
+            needed.map(|(tenant, endpoint)| tenant.machine().can_sleep_until().min(endpoint.deadline));
+        if let Some(needed) = needed.min().filter(|&needed| needed > Moment(0)) {
+            std::thread::sleep(needed.since(now()));
+        }
+        let now = self.wait()?;
+
+        let host = tenants.iter().position(|tenant| matches!(tenant, Tenant::Host(_)));
+        for event in self.events.drain(..) {
+            let is_hosts = event.token >= FIRST_HOST_TOKEN;
+            let owner = if is_hosts { host } else { ((event.token >> OWNER_SHIFT) as usize).checked_sub(1) };
+            let Some(owner) = owner else { continue };
+            match (&mut self.endpoints[owner], &mut tenants[owner]) {
+                (endpoint, _) if endpoint.links.halted.is_some() => {}
+                (endpoint, Tenant::Host(host)) if is_hosts => {
+                    endpoint.deadline = Moment(0);
+                    host.ready(event, &mut endpoint.links);
+                }
+                (endpoint, tenant) => endpoint.ready(event, tenant.machine(), &mut self.buffers),
+            }
+        }
+        for (machine, (endpoint, tenant)) in self.endpoints.iter_mut().zip(tenants).enumerate() {
+            endpoint.finish_turn(tenant.machine(), &mut self.buffers, now);
+            if let Some(reason) = endpoint.links.halted.clone() {
+                return Err(Ended::Halted { machine, reason });
             }
         }
         Ok(())
     }
 
-    /// Waits for something to happen, at most until `deadline`, and returns the machine's next one.
-    pub(crate) fn turn<M: Machine + ?Sized>(
-        &mut self,
-        machine: &mut M,
-        ready: fn(&mut M, Event, &mut dyn Io),
-        deadline: Moment,
-    ) -> io::Result<Moment> {
-        let Driver { poller, listener, links, scratch, events, messages, .. } = self;
-        let rested = listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now()));
-        if let Some(next) = self.pace.next_turn(machine.is_in_a_hurry()) {
-            std::thread::sleep(next.min(deadline).since(now()));
-        }
-        std::thread::sleep(deadline.min(machine.can_sleep_until()).since(now()));
-        poller.wait(deadline.min(links.deadline()).min(rested), events)?;
-        count(&links.counters.turns, 1);
-        let (began, mut work) = (now(), 0);
-
-        for event in events.drain(..) {
-            match event.token {
-                _ if links.halted.is_some() => {}
-                WAKER => {}
-                LISTENER => {
-                    let callers = std::iter::from_fn(|| listener.as_mut()?.accept());
-                    callers.take(ACCEPTS_A_TURN).for_each(|socket| links.accept(socket));
-                }
-                token if token >= FIRST_HOST_TOKEN => {
-                    work += 1;
-                    ready(machine, event, links);
-                }
-                token => {
-                    if event.writable {
-                        links.write(token);
-                    }
-                    if event.readable
-                        && let Some(peer) = links.read(token, scratch, messages)
-                    {
-                        work += messages.len();
-                        for message in messages.drain(..) {
-                            if links.exists(token) && links.halted.is_none() {
-                                machine.receive(peer, message, links);
-                            }
-                        }
-                    }
-                }
+    /// Gathers events until there is one, or a machine is due. Returns the time.
+    fn wait(&mut self) -> io::Result<Moment> {
+        let began = now();
+        let due = self.endpoints.iter_mut().map(|endpoint| endpoint.next_due(began)).min();
+        let mut until = due.unwrap_or(Moment::NEVER);
+        if until > began {
+            self.alarm.set_asleep(true);
+            if !self.endpoints.iter_mut().all(Endpoint::prepare_to_sleep) {
+                until = began;
             }
         }
-        self.pace.note_turn(began, work);
-        links.run_timers(now());
-        while let Some(peer) = links.next_lost() {
-            machine.lost(peer, links);
+        let (Pollers { urgent, all }, next_look) = (&self.pollers, self.coalescing.next_look());
+        if began < next_look {
+            urgent.wait(until.min(next_look), &mut self.events)?;
         }
-        if links.halted.is_some() {
-            return Ok(Moment::NEVER);
+        if began >= next_look || (self.events.is_empty() && until > next_look) {
+            all.wait(until, &mut self.events)?;
+            let has_urgent = self.events.iter().any(|event| event.token == URGENT);
+            self.coalescing.looked(self.events.len() - usize::from(has_urgent), now());
+            if has_urgent {
+                urgent.wait(Moment(0), &mut self.events)?;
+            }
         }
-        self.waker.0.woken.swap(false, SeqCst);
-        let deadline = machine.poll(links);
-        links.flush();
-        Ok(deadline)
+        self.alarm.set_asleep(false);
+        Ok(now())
     }
 }

@@ -1,8 +1,18 @@
-//! Runs a [`wire::Machine`] on real connections: one thread, one `epoll` set and at most one port.
+//! Runs [`wire::Machine`]s on real connections. A [`Driver`] is one thread, and each machine on it has an
+//! [`Endpoint`] with at most one port.
+//!
+//! A machine knows only addresses, and the endpoint picks the cheapest way to each:
+//!
+//! | The peer is | Messages travel | See |
+//! |---|---|---|
+//! | in this process | as they are, in a queue | `channel` |
+//! | on this machine | as frames, in shared memory | `local`, `ring` |
+//! | anywhere else | as frames, over TCP and perhaps TLS | `stream`, [`tls`] |
 //!
 //! A request's cost is mostly system calls and wake-ups, so a turn is built to need few of them: one
 //! wait, one read for each socket that is ready, and one write for each peer that has something
-//! queued. Nothing is handed to another thread.
+//! queued. The first two ways need no system call unless the peer sleeps, and `coalescing` makes one
+//! wake-up serve several requests.
 //!
 //! A connection is lost when it is closed or reset, when what it carries is not acknowledged for a
 //! few seconds, or when it carries nonsense or comes from another build.
@@ -11,20 +21,26 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod channel;
 mod client;
 mod clock;
+mod coalescing;
 mod driver;
+mod endpoint;
 mod links;
 mod listener;
+mod local;
 mod other_builds;
-mod pace;
 mod poller;
+mod ring;
 mod stream;
 pub mod tls;
+mod waker;
 
 pub use client::Client;
 pub use clock::{now, wall};
-pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Waker};
+pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Tenant};
+pub use endpoint::Endpoint;
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit};
 pub use other_builds::is_other_build;
@@ -32,3 +48,4 @@ pub use poller::{Event, Poller};
 pub use socket2::Socket;
 pub use stream::{Scratch, Stream};
 pub use tls::Tls;
+pub use waker::Waker;

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -18,9 +19,12 @@ use wire::codec::{self, MAX_FRAME};
 use wire::message::control::{Control, Heartbeat};
 use wire::{Address, Io, Message, Moment, Peer, Table};
 
+use crate::channel::{Acceptor, Channel};
 use crate::listener::node_socket;
+use crate::local::LocalStream;
 use crate::other_builds::{OtherBuilds, is_other_build};
-use crate::{Poller, Scratch, Stream, Tls, now, wall};
+use crate::poller::Pollers;
+use crate::{Event, Scratch, Stream, Tls, now, wall};
 
 const MAX_BACKLOG: usize = 2 * MAX_FRAME;
 /// Just past TCP's first retransmission, so that one lost packet is not a failure.
@@ -55,8 +59,44 @@ pub(crate) fn count(counter: &AtomicU64, amount: usize) {
 enum State {
     /// Not dialled yet, with what has been sent to it meanwhile.
     Paused(Vec<u8>),
-    Open(Stream),
+    Tcp(Stream),
+    Local(LocalStream),
+    Channel(Channel),
     Failed,
+}
+
+impl State {
+    fn backlog(&self) -> usize {
+        match self {
+            State::Paused(queue) => queue.len(),
+            State::Tcp(stream) => stream.backlog(),
+            State::Local(stream) => stream.backlog(),
+            State::Channel(channel) => channel.backlog(),
+            State::Failed => 0,
+        }
+    }
+
+    /// Returns the bytes that are yet to be sent, if it carries bytes.
+    fn outgoing(&mut self) -> Option<&mut Vec<u8>> {
+        match self {
+            State::Paused(queue) => Some(queue),
+            State::Tcp(stream) => Some(stream.outgoing()),
+            State::Local(stream) => Some(stream.outgoing()),
+            State::Channel(_) | State::Failed => None,
+        }
+    }
+
+    /// Queues a message, and returns its size.
+    fn send(&mut self, message: Message) -> usize {
+        if let State::Channel(channel) = self {
+            return channel.send(message);
+        }
+        let Some(queue) = self.outgoing() else { return 0 };
+        let before = queue.len();
+        queue.reserve(512);
+        codec::encode(&message, queue);
+        queue.len() - before
+    }
 }
 
 struct Link {
@@ -69,8 +109,16 @@ struct Link {
 }
 
 pub(crate) struct Links {
-    poller: Poller,
+    pub pollers: Pollers,
     tls: Option<Tls>,
+    /// This machine's address, if other processes there may be reached through shared memory.
+    pub host: Option<IpAddr>,
+    /// Present if other roles of this process may be reached through channels.
+    pub acceptor: Option<Arc<Acceptor>>,
+    /// Every link that is a channel. They are all looked at when the endpoint is woken.
+    channels: Vec<u64>,
+    /// Local links that have not asked for a doorbell. They are looked at in every turn.
+    awake: Vec<u64>,
     /// By token, which is never used twice. A caller's token is its number.
     links: Table<u64, Link>,
     next_token: u64,
@@ -89,10 +137,14 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(poller: Poller, tls: Option<Tls>, first_token: u64) -> io::Result<Links> {
+    pub fn new(pollers: Pollers, tls: Option<Tls>, first_token: u64) -> io::Result<Links> {
         Ok(Links {
-            poller,
+            pollers,
             tls,
+            host: None,
+            acceptor: None,
+            channels: Vec::new(),
+            awake: Vec::new(),
             links: Table::default(),
             next_token: first_token,
             dialled: Table::default(),
@@ -113,26 +165,42 @@ impl Links {
     }
 
     pub fn accept(&mut self, socket: Socket) {
-        let token = self.next_token;
-        if let Ok(mut stream) = Stream::new(socket, self.tls.as_ref().map(Tls::accept), &self.poller, token) {
-            stream.outgoing().extend_from_slice(&codec::greeting());
-            self.insert(Peer::Caller(token), State::Open(stream));
-            self.timers.insert((now() + GREETING_LIMIT, token));
-            // It goes out before the caller's is read, so that a caller who is refused learns why.
-            self.write(token);
+        let tls = self.tls.as_ref().map(Tls::accept);
+        if let Ok(stream) = Stream::new(socket, tls, &self.pollers.all, self.next_token) {
+            self.greet_caller(State::Tcp(stream));
         }
+    }
+
+    pub fn accept_local(&mut self, socket: Socket) {
+        match LocalStream::new(socket, &self.pollers.urgent, self.next_token) {
+            Ok(stream) => self.greet_caller(State::Local(stream)),
+            Err(error) => tracing::debug!("refused a caller on this machine: {error}"),
+        }
+    }
+
+    fn greet_caller(&mut self, mut state: State) {
+        state.outgoing().expect("it is a stream").extend_from_slice(&codec::greeting());
+        let token = self.insert(Peer::Caller(self.next_token), state);
+        self.timers.insert((now() + GREETING_LIMIT, token));
+        // It goes out before the caller's is read, so that a caller who is refused learns why.
+        self.write(token);
     }
 
     fn insert(&mut self, peer: Peer, state: State) -> u64 {
         let token = self.next_token;
         self.next_token += 1;
-        self.links.insert(token, Link { peer, state, partial: Vec::new(), greeted: false, unflushed: false });
+        // Both ends of a channel are the same build.
+        let is_channel = matches!(state, State::Channel(_));
+        self.channels.extend(is_channel.then_some(token));
+        self.links
+            .insert(token, Link { peer, state, partial: Vec::new(), greeted: is_channel, unflushed: false });
         self.counters.connections.store(self.links.len() as u64, Relaxed);
         token
     }
 
     fn remove(&mut self, token: u64) -> Option<Link> {
         let link = self.links.remove(&token)?;
+        self.channels.retain(|&channel| channel != token);
         if let Peer::At(address) = link.peer {
             self.dialled.remove(&address);
         }
@@ -148,9 +216,13 @@ impl Links {
     }
 
     fn begin_dialling(&mut self, address: Address) -> u64 {
-        let token = self.insert(Peer::At(address), State::Paused(codec::greeting()));
+        let channel = self.acceptor.as_ref().and_then(|acceptor| acceptor.dial(address));
+        let is_channel = channel.is_some();
+        let state = channel.map_or_else(|| State::Paused(codec::greeting()), State::Channel);
+        let token = self.insert(Peer::At(address), state);
         self.dialled.insert(address, token);
         match self.failures.get(&address) {
+            _ if is_channel => {}
             Some(&(failed, pause)) if failed + pause > now() => {
                 self.timers.insert((failed + pause, token));
             }
@@ -160,20 +232,30 @@ impl Links {
     }
 
     fn dial(&mut self, token: u64, address: Address) {
-        let mut stream = match self.connect(token, address) {
-            Ok(stream) => stream,
+        let mut state = match self.connect(token, address) {
+            Ok(state) => state,
             Err(error) => return self.fail(token, error),
         };
         let link = self.links.get_mut(&token).expect("only a paused link is dialled");
-        if let State::Paused(queued) = &mut link.state {
-            std::mem::swap(stream.outgoing(), queued);
+        if let Some((queued, outgoing)) = link.state.outgoing().zip(state.outgoing()) {
+            std::mem::swap(outgoing, queued);
         }
-        (link.state, link.unflushed) = (State::Open(stream), true);
+        match state {
+            State::Local(_) => self.awake.push(token),
+            _ => _ = self.timers.insert((now() + CONNECT_LIMIT, token)),
+        }
+        link.state = state;
+        link.unflushed = true;
         self.unflushed.push(token);
-        self.timers.insert((now() + CONNECT_LIMIT, token));
     }
 
-    fn connect(&self, token: u64, address: Address) -> io::Result<Stream> {
+    fn connect(&self, token: u64, address: Address) -> io::Result<State> {
+        let poller = &self.pollers.urgent;
+        if self.host == Some(address.ip())
+            && let Ok(stream) = LocalStream::dial(address, self.tls.as_ref(), poller, token)
+        {
+            return Ok(State::Local(stream));
+        }
         let socket = node_socket(address)?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
@@ -183,21 +265,60 @@ impl Links {
         if socket.local_addr()?.as_socket() == Some(address) {
             return Err(ErrorKind::ConnectionRefused.into());
         }
-        Stream::new(socket, self.tls.as_ref().map(Tls::dial), &self.poller, token)
+        Stream::new(socket, self.tls.as_ref().map(Tls::dial), poller, token).map(State::Tcp)
+    }
+
+    /// Deals with an event on a link's socket. Returns whether the socket is to be read.
+    pub fn ready(&mut self, event: Event) -> bool {
+        if let Some(Link { state: State::Local(stream), .. }) = self.links.get_mut(&event.token) {
+            match stream.ready(event) {
+                Ok(()) => self.awake.push(event.token),
+                Err(error) => self.fail(event.token, error),
+            }
+            return false;
+        }
+        if event.writable {
+            self.write(event.token);
+        }
+        event.readable
+    }
+
+    /// Lists the links that no socket will announce, and that are to be read and written in this turn.
+    pub fn list_polled(&mut self, is_woken: bool, tokens: &mut Vec<u64>) {
+        self.awake.sort_unstable();
+        self.awake.dedup();
+        tokens.extend(&self.awake);
+        if is_woken {
+            for channel in self.acceptor.as_ref().map(|acceptor| acceptor.accept()).unwrap_or_default() {
+                self.insert(Peer::Caller(self.next_token), State::Channel(channel));
+            }
+            tokens.extend(&self.channels);
+        }
+    }
+
+    /// Has each local link ask for a doorbell. Returns false if one has work to do already.
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        self.awake.retain(|token| match self.links.get_mut(token) {
+            Some(Link { state: State::Local(stream), .. }) => !stream.prepare_to_sleep(),
+            _ => false,
+        });
+        self.awake.is_empty()
     }
 
     /// Reads once, and decodes the messages that are now whole.
     pub fn read(&mut self, token: u64, scratch: &mut Scratch, messages: &mut Vec<Message>) -> Option<Peer> {
         let link = self.links.get_mut(&token)?;
-        let State::Open(stream) = &mut link.state else { return None };
         let peer = link.peer;
-        let result = stream.read(scratch).and_then(|bytes| {
-            count(&self.counters.bytes_received, bytes.len());
-            link.decode(bytes, messages)
-        });
+        let result = match &mut link.state {
+            State::Tcp(stream) => stream.read(scratch).and_then(|bytes| link.decode(bytes, messages)),
+            State::Local(stream) => stream.read(scratch).and_then(|bytes| link.decode(bytes, messages)),
+            State::Channel(channel) => channel.read(messages),
+            State::Paused(_) | State::Failed => return None,
+        };
         count(&self.counters.messages_received, messages.len());
-        if let Err(error) = result {
-            self.fail(token, error);
+        match result {
+            Ok(bytes) => count(&self.counters.bytes_received, bytes),
+            Err(error) => self.fail(token, error),
         }
         Some(peer)
     }
@@ -207,13 +328,35 @@ impl Links {
         self.links.contains_key(&token)
     }
 
-    pub fn write(&mut self, token: u64) {
-        let Some(Link { state: State::Open(stream), unflushed, .. }) = self.links.get_mut(&token) else {
-            return;
+    /// Writes what an earlier flush had no room for. Returns whether any of it has now gone.
+    pub fn write_backlog(&mut self, token: u64) -> bool {
+        let backlog = |links: &Links| links.links.get(&token).map_or(0, |link| link.state.backlog());
+        let before = backlog(self);
+        // What this turn has queued must wait for its end, in case the machine halts.
+        if before == 0 || self.halted.is_some() || self.links[&token].unflushed {
+            return false;
+        }
+        self.write(token);
+        backlog(self) < before
+    }
+
+    fn write(&mut self, token: u64) {
+        let Some(link) = self.links.get_mut(&token) else { return };
+        let result = match &mut link.state {
+            State::Tcp(stream) => stream.flush(),
+            State::Local(stream) => {
+                // With a backlog it must ask for a doorbell before the thread sleeps.
+                stream.flush().inspect(|()| self.awake.extend((stream.backlog() > 0).then_some(token)))
+            }
+            State::Channel(channel) => {
+                channel.flush();
+                Ok(())
+            }
+            State::Paused(_) | State::Failed => return,
         };
-        *unflushed = false;
+        link.unflushed = false;
         count(&self.counters.writes, 1);
-        if let Err(error) = stream.flush() {
+        if let Err(error) = result {
             self.fail(token, error);
         }
     }
@@ -264,8 +407,8 @@ impl Links {
             let Some(link) = self.links.get(&token).filter(|link| !link.greeted) else { continue };
             match (&link.state, link.peer) {
                 (State::Paused(_), Peer::At(address)) => self.dial(token, address),
-                (State::Open(stream), Peer::At(_)) if stream.peer_address().is_some() => {}
-                (State::Open(_), _) => self.fail(token, ErrorKind::TimedOut.into()),
+                (State::Tcp(stream), Peer::At(_)) if stream.peer_address().is_some() => {}
+                (State::Tcp(_) | State::Local(_), _) => self.fail(token, ErrorKind::TimedOut.into()),
                 _ => {}
             }
         }
@@ -285,14 +428,15 @@ impl Link {
     fn origin(&self) -> String {
         match (self.peer, &self.state) {
             (Peer::At(address), _) => address.to_string(),
-            (_, State::Open(stream)) if let Some(address) = stream.peer_address() => {
+            (_, State::Tcp(stream)) if let Some(address) = stream.peer_address() => {
                 format!("a caller from {}", address.ip())
             }
             _ => "a caller".into(),
         }
     }
 
-    fn decode(&mut self, fresh: &[u8], messages: &mut Vec<Message>) -> io::Result<()> {
+    /// Returns how many bytes were fresh.
+    fn decode(&mut self, fresh: &[u8], messages: &mut Vec<Message>) -> io::Result<usize> {
         let mut joined = std::mem::take(&mut self.partial);
         if !joined.is_empty() {
             joined.extend_from_slice(fresh);
@@ -312,7 +456,7 @@ impl Link {
             rest = &rest[length..];
         }
         self.partial = if rest.len() == joined.len() { joined } else { rest.to_vec() };
-        Ok(())
+        Ok(fresh.len())
     }
 }
 
@@ -332,32 +476,22 @@ impl Io for Links {
     fn send(&mut self, to: Peer, mut message: Message) {
         if let Message::Control(Control::Heartbeat(heartbeat)) = &mut message {
             heartbeat.report.other_builds = self.other_builds.recent(now());
+            if let Ok(mut last) = self.counters.heartbeat.lock() {
+                *last = Some((now(), heartbeat.clone()));
+            }
         }
         let token = match to {
             Peer::At(address) => self.token(to).unwrap_or_else(|| self.begin_dialling(address)),
             Peer::Caller(token) => token,
         };
         let Some(link) = self.links.get_mut(&token) else { return };
-        let (backlog, queue) = match &mut link.state {
-            State::Paused(queue) => (queue.len(), queue),
-            State::Open(stream) => (stream.backlog(), stream.outgoing()),
-            State::Failed => return,
-        };
-        if backlog > MAX_BACKLOG {
+        if link.state.backlog() > MAX_BACKLOG {
             return self.fail(token, io::Error::other("it does not keep up with what is sent to it"));
         }
-        let before = queue.len();
-        queue.reserve(512);
-        codec::encode(&message, queue);
         count(&self.counters.messages_sent, 1);
-        count(&self.counters.bytes_sent, queue.len() - before);
+        count(&self.counters.bytes_sent, link.state.send(message));
         if !std::mem::replace(&mut link.unflushed, true) {
             self.unflushed.push(token);
-        }
-        if let Message::Control(Control::Heartbeat(heartbeat)) = message
-            && let Ok(mut last) = self.counters.heartbeat.lock()
-        {
-            *last = Some((now(), heartbeat));
         }
     }
 
@@ -370,11 +504,7 @@ impl Io for Links {
     }
 
     fn backlog(&self, peer: Peer) -> usize {
-        match self.token(peer).and_then(|token| self.links.get(&token)).map(|link| &link.state) {
-            Some(State::Paused(queue)) => queue.len(),
-            Some(State::Open(stream)) => stream.backlog(),
-            Some(State::Failed) | None => 0,
-        }
+        self.token(peer).and_then(|token| self.links.get(&token)).map_or(0, |link| link.state.backlog())
     }
 
     fn close(&mut self, peer: Peer) {

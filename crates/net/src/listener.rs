@@ -6,7 +6,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use wire::{Address, Moment};
 
 use crate::poller::READ;
-use crate::{Poller, now};
+use crate::{Poller, Tls, local, now};
 
 /// TCP doubles its wait after each retransmission, so after a long partition an old connection
 /// would stay silent for as long again. Giving up early lets a new one take its place.
@@ -32,6 +32,15 @@ impl Listener {
     /// For clients, whose networks may be far slower than a cluster's.
     pub fn bind_public(address: Address) -> io::Result<Listener> {
         Listener::listen(socket(address)?, address)
+    }
+
+    /// For other processes of this machine, which dial `address` but never reach the network. Bind it before
+    /// the port itself, or an early caller will settle for TCP.
+    pub fn bind_local(address: Address, tls: Option<&Tls>) -> io::Result<Listener> {
+        let socket = local::unix_socket()?;
+        socket.bind(&local::socket_name(address, tls)?)?;
+        socket.listen(i32::from(u16::MAX))?;
+        Ok(Listener { socket, address, watched: None, resting_until: Moment::NEVER })
     }
 
     fn listen(socket: Socket, address: Address) -> io::Result<Listener> {

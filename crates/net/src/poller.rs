@@ -2,7 +2,7 @@
 //! edge-triggered. With level triggering one read for each readiness is enough, and is fair.
 
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
 
@@ -22,11 +22,28 @@ pub struct Event {
     /// There is something to read, if only an error or the end.
     pub readable: bool,
     pub writable: bool,
+    /// The connection has broken, or the other end has closed it altogether.
+    pub hung_up: bool,
+}
+
+/// A driver's two sets, which are one and the same unless it coalesces wake-ups.
+#[derive(Clone)]
+pub(crate) struct Pollers {
+    /// The sockets that always wake the thread at once.
+    pub urgent: Poller,
+    /// Those that bring new work from the network, and the urgent set itself.
+    pub all: Poller,
 }
 
 /// A set of sockets to wait for. A socket leaves it by being dropped.
 #[derive(Clone)]
 pub struct Poller(Arc<OwnedFd>);
+
+impl AsRawFd for Poller {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}
 
 impl Poller {
     pub(crate) fn new() -> io::Result<Poller> {
@@ -63,8 +80,8 @@ impl Poller {
         events.extend(ready[..count].iter().map(|event| {
             // SAFETY: the kernel filled in the first `count`.
             let libc::epoll_event { events, u64: token } = unsafe { event.assume_init() };
-            let broken = events & (libc::EPOLLERR | libc::EPOLLHUP) as u32 != 0;
-            Event { token, readable: broken || events & READ != 0, writable: events & WRITE != 0 }
+            let hung_up = events & (libc::EPOLLERR | libc::EPOLLHUP) as u32 != 0;
+            Event { token, readable: hung_up || events & READ != 0, writable: events & WRITE != 0, hung_up }
         }));
         Ok(())
     }
@@ -89,6 +106,6 @@ impl Poller {
     }
 }
 
-pub(crate) fn check(status: i32) -> io::Result<i32> {
+fn check(status: i32) -> io::Result<i32> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(status) }
 }

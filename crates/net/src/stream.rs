@@ -13,7 +13,7 @@ const READ_BYTES: usize = 256 << 10;
 
 /// Where a thread's connections read into, one after another.
 pub struct Scratch {
-    raw: Box<[u8]>,
+    pub(crate) raw: Box<[u8]>,
     decrypted: Vec<u8>,
 }
 

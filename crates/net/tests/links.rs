@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use hence_net::tls::Authority;
-use hence_net::{Client, Driver, Ended, Listener, Tls, Waker};
+use hence_net::{Client, Driver, Ended, Listener, Tenant, Tls, Waker};
 use wire::map::CodeId;
 use wire::message::invoke::{Bundle, Invoke};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
@@ -126,10 +126,119 @@ fn a_halted_machine_sends_nothing_more() {
     let (address, _, thread) = echo(None);
     let mut client = Client::new(address, None).unwrap();
     client.send(Invoke::Pong);
-    assert!(matches!(thread.join().unwrap(), Err(Ended::Halted(_))));
+    assert!(matches!(thread.join().unwrap(), Err(Ended::Halted { .. })));
     assert!(client.receive(PATIENCE).is_err());
     for _ in 0..5 {
         client.send(Invoke::Ping);
         assert_eq!(client.receive(PATIENCE).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    }
+}
+
+/// How a caller reaches its peer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    SameThread,
+    SameProcess,
+    SharedMemory,
+    Tcp,
+}
+
+/// Sends everything at once. It stops its driver when it has it all back, or loses the connection.
+struct Caller {
+    to: Peer,
+    unsent: Vec<Message>,
+    expected: usize,
+    received: Vec<Message>,
+    is_lost: bool,
+    waker: Waker,
+}
+
+impl Machine for Caller {
+    fn receive(&mut self, _: Peer, message: Message, _: &mut dyn Io) {
+        self.received.push(message);
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {
+        self.is_lost = true;
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.unsent.drain(..).for_each(|message| io.send(self.to, message));
+        if self.is_lost || self.received.len() == self.expected {
+            self.waker.stop();
+        }
+        Moment::NEVER
+    }
+}
+
+/// Sends messages to an [`Echo`], whose thread coalesces wake-ups. Only with `Way::Tcp` has it a port.
+fn converse(way: Way, messages: Vec<Message>) -> Caller {
+    let (port, own_port) = [(); 2].map(|()| Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap()).into();
+    let (address, own_address) = (port.address(), own_port.address());
+    let add = |driver: &mut Driver, address, listener| {
+        let endpoint = driver.add(listener, None).unwrap();
+        match way {
+            Way::SameThread | Way::SameProcess => endpoint.link_within_process(address),
+            Way::SharedMemory => {
+                endpoint.link_within_machine(Listener::bind_local(address, None).unwrap()).unwrap()
+            }
+            Way::Tcp => {}
+        }
+    };
+    let [mut near, mut far] = [(); 2].map(|()| Driver::coalescing(Duration::from_micros(200)).unwrap());
+    add(&mut near, own_address, None);
+    // Otherwise the port is kept but never served, so that no other test is given its number.
+    let mut port = Some(port);
+    add(
+        if way == Way::SameThread { &mut near } else { &mut far },
+        address,
+        port.take_if(|_| way == Way::Tcp),
+    );
+    let mut caller = Caller {
+        to: Peer::At(address),
+        expected: messages.len(),
+        unsent: messages,
+        received: Vec::new(),
+        is_lost: false,
+        waker: near.waker(),
+    };
+    if way == Way::SameThread {
+        near.run_all(&mut [Tenant::Machine(&mut caller), Tenant::Machine(&mut Echo)]).unwrap();
+    } else {
+        let (waker, thread) = (far.waker(), std::thread::spawn(move || far.run(&mut Echo)));
+        near.run(&mut caller).unwrap();
+        waker.stop();
+        let _ = thread.join().unwrap();
+    }
+    caller
+}
+
+fn code(number: usize, size: usize) -> Message {
+    Invoke::Code(CodeId(number as u128), Some(Arc::new(Bundle::of("x".repeat(size))))).into()
+}
+
+#[test]
+fn every_way_delivers_in_order_through_a_backlog() {
+    let sizes: Vec<usize> = (0..25).map(|power| 1 << power).chain(0..4000).collect();
+    for way in [Way::SameThread, Way::SameProcess, Way::SharedMemory, Way::Tcp] {
+        let caller =
+            converse(way, sizes.iter().enumerate().map(|(number, &size)| code(number, size)).collect());
+        let received = caller.received.iter().map(|message| match message {
+            Message::Invoke(Invoke::Code(id, Some(bundle))) => (id.0 as usize, bundle.modules[0].code.len()),
+            _ => panic!("{way:?} brought something else"),
+        });
+        assert!(received.eq(sizes.iter().copied().enumerate()), "{way:?}");
+    }
+}
+
+#[test]
+fn every_way_tells_of_a_peer_that_hangs_up_or_ends() {
+    for way in [Way::SameThread, Way::SameProcess, Way::SharedMemory, Way::Tcp] {
+        let caller = converse(way, vec![Invoke::Ping.into(), code(0, 10)]);
+        assert!(caller.is_lost && caller.received.is_empty(), "{way:?}");
+        if way != Way::SameThread {
+            let caller = converse(way, vec![Invoke::Pong.into(), code(0, 8 << 20)]);
+            assert!(caller.is_lost && caller.received.is_empty(), "{way:?}");
+        }
     }
 }

@@ -82,9 +82,4 @@ pub trait Machine {
     fn can_sleep_until(&self) -> Moment {
         Moment(0)
     }
-
-    /// Whether its requests come by many times each, so that a driver should keep its naps short.
-    fn is_in_a_hurry(&self) -> bool {
-        false
-    }
 }

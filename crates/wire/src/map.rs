@@ -89,7 +89,7 @@ pub enum Role {
     Cache,
 }
 
-/// A process. Each of its roles is a machine with a thread and a port of its own.
+/// A process. Each of its roles is a machine with a port of its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
     pub name: String,

@@ -26,7 +26,8 @@ static GATEWAY: LazyLock<Address> = LazyLock::new(|| {
     std::thread::spawn(move || {
         let (mut driver, gateway) =
             (Driver::new(None, None).unwrap(), Gateway::new(Identity { node: 9, pid: 0, controllers }));
-        driver.run_host(&mut Server::new(gateway, listener, None, driver.poller()).unwrap())
+        let mut server = Server::new(gateway, listener, None, driver.poller()).unwrap();
+        driver.run_all(&mut [net::Tenant::Host(&mut server)])
     });
     while Client::to(address).ask("GET /health HTTP/1.1\r\n\r\n").status != 200 {
         std::thread::sleep(Duration::from_millis(10));

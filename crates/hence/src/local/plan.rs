@@ -156,7 +156,9 @@ impl Plan {
         Config {
             node: self.node(planned, cluster),
             listen_everywhere: false,
-            pace: None,
+            window: None,
+            thread_per_role: false,
+            has_own_address: self.machine(planned).is_some(),
             watch: self.watch_address(planned),
             http: self.http_address(planned).map(|address| (address, None)),
             executors: control::AgentConfig {

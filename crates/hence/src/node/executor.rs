@@ -11,7 +11,6 @@ use anyhow::{Context, Result};
 use cache::Region;
 use net::{Driver, Listener, Waker};
 use wire::message::invoke::Invoke;
-use wire::message::miss::Miss;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::huge_pages;
@@ -25,11 +24,6 @@ const SLICE: Duration = Duration::from_millis(20);
 /// Huge pages make a busy executor quicker, but double the size of an idle one, of which a machine
 /// may have thousands. So an executor earns them by running this many calls.
 const CALLS_BEFORE_HUGE_PAGES: u64 = 2000;
-/// An executor wakes to the coldest caches of any role, and gains the most from a full turn.
-const LONGEST_PACE: Duration = Duration::from_millis(2);
-/// A request pays for a nap at every trip that it makes, so naps stay short after a call between executors,
-/// and while there is a miss for every two requests. This is how many requests that is remembered for.
-const MOST_HURRY: u32 = 1000;
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input gives a line or closes. Agents do this, and first send it its app's cache there.
@@ -54,7 +48,9 @@ impl Executor {
         if cluster.description.local.is_some() {
             Presence::open(&cluster.dir)?.take(Slot::Executor(std::process::id()))?;
         }
-        let mut driver = Driver::new(Some(Listener::bind(self.listen)?), cluster.tls.clone())?;
+        let local = Listener::bind_local(self.listen, cluster.tls.as_ref())?;
+        let mut driver = Driver::coalescing(Duration::ZERO)?;
+        driver.add(Some(Listener::bind(self.listen)?), cluster.tls.clone())?.link_within_machine(local)?;
         let region = Arc::new(
             Region::receive(std::io::stdin().as_fd()).context("only an agent can start an executor")?,
         );
@@ -68,8 +64,6 @@ impl Executor {
         let config =
             executor::Config { slow_lane: Some(Box::new(slow_lane)), ..self.config(region, Some(SLICE)) };
         let mut machine = UntilDismissed::new(executor::Executor::new(config), driver.waker());
-        driver.pace(super::PACE);
-        driver.pace_up_to(LONGEST_PACE);
         tell_agent("ready");
         Ok(driver.run(&mut machine)?)
     }
@@ -114,19 +108,17 @@ fn tell_agent(line: &str) {
 }
 
 /// An executor that drains once it is dismissed, and then stops its driver. It also notes what
-/// the executor is sent, to choose the size of its pages and the length of its naps.
+/// the executor is sent, to choose the size of its pages.
 struct UntilDismissed {
     executor: executor::Executor,
     dismissed: Arc<AtomicBool>,
     waker: Waker,
     calls: u64,
-    hurry: u32,
 }
 
 impl UntilDismissed {
     fn new(executor: executor::Executor, waker: Waker) -> UntilDismissed {
-        let machine =
-            UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0, hurry: 0 };
+        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0 };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
             _ = std::io::stdin().read_line(&mut String::new());
@@ -148,12 +140,6 @@ impl Machine for UntilDismissed {
                 huge_pages::use_for_code();
             }
         }
-        self.hurry = match message {
-            Message::Invoke(Invoke::Call(_) | Invoke::Return { .. }) => MOST_HURRY,
-            Message::Miss(Miss::Filled { .. }) => MOST_HURRY.min(self.hurry + 2),
-            Message::Invoke(Invoke::Request(_)) => self.hurry.saturating_sub(1),
-            _ => self.hurry,
-        };
         self.executor.receive(from, message, io);
     }
 
@@ -170,9 +156,5 @@ impl Machine for UntilDismissed {
             }
         }
         next
-    }
-
-    fn is_in_a_hurry(&self) -> bool {
-        self.hurry > MOST_HURRY / 10
     }
 }

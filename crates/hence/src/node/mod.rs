@@ -1,4 +1,4 @@
-//! A node is a process with a thread and a port for each of its roles.
+//! A node is a process with a port for each of its roles, and a thread for each or for a pair.
 //!
 //! It lives only as long as all of them do. A role that halts or panics takes the rest with it, so
 //! the cluster has one kind of failure to deal with, and the log's last line says why.
@@ -17,26 +17,32 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use follow::Identity;
-use net::{Driver, Listener};
-use wire::Address;
+use net::{Driver, Ended, Host, Listener, Poller, Tenant, Waker};
 use wire::map::{Node, Role};
+use wire::{Address, Machine};
 
 pub use executor::Executor;
 
 use crate::cluster::Cluster;
 use crate::watch;
 
-/// How long the roles on a read's path nap between turns when they are woken often. It buys an eighth
-/// of the cluster's CPU at middling load, for a few milliseconds.
-const PACE: Duration = Duration::from_millis(1);
-const LONGEST_GATEWAY_PACE: Duration = Duration::from_micros(1500);
+/// While a gateway is busy, it looks for new requests at most this often: see [`Driver::coalescing`].
+const GATEWAY_WINDOW: Duration = Duration::from_micros(250);
+/// The second role of each pair runs on the first one's thread, so that one wake-up serves both. None of
+/// them ever waits for a disk, as a ledger does, or for the kernel's tables of processes, as an agent does.
+const THREAD_MATES: [(Role, Role); 2] = [(Role::Gateway, Role::Cache), (Role::Relay, Role::Store)];
 
 pub struct Config {
     pub node: Node,
     /// Listen on every address of the machine, not only the one that other nodes are told.
     pub listen_everywhere: bool,
-    /// Replaces the roles' own paces: see [`Driver::pace`].
-    pub pace: Option<Duration>,
+    /// The window for coalescing wake-ups, on all threads. By default only a gateway's has one.
+    pub window: Option<Duration>,
+    /// Whether the pairs in `THREAD_MATES` get a thread each, which suits a machine with cores to spare.
+    pub thread_per_role: bool,
+    /// Whether processes with this node's IP address are on its machine. On a local cluster's 127.0.0.1
+    /// they only stand for other machines.
+    pub has_own_address: bool,
     /// For metrics, health checks and the console.
     pub watch: Address,
     /// For a gateway.
@@ -98,16 +104,30 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         if config.listen_everywhere { Address::new(everywhere, address.port()) } else { address }
     };
     let advise = |error| anyhow!("{error:#}; free the port, or choose another --port");
-    let listen = |address, how| bind(locally(address), how).map_err(advise);
+    let listen =
+        |address, how: fn(Address) -> std::io::Result<Listener>| bind(locally(address), how).map_err(advise);
     let mut http = match config.http.take() {
         Some((address, https)) => Some((listen(address, Listener::bind_public)?, https)),
         None => None,
     };
-    let mut drivers = Vec::new();
-    for (&role, &address) in &config.node.roles {
-        drivers.push((role, Driver::new(Some(listen(address, Listener::bind)?), cluster.tls.clone())?));
+    let (mut threads, mut vitals) = (Vec::new(), watch::Vitals(Vec::new()));
+    for roles in roles_by_thread(&config) {
+        let usual = if roles.contains(&Role::Gateway) { GATEWAY_WINDOW } else { Duration::ZERO };
+        let (mut driver, mut wakers) = (Driver::coalescing(config.window.unwrap_or(usual))?, Vec::new());
+        for role in roles {
+            let (address, tls) = (config.node.roles[&role], cluster.tls.as_ref());
+            // Executors talk to these roles. They reach a ledger on their machine as they would any other.
+            let local = (config.has_own_address && role.is_numerous())
+                .then(|| bind(address, |address| Listener::bind_local(address, tls)).map_err(advise))
+                .transpose()?;
+            let endpoint = driver.add(Some(listen(address, Listener::bind)?), tls.cloned())?;
+            endpoint.link_within_process(address);
+            local.map_or(Ok(()), |listener| endpoint.link_within_machine(listener))?;
+            vitals.0.push((role, endpoint.counters()));
+            wakers.push((role, endpoint.waker()));
+        }
+        threads.push((driver, wakers));
     }
-    let vitals = watch::Vitals(drivers.iter().map(|(role, driver)| (*role, driver.counters())).collect());
     watch::serve(
         bind(locally(config.watch), TcpListener::bind).map_err(advise)?,
         vitals,
@@ -125,101 +145,117 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
 
     let regions = cache::Regions::default();
     let (ended, first_to_end) = mpsc::channel();
-    for (role, mut driver) in drivers {
-        let is_on_reads_path = matches!(role, Role::Gateway | Role::Cache | Role::Relay | Role::Store);
-        driver.pace(config.pace.unwrap_or(if is_on_reads_path { PACE } else { Duration::ZERO }));
-        if role == Role::Gateway && config.pace.is_none() {
-            driver.pace_up_to(LONGEST_GATEWAY_PACE);
+    for (driver, roles) in threads {
+        let mut starts = Vec::new();
+        for (role, waker) in roles {
+            let (identity, regions) = (identity.clone(), regions.clone());
+            let dir = Path::new(&config.node.dir).join(role_name(role));
+            let start = match role {
+                Role::Gateway => {
+                    let http = http.take().expect("a gateway has an address for HTTP");
+                    gateway(identity, http, driver.poller().clone())
+                }
+                Role::Relay => machine(|| Ok(relay::Relay::new(identity, crate::random_seed()))),
+                Role::Cache => machine(|| Ok(cache_server::CacheServer::new(identity, regions))),
+                Role::Ledger => ledger(identity, dir),
+                Role::Store => machine(|| Ok(store::Store::on_disk(identity, dir, move || waker.wake()))),
+                Role::Controller => controller(identity, cluster.registry()?, waker),
+                Role::Agent => agent(identity, config.executors.clone(), regions, waker),
+            };
+            starts.push((role, start));
         }
-        let identity = identity.clone();
-        let dir = Path::new(&config.node.dir).join(role_name(role));
-        let run: Run = match role {
-            Role::Gateway => {
-                gateway(driver, identity, http.take().expect("a gateway has an address for HTTP"))
-            }
-            Role::Relay => relay(driver, identity),
-            Role::Cache => cache_server(driver, identity, regions.clone()),
-            Role::Ledger => ledger(driver, identity, dir),
-            Role::Store => store(driver, identity, dir),
-            Role::Controller => controller(driver, identity, cluster.registry()?),
-            Role::Agent => agent(driver, identity, config.executors.clone(), regions.clone()),
-        };
-        let (name, ended) = (role_name(role), ended.clone());
-        let thread = std::thread::Builder::new().name(name.into());
-        thread.spawn(move || ended.send(run().with_context(|| format!("the {name} stopped"))))?;
+        let names: Vec<_> = starts.iter().map(|(role, _)| role_name(*role)).collect();
+        let ended = ended.clone();
+        std::thread::Builder::new().name(names.join("+")).spawn(move || ended.send(run(driver, starts)))?;
     }
     first_to_end.recv()?
 }
 
-/// Makes a role's machine on the thread that then runs it, so that a slow disk delays no other.
-type Run = Box<dyn FnOnce() -> Result<()> + Send>;
+fn roles_by_thread(config: &Config) -> Vec<Vec<Role>> {
+    let mut threads: Vec<Vec<Role>> = Vec::new();
+    for &role in config.node.roles.keys() {
+        match threads.iter_mut().find(|thread| THREAD_MATES.contains(&(thread[0], role))) {
+            Some(thread) if !config.thread_per_role => thread.push(role),
+            _ => threads.push(vec![role]),
+        }
+    }
+    threads
+}
+
+/// Makes a role's machine on the thread that then runs it, so that a slow disk delays no other thread.
+type Start = Box<dyn FnOnce() -> Result<Started> + Send>;
+
+enum Started {
+    Machine(Box<dyn Machine>),
+    Host(Box<dyn Host>),
+}
+
+fn run(mut driver: Driver, starts: Vec<(Role, Start)>) -> Result<()> {
+    let stopped = |role| format!("the {} stopped", role_name(role));
+    let (mut roles, mut started) = (Vec::new(), Vec::new());
+    for (role, start) in starts {
+        roles.push(role);
+        started.push(start().with_context(|| stopped(role))?);
+    }
+    let tenants = started.iter_mut().map(|started| match started {
+        Started::Machine(machine) => Tenant::Machine(machine.as_mut()),
+        Started::Host(host) => Tenant::Host(host.as_mut()),
+    });
+    driver.run_all(&mut tenants.collect::<Vec<_>>()).map_err(|ended| {
+        let culprit = if let Ended::Halted { machine, .. } = ended { machine } else { 0 };
+        anyhow!(ended).context(stopped(roles[culprit]))
+    })
+}
+
+fn machine<M: Machine + 'static>(make: impl FnOnce() -> Result<M> + Send + 'static) -> Start {
+    Box::new(|| Ok(Started::Machine(Box::new(make()?))))
+}
 
 fn gateway(
-    mut driver: Driver,
     identity: Identity,
     (http, https): (Listener, Option<net::tls::Acceptor>),
-) -> Run {
+    poller: Poller,
+) -> Start {
     Box::new(move || {
         let mut gateway = gateway::Gateway::new(identity);
         if let Some(export) = watch::traces::exporter() {
             gateway.trace_to(export);
         }
-        let mut server = gateway::Server::new(gateway, http, https, driver.poller())?;
+        let mut server = gateway::Server::new(gateway, http, https, &poller)?;
         let mut processors = control::Processors::default();
         server.report_load(move || processors.busy());
-        Ok(driver.run_host(&mut server)?)
+        Ok(Started::Host(Box::new(server)))
     })
 }
 
-fn relay(mut driver: Driver, identity: Identity) -> Run {
-    Box::new(move || Ok(driver.run(&mut relay::Relay::new(identity, crate::random_seed()))?))
-}
-
-fn cache_server(mut driver: Driver, identity: Identity, regions: cache::Regions) -> Run {
-    Box::new(move || Ok(driver.run(&mut cache_server::CacheServer::new(identity, regions))?))
-}
-
-fn ledger(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
-    Box::new(move || {
-        let disk = ledger::FolderDisk::open(dir)?;
-        Ok(driver.run(&mut ledger::LedgerNode::new(identity, disk, ledger::Tuning::default()))?)
+fn ledger(identity: Identity, dir: PathBuf) -> Start {
+    machine(|| {
+        Ok(ledger::LedgerNode::new(identity, ledger::FolderDisk::open(dir)?, ledger::Tuning::default()))
     })
 }
 
-fn store(mut driver: Driver, identity: Identity, dir: PathBuf) -> Run {
-    let waker = driver.waker();
-    Box::new(move || Ok(driver.run(&mut store::Store::on_disk(identity, dir, move || waker.wake()))?))
-}
-
-fn controller(mut driver: Driver, identity: Identity, registry: Box<dyn registry::Backend>) -> Run {
-    let waker = driver.waker();
-    Box::new(move || {
+fn controller(identity: Identity, registry: Box<dyn registry::Backend>, waker: Waker) -> Start {
+    machine(|| {
         let registry = registry::Threaded::spawn(registry, move || waker.wake());
-        Ok(driver.run(&mut control::Controller::new(identity, Box::new(registry)))?)
+        Ok(control::Controller::new(identity, Box::new(registry)))
     })
 }
 
-fn agent(
-    mut driver: Driver,
-    identity: Identity,
-    config: control::AgentConfig,
-    regions: cache::Regions,
-) -> Run {
-    let waker = driver.waker();
+fn agent(identity: Identity, config: control::AgentConfig, regions: cache::Regions, waker: Waker) -> Start {
     let hand_over_region: control::Equip = Box::new(move |app, socket| {
         let region = regions.open(app, crate::random_seed)?;
         region.send(socket.as_fd())?;
         Ok(Box::new(region))
     });
-    Box::new(move || {
+    machine(|| {
         let processes =
             control::Processes::spawn(std::env::current_exe()?, hand_over_region, move || waker.wake())?;
-        Ok(driver.run(&mut control::Agent::new(identity, config, Box::new(processes)))?)
+        Ok(control::Agent::new(identity, config, Box::new(processes)))
     })
 }
 
 /// A process that has just been killed can hold its ports for a moment longer.
-pub fn bind<L>(address: Address, how: fn(Address) -> std::io::Result<L>) -> Result<L> {
+pub fn bind<L>(address: Address, how: impl Fn(Address) -> std::io::Result<L>) -> Result<L> {
     for _ in 0..20 {
         match how(address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => {
