@@ -56,25 +56,7 @@ export async function publish(ctx: MutationContext, author: string, texts: strin
 
 /** The ids of the newest `count` posts by the user and those the user follows, newest first. */
 export async function newestFor(ctx: QueryContext, user: string, count: number) {
-  const [ids, authors] = await Promise.all([inbox.newest(ctx, user, count), pulledAuthors.members(ctx, user)]);
-  if (authors.length === 0) return ids;
-
-  // Nothing older than a full inbox can matter, and most authors have posted nothing since.
-  let since = ids.length === count ? timeOf(ids[count - 1]) : 0;
-  const times = await lastPosted.getMany(ctx, authors);
-  const postedSince = () => authors.filter((_, index) => times[index]! >= since);
-  let active = postedSince();
-  if (active.length === 0) return ids;
-  if (active.length > count) {
-    // Nor can anything older than the latest posts of `count` different authors.
-    since = Float64Array.from(times, (time) => time ?? 0).sort().at(-count)!;
-    active = postedSince();
-  }
-
-  const oldest = digits(since, TIME_DIGITS);
-  for (const pulled of await Promise.all(active.map((author) => outbox.newest(ctx, author, count)))) {
-    for (let index = 0; index < pulled.length && pulled[index] > oldest; index++) ids.push(pulled[index]);
-  }
-  // Someone who follows twice may both subscribe and pull.
-  return [...new Set(ids)].sort().reverse().slice(0, count);
+  const [delivered, authors] = await Promise.all([inbox.newest(ctx, user, count), pulledAuthors.members(ctx, user)]);
+  // Someone who follows twice may both subscribe and pull. A merge gives each id once.
+  return authors.length === 0 ? delivered : await outbox.mergeNewest(ctx, authors, count, { with: delivered });
 }

@@ -4,7 +4,7 @@
 // snapshot, and its writes are saved and shown all together.
 import { mutation, query, type QueryContext } from "hence";
 import { publish, startFollowing, stopFollowing } from "./delivery";
-import { conceals, type Item, itemsOf, privacyFilters, timelineFilters } from "./items";
+import { conceals, postCards, privacyFilters, replyCards, timelineFilters, visible } from "./items";
 import * as state from "./state";
 import { fillTimeline } from "./timeline";
 
@@ -70,21 +70,23 @@ export const block = mutation({ barrier: true }, (ctx, { user, target }: { user:
 
 export const timeline = query(async (ctx, { user }: { user: string }) => {
   const filters = timelineFilters(ctx, user);
-  return { items: await fillTimeline(ctx, user, (ids) => itemsOf(ctx, ids, filters)) };
+  const show = async (ids: string[]) => visible(await postCards.getMany(ctx, ids), await filters);
+  return { items: await fillTimeline(ctx, user, show) };
 });
 
 export const thread = query(async (ctx, { user, post }: { user: string; post: string }) => {
+  // Whatever is asked for before the first `await` is fetched in one trip, if it is not cached.
   const filters = privacyFilters(ctx, user);
-  const opening = itemsOf(ctx, [post], filters);
+  const opening = postCards.get(ctx, post);
   const replyIds = await state.replies.newest(ctx, post, state.REPLIES_SHOWN);
-  const replies = replyIds.length > 0 ? await itemsOf(ctx, replyIds, filters, false) : [];
-  const [item] = await opening;
+  const replies = visible(await replyCards.getMany(ctx, replyIds), await filters);
+  const [item] = visible([await opening], await filters);
   // No one has said that this post exists, unless it has replies. Then its absence must show.
-  if (item === undefined || ("missing" in item && replyIds.length === 0)) return { post: null, replies: [] };
-  return { post: item as Item, replies };
+  if (item === undefined || (replyIds.length === 0 && "missing" in item)) return { post: null, replies: [] };
+  return { post: item, replies };
 });
 
 async function mustSee(ctx: QueryContext, user: string, id: string) {
   const [post, filters] = await Promise.all([state.posts.get(ctx, id), privacyFilters(ctx, user)]);
-  if (post === undefined || conceals(filters, id, post)) throw new Error("there is no such post");
+  if (post === undefined || conceals(filters, id, post.author)) throw new Error("there is no such post");
 }

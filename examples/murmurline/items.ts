@@ -1,30 +1,49 @@
 // Posts as one user may see them.
 //
+// A card is a post as everyone sees it, so it is a memo: computed once, and used until something that
+// it read changes. What one user may not see is then taken out, afresh for each request.
+//
 // A post that something names but the snapshot lacks is shown as `missing`. That would be an effect
 // without its cause, which Hence exists to prevent, so it is never papered over.
-import type { QueryContext } from "hence";
-import { blockingAuthors, hiddenPosts, type Post, posts, reactionCounts, replyCounts, unfollowedAuthors } from "./state";
+import { memo, type ReadContext } from "hence";
+import { blockingAuthors, hiddenPosts, posts, reactionCounts, replyCounts, unfollowedAuthors } from "./state";
 
-export type Missing = { id: string; missing: true };
 export type Parent = { id: string; author?: string; text?: string; hidden?: true; missing?: true };
+export type Missing = { id: string; missing: true; author?: undefined; parent?: undefined };
+export type Item =
+  | { id: string; author: string; text: string; reactions: number; replies: number; parent: Parent | null }
+  | Missing;
 
-export interface Item {
-  id: string;
-  author: string;
-  text: string;
-  reactions: number;
-  replies: number;
-  parent: Parent | null;
+function cardsThatShow(parentOf: (ctx: ReadContext, id: string) => Parent | Promise<Parent>) {
+  return memo(async (ctx, id: string): Promise<Item> => {
+    const [post, reactions, replies] = await Promise.all([
+      posts.get(ctx, id),
+      reactionCounts.get(ctx, id),
+      replyCounts.get(ctx, id),
+    ]);
+    if (post === undefined) return { id, missing: true };
+    const parent = post.parent === null ? null : await parentOf(ctx, post.parent);
+    return { id, author: post.author, text: post.text, reactions, replies, parent };
+  });
 }
+
+/** These quote the post that they answer. */
+export const postCards = cardsThatShow(async (ctx, id) => {
+  const post = await posts.get(ctx, id);
+  return post === undefined ? { id, missing: true } : { id, author: post.author, text: post.text };
+});
+
+/** These are shown under the post that they answer, and only name it. */
+export const replyCards = cardsThatShow((_, id) => ({ id }));
 
 /** What is kept from a user. For most users that is nothing. */
 export type Filters = [hiddenPosts: string[], blockingAuthors: string[], unfollowedAuthors?: string[]];
 
-export function privacyFilters(ctx: QueryContext, user: string): Promise<Filters> {
+export function privacyFilters(ctx: ReadContext, user: string): Promise<Filters> {
   return Promise.all([hiddenPosts.members(ctx, user), blockingAuthors.members(ctx, user)]);
 }
 
-export function timelineFilters(ctx: QueryContext, user: string): Promise<Filters> {
+export function timelineFilters(ctx: ReadContext, user: string): Promise<Filters> {
   return Promise.all([
     hiddenPosts.members(ctx, user),
     blockingAuthors.members(ctx, user),
@@ -32,53 +51,21 @@ export function timelineFilters(ctx: QueryContext, user: string): Promise<Filter
   ]);
 }
 
-export function conceals(filters: Filters, id: string, post: Post) {
-  return filters[0].includes(id) || filters[1].includes(post.author);
+export function conceals(filters: Filters, id: string, author: string | undefined) {
+  return author !== undefined && (filters[0].includes(id) || filters[1].includes(author));
 }
 
-/**
- * The posts with these ids, in order, less those that are filtered out. The filters are a promise so
- * that, when they are not cached, they are fetched in the same trip as everything else.
- */
-export async function itemsOf(ctx: QueryContext, ids: string[], pending: Promise<Filters>, quoteParents = true) {
-  const [filters, found, reactions, replies] = await Promise.all([
-    pending,
-    posts.getMany(ctx, ids),
-    reactionCounts.getMany(ctx, ids),
-    replyCounts.getMany(ctx, ids),
-  ]);
+/** The cards that the filters let through, with each parent that they conceal left out. */
+export function visible(cards: Item[], filters: Filters): Item[] {
   const unfollowed = filters[2] ?? [];
-  const filtered = filters[0].length + filters[1].length + unfollowed.length > 0;
-  const items: (Item | Missing)[] = [];
-  const quoting: Item[] = [];
-  const parentIds: string[] = [];
-  for (let index = 0; index < ids.length; index++) {
-    const id = ids[index];
-    const post = found[index];
-    if (post === undefined) {
-      items.push({ id, missing: true });
-    } else if (!filtered || !(conceals(filters, id, post) || unfollowed.includes(post.author))) {
-      const { author, text, parent } = post;
-      const item: Item = { id, author, text, reactions: reactions[index], replies: replies[index], parent: null };
-      items.push(item);
-      if (parent === null) continue;
-      if (quoteParents) {
-        quoting.push(item);
-        parentIds.push(parent);
-      } else {
-        item.parent = { id: parent };
-      }
-    }
-  }
-  if (quoting.length === 0) return items;
+  if (filters[0].length + filters[1].length + unfollowed.length === 0) return cards;
 
-  const parents = await posts.getMany(ctx, parentIds);
-  for (let index = 0; index < parents.length; index++) {
-    const id = parentIds[index];
-    const post = parents[index];
-    if (post === undefined) quoting[index].parent = { id, missing: true };
-    else if (filtered && conceals(filters, id, post)) quoting[index].parent = { id, hidden: true };
-    else quoting[index].parent = { id, author: post.author, text: post.text };
+  const items: Item[] = [];
+  for (const card of cards) {
+    const { id, author, parent } = card;
+    if (conceals(filters, id, author) || unfollowed.includes(author!)) continue;
+    const isParentHidden = parent && conceals(filters, parent.id, parent.author);
+    items.push(isParentHidden ? { ...card, parent: { id: parent.id, hidden: true as const } } : card);
   }
   return items;
 }

@@ -1,6 +1,6 @@
 // Requests that span ten calls on different executors, all reading the one snapshot.
 import { query, type Query } from "hence";
-import { itemsOf, timelineFilters } from "./items";
+import { postCards, timelineFilters, visible } from "./items";
 import { handleOfUser, lastPosted } from "./state";
 import { fillTimeline } from "./timeline";
 
@@ -22,8 +22,8 @@ export const page = query(async (ctx, { user }: { user: string }) => {
   return { items, profile: about };
 });
 
-export const cards = query((ctx, { user, ids }: { user: string; ids: string[] }) =>
-  itemsOf(ctx, ids, timelineFilters(ctx, user)),
+export const cards = query(async (ctx, { user, ids }: { user: string; ids: string[] }) =>
+  visible(...(await Promise.all([postCards.getMany(ctx, ids), timelineFilters(ctx, user)]))),
 );
 
 export const profile = query(async (ctx, { user }: { user: string }) => {

@@ -1,7 +1,7 @@
 // Filling a timeline, however much of it is hidden.
 import type { QueryContext } from "hence";
 import { newestFor } from "./delivery";
-import type { Item, Missing } from "./items";
+import type { Item } from "./items";
 import { CANDIDATES } from "./state";
 
 const PAGE = 20;
@@ -9,11 +9,7 @@ const PAGE = 20;
 const FIRST_LOOK = 25;
 
 /** `show` turns a few ids into the items that the user may see. */
-export async function fillTimeline(
-  ctx: QueryContext,
-  user: string,
-  show: (ids: string[]) => Promise<(Item | Missing)[]>,
-) {
+export async function fillTimeline(ctx: QueryContext, user: string, show: (ids: string[]) => Promise<Item[]>) {
   for (let depth = FIRST_LOOK; ; depth = CANDIDATES) {
     const ids = await newestFor(ctx, user, depth);
     const items = await show(ids.slice(0, PAGE));

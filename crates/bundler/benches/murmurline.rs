@@ -104,8 +104,8 @@ fn large_value() {
          export const get = query(async (ctx) => (await registers.get(ctx, 'a'))[7]);",
     );
     app.run("put", "{}");
-    for (name, without_memos) in [("42 KB value", false), ("42 KB value, without memo", true)] {
-        app.host.without_memos = without_memos;
+    for (name, without_slots) in [("42 KB value", false), ("42 KB value, not kept", true)] {
+        app.host.without_slots = without_slots;
         report(name, 50, || drop(app.run("get", "{}")));
     }
 }

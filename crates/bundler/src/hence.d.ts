@@ -7,13 +7,16 @@
  */
 declare module "hence" {
   /** What a function runs in. It is good for that one call only. */
-  export interface QueryContext {
-    /** Runs another exported function in this request: same snapshot, same all-or-nothing writes. */
-    call<A, R>(fn: Query<A, R>, args: A, options?: CallOptions): Promise<R>;
+  export interface ReadContext {
     /** A new unique id that cannot be guessed (a version 7 UUID). */
     uuid(): string;
     /** The request's time in Unix milliseconds, the same in all its calls. */
     now(): number;
+  }
+
+  export interface QueryContext extends ReadContext {
+    /** Runs another exported function in this request: same snapshot, same all-or-nothing writes. */
+    call<A, R>(fn: Query<A, R>, args: A, options?: CallOptions): Promise<R>;
   }
 
   export interface MutationContext extends QueryContext {
@@ -58,6 +61,22 @@ declare module "hence" {
     body: (ctx: MutationContext, args: A) => R | Promise<R>,
   ): Mutation<A, Answer<R>>;
 
+  /**
+   * A part of an answer that many requests share, such as a post with its counts. Its result is kept, and used
+   * again for as long as all that it read is unchanged, so it is never staler than a read. It becomes a part of
+   * an answer without being parsed or serialized again.
+   *
+   * Make it at the top level of a module. The body may read and use other memos, but not write or `ctx.call`.
+   * It must not use variables of a module that change. A result that used the time or a random number is not
+   * kept, nor is an error. Arguments and results are JSON, and results are frozen.
+   */
+  export function memo<A, R>(body: (ctx: ReadContext, argument: A) => R | Promise<R>): Memo<A, Answer<R>>;
+  export interface Memo<A, R> {
+    get(ctx: ReadContext, argument: A): Promise<R>;
+    /** Answers in the order asked. Whatever the runs miss is fetched together. */
+    getMany(ctx: ReadContext, all: readonly A[]): Promise<R[]>;
+  }
+
   /** A stretch of a set or a map, in the order of UTF-8 bytes. */
   export interface Page {
     /** Begins just after this member or field. Default: at the first. */
@@ -69,8 +88,8 @@ declare module "hence" {
   /** One value for each id. Of concurrent writes, the last wins. */
   export function register<T>(name: string): RegisterFamily<T>;
   export interface RegisterFamily<T> {
-    get(ctx: QueryContext, id: string): Promise<T | undefined>;
-    getMany(ctx: QueryContext, ids: readonly string[]): Promise<(T | undefined)[]>;
+    get(ctx: ReadContext, id: string): Promise<T | undefined>;
+    getMany(ctx: ReadContext, ids: readonly string[]): Promise<(T | undefined)[]>;
     put(ctx: MutationContext, id: string, value: T): void;
     delete(ctx: MutationContext, id: string): void;
   }
@@ -87,34 +106,34 @@ declare module "hence" {
   /** Concurrent puts are all kept, until a put whose snapshot holds them. */
   export function versions<T>(name: string): VersionsFamily<T>;
   export interface VersionsFamily<T> {
-    get(ctx: QueryContext, id: string): Promise<T[]>;
+    get(ctx: ReadContext, id: string): Promise<T[]>;
     put(ctx: MutationContext, id: string, value: T, options?: OverruleOptions): void;
   }
 
   /** A sum, from 0, exact to nine decimal places. */
   export function counter(name: string): CounterFamily;
   export interface CounterFamily {
-    get(ctx: QueryContext, id: string): Promise<number>;
-    getMany(ctx: QueryContext, ids: readonly string[]): Promise<number[]>;
+    get(ctx: ReadContext, id: string): Promise<number>;
+    getMany(ctx: ReadContext, ids: readonly string[]): Promise<number[]>;
     add(ctx: MutationContext, id: string, amount: number): void;
   }
 
   /** The highest number so far. */
   export function max(name: string): MaxFamily;
   export interface MaxFamily {
-    get(ctx: QueryContext, id: string): Promise<number | undefined>;
-    getMany(ctx: QueryContext, ids: readonly string[]): Promise<(number | undefined)[]>;
+    get(ctx: ReadContext, id: string): Promise<number | undefined>;
+    getMany(ctx: ReadContext, ids: readonly string[]): Promise<(number | undefined)[]>;
     raise(ctx: MutationContext, id: string, to: number): void;
   }
 
   /** A set of strings. An add wins over a remove whose snapshot does not hold it. */
   export function set(name: string): SetFamily;
   export interface SetFamily {
-    has(ctx: QueryContext, id: string, member: string): Promise<boolean>;
+    has(ctx: ReadContext, id: string, member: string): Promise<boolean>;
     /** Whether each of these sets has the one member. */
-    hasMany(ctx: QueryContext, ids: readonly string[], member: string): Promise<boolean[]>;
-    size(ctx: QueryContext, id: string): Promise<number>;
-    members(ctx: QueryContext, id: string, page?: Page): Promise<string[]>;
+    hasMany(ctx: ReadContext, ids: readonly string[], member: string): Promise<boolean[]>;
+    size(ctx: ReadContext, id: string): Promise<number>;
+    members(ctx: ReadContext, id: string, page?: Page): Promise<string[]>;
     add(ctx: MutationContext, id: string, member: string): void;
     remove(ctx: MutationContext, id: string, member: string, options?: OverruleOptions): void;
   }
@@ -122,18 +141,31 @@ declare module "hence" {
   /** Fields with values. Of concurrent writes to one field, the last wins. */
   export function map<T>(name: string): MapFamily<T>;
   export interface MapFamily<T> {
-    get(ctx: QueryContext, id: string, field: string): Promise<T | undefined>;
-    entries(ctx: QueryContext, id: string, page?: Page): Promise<[field: string, value: T][]>;
+    get(ctx: ReadContext, id: string, field: string): Promise<T | undefined>;
+    entries(ctx: ReadContext, id: string, page?: Page): Promise<[field: string, value: T][]>;
     put(ctx: MutationContext, id: string, field: string, value: T): void;
     delete(ctx: MutationContext, id: string, field: string): void;
+  }
+
+  export interface MergeOptions<T> {
+    /** The field that entries are compared by. Default: they are compared themselves, as numbers or as strings. */
+    by?: T extends object ? keyof T & string : never;
+    /** More entries to merge in, in any order: for example, those of a feed of another family. */
+    with?: readonly T[];
   }
 
   /** Entries in one order that respects causes. With `keep`, all but that many of the newest may be dropped. */
   export function feed<T>(name: string, options?: { keep?: number }): FeedFamily<T>;
   export interface FeedFamily<T> {
     /** Newest first. Without `limit`, all of them. */
-    newest(ctx: QueryContext, id: string, limit?: number): Promise<T[]>;
-    size(ctx: QueryContext, id: string): Promise<number>;
+    newest(ctx: ReadContext, id: string, limit?: number): Promise<T[]>;
+    /**
+     * The greatest `limit` distinct entries of these feeds, greatest first. It is for feeds whose entries grow,
+     * such as times or ids that begin with one: each is read from its newest entry until one is too low to count.
+     * A feed with nothing new costs one lookup.
+     */
+    mergeNewest(ctx: ReadContext, ids: readonly string[], limit: number, options?: MergeOptions<T>): Promise<T[]>;
+    size(ctx: ReadContext, id: string): Promise<number>;
     append(ctx: MutationContext, id: string, entry: T): void;
     /** Appends one entry to many feeds. It is sent and saved only once. */
     appendMany(ctx: MutationContext, ids: readonly string[], entry: T): void;

@@ -5,14 +5,14 @@
 
 use cache::RowId;
 use lattice::{Kind, Part};
-use runtime::Memo;
+use runtime::DecodedSlot;
 use wire::Table;
 
 const GENERATION_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 struct Kept {
-    memo: Memo,
+    slot: DecodedSlot,
     /// The length of the most JSON that has been read from the row, and what that weighs when decoded.
     json_bytes: usize,
     weight: usize,
@@ -28,9 +28,9 @@ pub struct Decoded {
 impl Decoded {
     /// Where to keep the decoded form of this part of a row, if it is worth keeping.
     #[inline]
-    pub fn memo(&mut self, row: RowId, kind: Kind, part: &Part) -> Option<&Memo> {
-        // A map's row has many values, and a memo holds one.
-        let json_bytes = Memo::json_bytes(part).filter(|_| kind != Kind::Map)?;
+    pub fn slot(&mut self, row: RowId, kind: Kind, part: &Part) -> Option<&DecodedSlot> {
+        // A map's row has many values, and a slot holds one.
+        let json_bytes = DecodedSlot::json_bytes(part).filter(|_| kind != Kind::Map)?;
         if self.newer_bytes > GENERATION_BYTES {
             (self.older, self.newer_bytes) = (std::mem::take(&mut self.newer), 0);
         }
@@ -41,9 +41,9 @@ impl Decoded {
         });
         if json_bytes > kept.json_bytes {
             self.newer_bytes -= kept.weight;
-            (kept.json_bytes, kept.weight) = (json_bytes, Memo::weight(part));
+            (kept.json_bytes, kept.weight) = (json_bytes, DecodedSlot::weight(part));
             self.newer_bytes += kept.weight;
         }
-        Some(&kept.memo)
+        Some(&kept.slot)
     }
 }

@@ -3,7 +3,7 @@
 use causal::{View, rules};
 use lattice::{Json, Key, Kind, Part, Tag, Write};
 use rand::Rng;
-use runtime::{BATCH, Found, Host, Memo, Question};
+use runtime::{BATCH, DecodedSlot, Found, Host, MemoQuestion, Question, Recalled};
 use smallvec::{SmallVec, smallvec};
 use wire::message::read::Want;
 
@@ -15,7 +15,7 @@ const MAX_DEPTH: u32 = 32;
 const MAX_CALLS: u32 = 20_000;
 
 impl Host for Work {
-    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&Memo>)> {
+    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
         let Question { call: call_id, mark, family, ref selector } = *question;
         let call = self.calls.get_mut(&call_id)?;
         let job = self.jobs.get_mut(&call.job)?;
@@ -27,8 +27,8 @@ impl Host for Work {
         if !overlaid && let Some(hit) = self.cache.find(name, view.snapshot(), selector) {
             run.found += 1;
             let (row, part) = (hit.row, self.cache.part(hit, selector));
-            let memo = self.decoded.memo(row, family.kind(), &part);
-            return Some((part, memo));
+            let slot = self.decoded.slot(row, family.kind(), &part);
+            return Some((part, slot));
         }
 
         let fetched = run.fetched.get(name);
@@ -70,10 +70,18 @@ impl Host for Work {
             {
                 run.found += 1;
                 let (row, part) = (hit.row, self.cache.part(hit, selector));
-                let memo = self.decoded.memo(row, family.kind(), &part);
-                found(at, part, memo);
+                let slot = self.decoded.slot(row, family.kind(), &part);
+                found(at, part, slot);
             }
         }
+    }
+
+    fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
+        self.recall_memos(question, arguments, found);
+    }
+
+    fn remember(&mut self, question: MemoQuestion, memo: hence_memo::Memo) {
+        self.remember_memo(question, memo);
     }
 
     fn mark(&self, call: CallId) -> u32 {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use cache::{Reader, Region};
 use causal::Time;
+use hence_memo::Memos;
 use lattice::{Json, Tag, Text, Write};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use wire::map::Manifest;
 use wire::message::append::Attempt;
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Scope, Stats};
@@ -126,6 +127,7 @@ pub struct Work {
     pub decoded: Decoded,
     /// Holds a list that has been read from anywhere but the cache.
     pub items: String,
+    pub memos: Memos,
     pub jobs: Table<JobId, Box<Job>>,
     pub calls: Table<CallId, Call>,
     pub ready: VecDeque<Wake>,
@@ -184,11 +186,12 @@ impl Run {
 
 impl Work {
     pub fn new(region: Arc<Region>, seed: [u8; 32], log: Log) -> Work {
-        let random = StdRng::from_seed(seed);
+        let mut random = StdRng::from_seed(seed);
         Work {
             cache: Reader::new(region),
             decoded: Decoded::default(),
             items: String::new(),
+            memos: Memos::new(random.next_u64(), 0),
             jobs: Table::default(),
             calls: Table::default(),
             ready: VecDeque::new(),

@@ -22,6 +22,7 @@ mod host;
 mod job;
 mod load;
 mod memory;
+mod memos;
 mod misses;
 mod overlay;
 mod programs;

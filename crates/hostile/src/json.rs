@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use lattice::{Json, Op, Part, Write};
-use runtime::{CallId, Host, Limits, Memo, Question, Runtime, Step};
+use runtime::{CallId, DecodedSlot, Host, Limits, Question, Runtime, Step};
 use wire::message::invoke::{Bundle, Outcome};
 
 const APP: &str = "
@@ -58,7 +58,7 @@ fn alike(a: &serde_json::Value, b: &serde_json::Value) -> bool {
 
 /// `None` if it threw.
 fn call(function: &str, arguments: &str) -> Option<Json> {
-    let mut host = OneRegister(None, Memo::default());
+    let mut host = OneRegister(None, DecodedSlot::default());
     match RUNTIME.with_borrow_mut(|runtime| runtime.start(0, function, arguments, &mut host)) {
         Step::Done(Outcome::Returned(json)) => Some(json),
         Step::Done(Outcome::Threw(_)) => None,
@@ -66,10 +66,10 @@ fn call(function: &str, arguments: &str) -> Option<Json> {
     }
 }
 
-struct OneRegister(Option<Json>, Memo);
+struct OneRegister(Option<Json>, DecodedSlot);
 
 impl Host for OneRegister {
-    fn read(&mut self, _: &Question, _: &str) -> Option<(Part<'_>, Option<&Memo>)> {
+    fn read(&mut self, _: &Question, _: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
         Some((self.0.as_deref().map_or(Part::Absent, Part::Json), Some(&self.1)))
     }
 

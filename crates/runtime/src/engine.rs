@@ -9,8 +9,8 @@ use lattice::Json;
 use wire::map::Manifest;
 use wire::message::invoke::{Bundle, Outcome};
 
-use crate::api::{Declarations, Waits};
-use crate::json::{Codec, Unencodable};
+use crate::api::{Declarations, Dependencies, Waits};
+use crate::json::{self, Codec, Unencodable};
 use crate::quickjs::{Attempt, Breach, Embedder, ErrorKind, Js, Promise, Ref, Thrown, Usage, Vm};
 use crate::report::{Report, size};
 use crate::{CallId, Host, Limits, Step};
@@ -28,9 +28,11 @@ pub struct Engine {
     pub declarations: RefCell<Declarations>,
     /// Of the call whose step this is.
     pub waits: RefCell<Waits>,
+    /// Of the memo that has its turn, if any.
+    pub dependencies: RefCell<Option<Dependencies>>,
     pub ran_out_of_memory: Cell<bool>,
     /// What [`Engine::break_limit`] was told in this step.
-    broken_limit: Cell<Option<String>>,
+    broken_limit: RefCell<Option<String>>,
     running: Cell<Option<Running>>,
     /// Lent for the length of a step, and taken out while it is in use.
     host: Cell<Option<NonNull<dyn Host>>>,
@@ -68,8 +70,9 @@ impl Engine {
             codec: Codec::new(&vm),
             declarations: RefCell::default(),
             waits: RefCell::default(),
+            dependencies: RefCell::default(),
             ran_out_of_memory: Cell::new(false),
-            broken_limit: Cell::new(None),
+            broken_limit: RefCell::default(),
             running: Cell::new(None),
             host: Cell::new(None),
             next_serial: Cell::new(FIRST_SERIAL),
@@ -117,13 +120,18 @@ impl Engine {
 
     /// Calls the function, and returns the promise of its result.
     pub fn begin(&self, function: &str, arguments: &str) -> Attempt<Js> {
-        let Some((handler, prototype)) = self.declarations.borrow().entry(function) else {
+        let Some(handler) = self.declarations.borrow().entry(function) else {
             return Err(self.throw(&format!("the app has no function named {function}")));
         };
+        self.enter(handler.get(), self.codec.decode(&self.vm, arguments)?.get())
+    }
+
+    /// Calls a function's body with the running call's `ctx`, and returns the promise of its result.
+    pub fn enter(&self, body: Ref, arguments: Ref) -> Attempt<Js> {
         let serial = self.running.get().expect("a call begins in its first step").serial;
+        let prototype = self.declarations.borrow().context_prototype();
         let context = self.vm.token(prototype.get(), serial)?;
-        let arguments = self.codec.decode(&self.vm, arguments)?;
-        self.vm.resolved(self.vm.call(handler.get(), Ref::UNDEFINED, &[context.get(), arguments.get()])?)
+        self.vm.resolved(self.vm.call(body, Ref::UNDEFINED, &[context.get(), arguments])?)
     }
 
     /// Does `work`, which may return the call's promise, and all that follows from it. Gives the
@@ -146,15 +154,7 @@ impl Engine {
 
         let (result, breach) =
             self.vm.run(self, &mut call.used, self.allowance(), self.app.limits.slice, || {
-                let worked = work(self).map(|promise| promise.map(|promise| call.promise = promise));
-                let thrown = worked.err().map(|thrown| self.vm.catch(thrown));
-                let result = match thrown.or(self.vm.drain_jobs()) {
-                    Some(error) => Err(self.report(error.get())),
-                    None => self.conclude(call.promise.get(), &mut call.result),
-                };
-                // Making a report may have run getters, which may have queued more.
-                self.vm.drain_jobs();
-                result
+                self.advance(&mut call.promise, &mut call.result, work)
             });
 
         self.host.set(None);
@@ -176,6 +176,42 @@ impl Engine {
             (Err(report), None) => Outcome::Threw(report.to_string()),
         };
         (Step::Done(outcome), None)
+    }
+
+    /// As [`Engine::step`], for a call that runs inside the step of another, and at its expense. The outer
+    /// call's promise jobs wait meanwhile, and its `ctx` does not work.
+    pub fn nested_step(
+        &self,
+        call: &mut Call,
+        work: impl FnOnce(&Engine) -> Attempt<Option<Js>>,
+    ) -> Result<Option<Json>, Report> {
+        let outer = self.running.get();
+        self.running.set(outer.map(|outer| Running { serial: call.serial, ..outer }));
+        std::mem::swap(&mut *self.waits.borrow_mut(), &mut call.waits);
+        let result = self.vm.with_own_jobs(|| self.advance(&mut call.promise, &mut call.result, work));
+        std::mem::swap(&mut *self.waits.borrow_mut(), &mut call.waits);
+        self.running.set(outer);
+        result
+    }
+
+    /// Does `work` and every promise job, and then sees how the call stands.
+    fn advance(
+        &self,
+        promise: &mut Js,
+        result: &mut Option<Json>,
+        work: impl FnOnce(&Engine) -> Attempt<Option<Js>>,
+    ) -> Result<Option<Json>, Report> {
+        let worked = work(self).map(|begun| begun.map(|begun| *promise = begun));
+        let thrown = worked.err().map(|thrown| self.vm.catch(thrown));
+        let result = match thrown.or(self.vm.drain_jobs()) {
+            Some(error) => Err(self.report(error.get())),
+            None => self.conclude(promise.get(), result),
+        };
+        if result.is_err() {
+            // Making a report may have run getters, which may have queued more.
+            self.vm.drain_jobs();
+        }
+        result
     }
 
     /// A call's result, or `None` if it must wait.
@@ -256,8 +292,16 @@ impl Engine {
     #[cold]
     pub fn break_limit(&self, complaint: String) -> Thrown {
         let thrown = self.throw(&complaint);
-        self.broken_limit.set(Some(complaint));
+        self.broken_limit.replace(Some(complaint));
         thrown
+    }
+
+    /// Throws if the running call has broken a limit in this step, and so is bound to fail.
+    pub fn check_limits(&self) -> Attempt<()> {
+        match self.vm.has_broken_limit() || self.broken_limit.borrow().is_some() {
+            true => Err(self.throw("a limit has been broken")),
+            false => Ok(()),
+        }
     }
 
     #[cold]
@@ -279,6 +323,14 @@ impl Embedder for Engine {
             true => unhandled.remove(&number),
             false => unhandled.insert(number, (*rejections, self.vm.keep(promise))),
         };
+    }
+
+    fn decode(&self, json: &str) -> Attempt<Js> {
+        self.codec.decode_frozen(&self.vm, json)
+    }
+
+    fn decode_field(&self, json: &str, name: &str) -> Attempt<Option<Js>> {
+        json::field(json, name).map(|value| self.codec.decode_lazily(&self.vm, value)).transpose()
     }
 
     fn module(&self, name: &str) -> Attempt<Js> {

@@ -6,7 +6,7 @@ use causal::View;
 use lattice::{Family, Json, Kind, Part, Selector, Write};
 use wire::message::invoke::Outcome;
 
-use crate::Memo;
+use crate::DecodedSlot;
 
 /// One run of one function. The host picks these, and uses none for two calls at once.
 pub type CallId = u64;
@@ -24,17 +24,37 @@ pub struct Question {
     pub selector: Selector,
 }
 
-pub type Found<'a> = dyn FnMut(usize, Part, Option<&Memo>) + 'a;
+pub type Found<'a> = dyn FnMut(usize, Part, Option<&DecodedSlot>) + 'a;
+
+/// What is asked of a memoized query, for each of some arguments.
+#[derive(Clone, Copy)]
+pub struct MemoQuestion {
+    pub call: CallId,
+    /// As in a [`Question`].
+    pub mark: u32,
+    /// The query's place among the bundle's memos.
+    pub function: u32,
+}
+
+/// Takes a result that [`Host::recall`] has found, with its argument's place.
+pub type Recalled<'a> = dyn FnMut(usize, hence_memo::Memo) + 'a;
 
 /// A function's whole world. None of these methods may enter the runtime again.
 pub trait Host {
     /// The answer to the question's selector. `None` is a miss: the host fetches the key and
     /// calls [`crate::Runtime::resume`].
-    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&Memo>)>;
+    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)>;
 
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each
     /// with its place among `ids`. The others are then asked for one at a time.
     fn read_batch(&mut self, _question: &Question, _ids: &[&str], _found: &mut Found) {}
+
+    /// Hands `found` the results, for up to [`BATCH`] arguments, that the host has kept and that running the
+    /// query would give again. The others are then computed.
+    fn recall(&mut self, _question: MemoQuestion, _arguments: &[&str], _found: &mut Recalled) {}
+
+    /// Offers the host a result that depends on nothing but its argument and the keys that it read.
+    fn remember(&mut self, _question: MemoQuestion, _memo: hence_memo::Memo) {}
 
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;

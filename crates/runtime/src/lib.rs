@@ -10,10 +10,10 @@
 //! The QuickJS here is not quite the stock one: `build.rs` compiles it with some short cuts.
 
 mod api;
+mod decoded;
 mod engine;
 mod host;
 mod json;
-mod memo;
 mod quickjs;
 mod report;
 
@@ -23,9 +23,9 @@ use wire::Table;
 use wire::map::Manifest;
 use wire::message::invoke::{Bundle, Outcome};
 
+pub use decoded::DecodedSlot;
 use engine::{App, Call, Engine};
-pub use host::{BATCH, CallId, Found, Host, Limits, Question, Step};
-pub use memo::Memo;
+pub use host::{BATCH, CallId, Found, Host, Limits, MemoQuestion, Question, Recalled, Step};
 use quickjs::{Attempt, Js};
 
 /// One bundle, loaded. It needs a thread with 2 MiB of stack, and takes `SIGVTALRM` for its timer.
@@ -54,7 +54,7 @@ impl Runtime {
 
     /// Tries again the reads that the call is waiting for.
     pub fn resume(&mut self, call: CallId, host: &mut dyn Host) -> Step {
-        self.carry_on(call, host, Engine::retry_reads)
+        self.carry_on(call, host, Engine::retry_misses)
     }
 
     /// Hands the call the outcome of one of its callees.

@@ -61,6 +61,7 @@ impl Plan {
             suspect_after: millis(random.pick(&[200, 300])),
             repair_after: millis(random.pick(&[800, 2500])),
             cache_bytes: random.pick(&[1 << 10, 16 << 10, 16 << 20]),
+            memo_bytes: random.pick(&[8 << 10, 16 << 20, 16 << 20]),
             relay_cache_bytes: random.pick(&[1 << 10, 16 << 20]),
             push_limit: random.pick(&[0, 1, 4, 200]),
             store_memory_bytes: random.pick(&[16 << 10, 64 << 10, 1 << 20, 1 << 30]),

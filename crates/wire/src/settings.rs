@@ -28,6 +28,8 @@ pub struct Settings {
     pub scrub_rest: Duration,
     /// Each serving machine's cache, for all of its apps together.
     pub cache_bytes: u64,
+    /// The results of memoized queries that each executor keeps.
+    pub memo_bytes: u64,
     /// The cache that a relay keeps when several machines read through it.
     pub relay_cache_bytes: u64,
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
@@ -70,6 +72,7 @@ impl Default for Settings {
             recover_after: Duration::ZERO,
             scrub_rest: ten_minutes(),
             cache_bytes: 256 << 20,
+            memo_bytes: 32 << 20,
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
             store_memory_bytes: 1 << 30,

@@ -68,6 +68,7 @@ macro_rules! flags {
 
 flags! {
     cache_mb: cache_bytes in MEGABYTES, 0.., "Each serving machine's cache, which its executors share";
+    memo_mb: memo_bytes in MEGABYTES, 0.., "The results of memos that each executor keeps";
     relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "Each relay's cache";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
     store_memory_mb: store_memory_bytes in MEGABYTES, 1.., "Each store's caches and recent history";

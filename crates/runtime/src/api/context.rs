@@ -27,6 +27,7 @@ impl Engine {
     }
 
     pub(super) fn call(&self, this: Ref, function: Ref, arguments: Ref, options: Ref) -> Attempt<Js> {
+        self.forbid_in_memo("use ctx.call, but it can get other memos")?;
         let (caller, most_bytes) = (self.receiver(this)?, self.app.limits.result_bytes);
         let name = self.vm.token_number(function).and_then(|it| self.declarations.borrow().exported_name(it));
         let name = name.ok_or_else(|| {
@@ -67,6 +68,7 @@ impl Engine {
 
     pub(super) fn now(&self, this: Ref) -> Attempt<u64> {
         let call = self.receiver(this)?;
+        self.depend_on_chance();
         self.with_host(|host| Ok(host.now(call)))
     }
 
@@ -85,6 +87,7 @@ impl Engine {
     }
 
     pub(super) fn random(&self) -> Attempt<Js> {
+        self.depend_on_chance();
         let bits = match self.running_call() {
             Some(_) => self.with_host(|host| Ok(host.random()))?,
             // A module's top level has no host.

@@ -1,4 +1,4 @@
-//! `query`, `mutation`, and the seven functions that name a family of keys.
+//! `query`, `mutation`, `memo`, and the seven functions that name a family of keys.
 
 use lattice::{Family, Kind, Text};
 use wire::Table;
@@ -18,6 +18,8 @@ pub struct Declarations {
     /// By the number in the token that `query` or `mutation` returned.
     functions: Vec<Declared>,
     exported: Table<Text, usize>,
+    /// The bodies of memoized queries.
+    memos: Vec<Js>,
     /// False until the top level has run.
     complete: bool,
     kinds: Table<Text, Kind>,
@@ -57,9 +59,18 @@ impl Declarations {
         self.built_ins.as_ref().expect("globals are installed first")
     }
 
-    /// An exported function's handler, and the prototype for its `ctx`.
-    pub fn entry(&self, name: &str) -> Option<(Js, Js)> {
-        Some((self.functions[*self.exported.get(name)?].handler.clone(), self.built_ins().context.clone()))
+    /// An exported function's handler.
+    pub fn entry(&self, name: &str) -> Option<Js> {
+        Some(self.functions[*self.exported.get(name)?].handler.clone())
+    }
+
+    /// The prototype of every `ctx`.
+    pub fn context_prototype(&self) -> Js {
+        self.built_ins().context.clone()
+    }
+
+    pub(super) fn memo_body(&self, function: u32) -> Js {
+        self.memos[function as usize].clone()
     }
 
     pub(super) fn exported_name(&self, token: usize) -> Option<Text> {
@@ -117,6 +128,7 @@ fn methods(family: Family, keep: u64) -> Vec<(&'static str, Native)> {
         ],
         Kind::Feed => vec![
             ("newest", read(Read::Newest)),
+            ("mergeNewest", Native::Merge(family)),
             size,
             ("append", write(Write::Append { keep })),
             ("appendMany", write(Write::AppendMany { keep })),
@@ -141,6 +153,20 @@ impl Engine {
         let functions = &mut self.declarations.borrow_mut().functions;
         functions.push(Declared { handler: self.vm.keep(handler), traits, name: None });
         self.vm.token(self.vm.object()?.get(), functions.len() - 1)
+    }
+
+    pub(super) fn declare_memo(&self, body: Ref) -> Attempt<Js> {
+        if self.declarations.borrow().complete {
+            return Err(self.throw("memos must be made at the top level of a module"));
+        }
+        if !self.vm.is_function(body) {
+            return Err(self.must_be(ErrorKind::Type, "the body of a memo", "a function"));
+        }
+        let function = self.declarations.borrow().memos.len() as u32;
+        self.declarations.borrow_mut().memos.push(self.vm.keep(body));
+        let object = self.vm.object()?;
+        self.install(object.get(), "get", Native::LookUp { function, is_many: false })?;
+        self.install(object.get(), "getMany", Native::LookUp { function, is_many: true }).map(|()| object)
     }
 
     /// Ends the top level. Exports that `query` or `mutation` did not make are not functions.

@@ -3,6 +3,8 @@
 
 mod context;
 mod declare;
+mod memo;
+mod merge;
 mod read;
 mod write;
 
@@ -12,6 +14,7 @@ use lattice::{Family, Kind};
 use wire::Table;
 
 pub use declare::Declarations;
+pub use memo::Dependencies;
 
 use crate::CallId;
 use crate::engine::Engine;
@@ -24,7 +27,13 @@ const LONGEST_NAME: usize = 1024;
 enum Native {
     Query,
     Mutation,
+    Memo,
+    LookUp {
+        function: u32,
+        is_many: bool,
+    },
     Declare(Kind),
+    Merge(Family),
     Read(Family, read::Method),
     Write(Family, write::Method),
     Call,
@@ -42,6 +51,8 @@ enum Native {
 #[derive(Default)]
 pub struct Waits {
     reads: Vec<read::Waiting>,
+    merges: Vec<merge::Waiting>,
+    memos: Vec<memo::Waiting>,
     callees: Table<CallId, context::Callee>,
     /// Rejected promises that have no handler yet, by their numbers. One may come until the call ends.
     /// Each is beside the count of `rejections` at its time, so that the first can be reported.
@@ -52,7 +63,7 @@ pub struct Waits {
 impl Waits {
     /// Whether every read has been answered and every callee has ended.
     pub fn is_empty(&self) -> bool {
-        self.reads.is_empty() && self.callees.is_empty()
+        self.reads.is_empty() && self.merges.is_empty() && self.memos.is_empty() && self.callees.is_empty()
     }
 }
 
@@ -64,6 +75,12 @@ impl Engine {
         match native {
             Native::Read(family, method) => {
                 self.read(self.call_of(argument(0))?, family, method, argument(1), argument(2))
+            }
+            Native::LookUp { function, is_many } => {
+                self.look_up(self.call_of(argument(0))?, function, is_many, argument(1))
+            }
+            Native::Merge(family) => {
+                self.merge(self.call_of(argument(0))?, family, [argument(1), argument(2), argument(3)])
             }
             Native::Write(family, method) => self.write(
                 self.call_of(argument(0))?,
@@ -82,6 +99,7 @@ impl Engine {
                 self.declare_function(true, Ref::UNDEFINED, argument(0))
             }
             Native::Mutation => self.declare_function(true, argument(0), argument(1)),
+            Native::Memo => self.declare_memo(argument(0)),
             Native::Declare(kind) => self.declare_family(kind, argument(0), argument(1)),
             Native::Call => self.call(this, argument(0), argument(1), argument(2)),
             Native::Uuid => self.uuid(this),
@@ -89,6 +107,13 @@ impl Engine {
             Native::Random => self.random(),
             Native::Log(level) => self.log(level, arguments),
         }
+    }
+
+    /// Asks the host again for all that the running call has missed.
+    pub fn retry_misses(&self) -> Attempt<()> {
+        self.retry_reads()?;
+        self.retry_merges()?;
+        self.retry_memos()
     }
 
     pub fn install_globals(&self) -> Attempt<()> {
@@ -124,6 +149,7 @@ impl Engine {
             &[
                 ("query", Native::Query),
                 ("mutation", Native::Mutation),
+                ("memo", Native::Memo),
                 ("__literal", Native::DeclareLiteral),
             ],
             &families[..],

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref};
-use crate::{BATCH, CallId, Memo, Question};
+use crate::{BATCH, CallId, DecodedSlot, Question};
 
 /// Roughly what the host spends on a key that it is fetching.
 const BYTES_A_MISS: usize = 128;
@@ -48,12 +48,16 @@ impl Engine {
         part: Ref,
     ) -> Attempt<Js> {
         let selector = self.selector(family, method, part)?;
-        let question = Question { call, mark: self.with_host(|host| Ok(host.mark(call)))?, family, selector };
+        let question = Question { call, mark: self.mark(call)?, family, selector };
         let mut missing = Vec::new();
         let many = matches!(method, Method::GetMany | Method::ElementOfMany);
         let answer = match many {
             true => self.ask_many(&question, ids, &mut missing)?,
-            false => self.ask_or_note(&question, (0, &self.name("an id", ids)?), &mut missing)?,
+            false => {
+                let id = self.name("an id", ids)?;
+                self.depend_on(family, &id)?;
+                self.ask_or_note(&question, (0, &id), &mut missing)?
+            }
         };
         if missing.is_empty() {
             return self.vm.fulfilled(answer);
@@ -73,18 +77,20 @@ impl Engine {
         });
         let Some(plain) = plain else {
             self.for_each_id(ids, |id| {
+                self.depend_on(question.family, id)?;
                 let answer = self.ask_or_note(question, (answers.len(), id), missing);
                 answer.map(|answer| answers.push(answer))
             })?;
             return answers.finish();
         };
+        plain.iter().try_for_each(|id| self.depend_on(question.family, id))?;
         for batch in plain.chunks(BATCH) {
             let mut found = [const { None }; BATCH];
             self.with_host(|host| {
                 let mut failure = Ok(());
-                host.read_batch(question, batch, &mut |at, part, memo| {
+                host.read_batch(question, batch, &mut |at, part, slot| {
                     if failure.is_ok() {
-                        failure = self.answer(part, memo).map(|it| found[at] = Some(it));
+                        failure = self.answer(part, slot).map(|it| found[at] = Some(it));
                     }
                 });
                 failure
@@ -168,12 +174,12 @@ impl Engine {
     fn ask(&self, question: &Question, id: &str) -> Attempt<Option<Js>> {
         self.with_host(|host| {
             let found = host.read(question, id);
-            found.map(|(part, memo)| self.answer(part, memo)).transpose()
+            found.map(|(part, slot)| self.answer(part, slot)).transpose()
         })
     }
 
     #[inline]
-    fn answer(&self, part: Part, memo: Option<&Memo>) -> Attempt<Js> {
+    fn answer(&self, part: Part, slot: Option<&DecodedSlot>) -> Attempt<Js> {
         let elements = match &part {
             Part::List(entries) => entries.len(),
             Part::Members(pairs) | Part::Entries(pairs) => pairs.len() / 2,
@@ -190,8 +196,8 @@ impl Engine {
             Part::Absent => Ok(Js::UNDEFINED),
             Part::Number(number) => Ok(Js::number(number)),
             Part::Boolean(is_member) => Ok(Js::boolean(is_member)),
-            Part::Json(json) => self.decode_one(json, memo),
-            Part::List(entries) => self.decode_list(entries, memo),
+            Part::Json(json) => self.decode_one(json, slot),
+            Part::List(entries) => self.decode_list(entries, slot),
             Part::Members(members) => vm.array_of(members.pairs().map(|(member, _)| vm.string(member))),
             Part::Entries(entries) => vm.array_of(
                 entries

@@ -36,6 +36,7 @@ impl Engine {
         target: Ref,
         operands: [Ref; 2],
     ) -> Attempt<Js> {
+        self.forbid_in_memo("write")?;
         let mut ids = SmallVec::new();
         if let Method::AppendMany { .. } = method {
             let mut bytes = 0;

@@ -2,6 +2,7 @@
 //!
 //! The walk here handles plain data and runs no JavaScript. At anything else (a getter, a `Date`, a
 //! proxy, a cycle) it gives up, and the engine's own `JSON.stringify` starts again from the top.
+//! An object that is still text is copied as it is.
 
 use lattice::Json;
 
@@ -11,6 +12,8 @@ use crate::quickjs::{Characters, Ref, Thrown, Type, Vm};
 
 /// Anything deeper may be a cycle.
 const DEEPEST_WALK: usize = 64;
+/// How deeply the text of a lazy object may nest, so that no walk which copies it ends up too deep.
+pub const MAX_SPLICED_DEPTH: usize = DEEPEST - DEEPEST_WALK;
 const MOST_SKIPPED: usize = 1 << 20;
 const LARGEST_KEPT_BUFFER: usize = 64 << 10;
 
@@ -138,6 +141,10 @@ impl Walk<'_> {
                 }
             }
             b"{}"
+        } else if let Some(json) = self.vm.lazy_text(object) {
+            self.reserve(json.len())?;
+            self.out.extend_from_slice(json.as_bytes());
+            return Ok(());
         } else {
             for element in self.vm.plain_elements(object).ok_or(Stop::NotPlain)? {
                 self.reserve(1)?;
@@ -183,6 +190,13 @@ impl Walk<'_> {
         }
         Ok(())
     }
+}
+
+/// Text as it stands between the quotes of a JSON string.
+pub fn escaped(text: &str) -> String {
+    let mut quoted = Vec::new();
+    quote(&mut quoted, text.as_bytes());
+    String::from_utf8_lossy(&quoted[1..quoted.len() - 1]).into_owned()
 }
 
 /// Writes UTF-8 text as a JSON string.

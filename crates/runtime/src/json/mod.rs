@@ -2,13 +2,15 @@
 
 mod decode;
 mod encode;
+mod scan;
 mod shapes;
 
 use std::cell::{Cell, RefCell};
 
 use wide::u8x16;
 
-pub use encode::Unencodable;
+pub use encode::{MAX_SPLICED_DEPTH, Unencodable, escaped};
+pub use scan::field;
 
 use crate::quickjs::Vm;
 

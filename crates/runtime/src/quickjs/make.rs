@@ -29,6 +29,7 @@ pub(super) struct Known {
     promise_mould: Mould,
     promise_class: sys::JSClassID,
     token_class: sys::JSClassID,
+    pub lazy_class: sys::JSClassID,
 }
 
 impl Known {
@@ -56,6 +57,7 @@ impl Known {
                 promise_mould: mould(promise),
                 promise_class: sys::JS_GetClassID(promise),
                 token_class,
+                lazy_class: super::lazy::new_class(runtime),
             }
         }
     }

@@ -10,6 +10,7 @@ mod ask;
 mod escape;
 mod heap;
 mod layout;
+mod lazy;
 mod make;
 mod meter;
 mod value;
@@ -31,6 +32,12 @@ pub use value::{Js, Ref, Type};
 /// Of the thread's stack. Rust's threads have 2 MiB, and natives need some beyond this.
 const STACK_BYTES: usize = 1 << 20;
 
+unsafe extern "C" {
+    safe fn hence_clock_reads() -> u64;
+    fn hence_set_jobs_aside(runtime: *mut sys::JSRuntime, aside: *mut [usize; 2]);
+    fn hence_put_jobs_back(runtime: *mut sys::JSRuntime, aside: *mut [usize; 2]);
+}
+
 /// An exception is pending in the [`Vm`].
 #[derive(Debug)]
 pub struct Thrown;
@@ -41,6 +48,12 @@ pub type Attempt<T> = Result<T, Thrown>;
 pub trait Embedder {
     /// Runs the function that [`Vm::native`] made with this number.
     fn native(&self, number: u16, this: Ref, arguments: &[Ref]) -> Attempt<Js>;
+
+    /// Decodes the text of a [lazy](Vm::lazy) object, frozen. This must run no JavaScript.
+    fn decode(&self, json: &str) -> Attempt<Js>;
+
+    /// Decodes one field of that text, whose name needs no escapes. This must run no JavaScript.
+    fn decode_field(&self, json: &str, name: &str) -> Attempt<Option<Js>>;
 
     /// Answers an import with [`Vm::compile`].
     fn module(&self, name: &str) -> Attempt<Js>;
@@ -176,6 +189,26 @@ impl Vm {
     /// Whether the run has broken a limit and is unwinding.
     fn is_stopping(&self) -> bool {
         self.shared.breach.get().is_some()
+    }
+
+    /// Whether the run has broken a limit, though it may not be unwinding yet.
+    pub fn has_broken_limit(&self) -> bool {
+        self.is_stopping() || self.shared.heap.has_refused()
+    }
+
+    /// How often JavaScript on this thread has looked at the wall clock.
+    pub fn clock_reads(&self) -> u64 {
+        hence_clock_reads()
+    }
+
+    /// Does `work` with an empty queue of promise jobs. Those that were queued wait until it is done.
+    pub fn with_own_jobs<T>(&self, work: impl FnOnce() -> T) -> T {
+        let mut aside = [0; 2];
+        // SAFETY: `aside` outlives its use. If the run is left by force, the jobs are never looked at again.
+        unsafe { hence_set_jobs_aside(self.runtime, &raw mut aside) };
+        let result = work();
+        unsafe { hence_put_jobs_back(self.runtime, &raw mut aside) };
+        result
     }
 
     /// An error's stack trace. Its getter is a function, so a run that is stopping gets its stack

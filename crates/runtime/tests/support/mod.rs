@@ -1,15 +1,17 @@
 //! A host with all its values in memory, where every write takes effect at once.
 #![allow(dead_code, reason = "each test uses a part of this")]
 
-use causal::{Stamp, View};
-use lattice::{Family, Json, Origin, Part, Text, Value, Write};
-use runtime::{CallId, Host, Limits, Memo, Question, Runtime, Step};
+use causal::{Stamp, Time, View};
+use hence_memo::{Memos, Name, Visible};
+use lattice::{Family, Json, Origin, Part, Tag, Text, Value, Write};
+use runtime::{CallId, DecodedSlot, Host, Limits, MemoQuestion, Question, Recalled, Runtime, Step};
+use wire::map::CodeId;
 use wire::message::invoke::{Bundle, Outcome};
 use wire::{Table, TableSet};
 
 #[derive(Default)]
 pub struct Memory {
-    pub values: Table<(Family, Text), (Value, Memo)>,
+    pub values: Table<(Family, Text), (Value, DecodedSlot)>,
     /// If set, only these keys hit.
     pub cached: Option<TableSet<(Family, Text)>>,
     pub missed: Vec<(Family, Text)>,
@@ -19,9 +21,41 @@ pub struct Memory {
     pub calls: CallId,
     pub logs: Vec<String>,
     pub now: u64,
-    pub without_memos: bool,
+    pub without_slots: bool,
+    /// If set, results are kept here.
+    pub memos: Option<Memos>,
+    pub history: History,
     seed: u64,
     items: String,
+}
+
+/// When each key was last written. Every write makes a new snapshot, which all calls then read.
+#[derive(Default)]
+pub struct History {
+    pub now: Time,
+    written: Table<Tag, Time>,
+}
+
+impl Visible for History {
+    fn snapshot(&self) -> Time {
+        self.now
+    }
+
+    fn frontier(&self) -> Time {
+        self.now
+    }
+
+    fn is_unchanged(&self, (tag, ..): Name, a: Time, b: Time) -> bool {
+        self.written.get(&tag).is_none_or(|&written| written <= a.min(b))
+    }
+
+    fn has_overlay(&self) -> bool {
+        false
+    }
+
+    fn is_overlaid(&mut self, _: Name) -> bool {
+        false
+    }
 }
 
 impl Host for Memory {
@@ -29,15 +63,27 @@ impl Host for Memory {
         &mut self,
         &Question { family, ref selector, .. }: &Question,
         id: &str,
-    ) -> Option<(Part<'_>, Option<&Memo>)> {
+    ) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
         let key = (family, Text::from(id));
         if self.cached.as_ref().is_some_and(|cached| !cached.contains(&key)) {
             self.missed.push(key);
             return None;
         }
-        let (value, memo) = self.values.entry(key).or_insert_with(|| (empty(family), Memo::default()));
-        let has_memo = !self.without_memos && !matches!(value, Value::Map(_));
-        Some((value.part(selector, &mut self.items), has_memo.then_some(memo)))
+        let (value, slot) = self.values.entry(key).or_insert_with(|| (empty(family), DecodedSlot::default()));
+        let has_slot = !self.without_slots && !matches!(value, Value::Map(_));
+        Some((value.part(selector, &mut self.items), has_slot.then_some(slot)))
+    }
+
+    fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
+        if let Some(memos) = &mut self.memos {
+            memos.recall((CodeId(0), question.function), arguments, &mut self.history, found);
+        }
+    }
+
+    fn remember(&mut self, question: MemoQuestion, memo: hence_memo::Memo) {
+        if let Some(memos) = &mut self.memos {
+            memos.remember((CodeId(0), question.function), memo, &mut self.history);
+        }
     }
 
     fn mark(&self, _: CallId) -> u32 {
@@ -46,11 +92,13 @@ impl Host for Memory {
 
     fn write(&mut self, _: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
         let origin = Origin { stamp: Stamp::UNSAVED, view: View::default() };
+        self.history.now.0 += 1;
         for id in ids {
-            let (value, memo) =
-                self.values.entry((family, id)).or_insert_with(|| (empty(family), Memo::default()));
+            self.history.written.insert(Tag::of(family, &id), self.history.now);
+            let (value, slot) =
+                self.values.entry((family, id)).or_insert_with(|| (empty(family), DecodedSlot::default()));
             value.apply(&op, &origin);
-            *memo = Memo::default();
+            *slot = DecodedSlot::default();
         }
         Ok(())
     }
@@ -104,7 +152,7 @@ pub struct App {
 /// Plain JavaScript that may use all of `hence`, with one family of each kind on its first line.
 pub fn bundle(code: &str) -> Bundle {
     Bundle::of(format!(
-        "import {{ query, mutation, register, versions, counter, max, set, map, feed }} from 'hence'; \
+        "import {{ query, mutation, memo, register, versions, counter, max, set, map, feed }} from 'hence'; \
          const registers = register('r'), versioned = versions('v'), counters = counter('c'), maxima = max('x'), \
          sets = set('s'), maps = map('m'), feeds = feed('f', {{ keep: 3 }}); {code}"
     ))
@@ -116,7 +164,8 @@ impl App {
     }
 
     pub fn load(bundle: &Bundle, limits: Limits) -> App {
-        App { runtime: Runtime::load("app", bundle, limits).unwrap(), host: Memory::default() }
+        let host = Memory { memos: Some(Memos::new(0, 64 << 20)), ..Memory::default() };
+        App { runtime: Runtime::load("app", bundle, limits).unwrap(), host }
     }
 
     pub fn start(&mut self, function: &str, arguments: &str) -> (CallId, Step) {

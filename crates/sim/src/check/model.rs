@@ -199,9 +199,11 @@ impl<'a> Replay<'a, '_> {
         let mut reads = Vec::new();
         for step in steps {
             match step {
-                Step::Read { family, ids, part } => reads.extend(self.reading.map(|(model, seen)| {
-                    ids.iter().map(|id| model.read(*family, id, part, seen, &self.writes)).collect()
-                })),
+                Step::Read { family, ids, part } | Step::Memo { family, ids, part, .. } => {
+                    reads.extend(self.reading.map(|(model, seen)| {
+                        ids.iter().map(|id| model.read(*family, id, part, seen, &self.writes)).collect()
+                    }))
+                }
                 &Step::Write { family, ref ids, ref change, tag } => {
                     let run = self.run;
                     self.writes.extend(ids.iter().map(|id| Edit {

@@ -2,7 +2,7 @@
 //
 // Each run draws a nonce, which shapes its writes and its result, so no two attempts are alike.
 // The simulator puts a `const VERSION` before this text.
-import { query, mutation, register, versions, counter, max, set, map, feed } from "hence";
+import { query, mutation, memo, register, versions, counter, max, set, map, feed } from "hence";
 
 const families = {
   Marks: register("Marks"),
@@ -26,6 +26,21 @@ function read(ctx, family, id, { kind, name, after, limit }) {
     case "Entries": return family.entries(ctx, id, page);
     case "Newest": return family.newest(ctx, id, limit);
   }
+}
+
+// Each memo says which version of the code made it, and the request's time if it was told to look.
+const readMemo = memo(async (ctx, { family, id, part, looksAtClock }) => ({
+  version: VERSION,
+  now: looksAtClock ? ctx.now() : null,
+  value: await read(ctx, families[family], id, part),
+}));
+const listMemo = memo(async (ctx, all) => ({ version: VERSION, all: await readMemo.getMany(ctx, all) }));
+
+async function readThroughMemos(ctx, { family, ids, part, nested, looksAtClock }) {
+  const asked = ids.map((id) => ({ family, id, part, looksAtClock }));
+  const list = nested ? await listMemo.get(ctx, asked) : { version: VERSION, all: await readMemo.getMany(ctx, asked) };
+  const isOurs = ({ version, now }) => version === VERSION && now === (looksAtClock ? ctx.now() : null);
+  return list.all.map((one) => (list.version === VERSION && isOurs(one) ? one.value : "another version or time"));
 }
 
 function write(ctx, family, id, { kind, name, amount }, value, nonce) {
@@ -57,6 +72,9 @@ async function perform(ctx, { run, steps }) {
     switch (step.kind) {
       case "Read":
         reads.push(await Promise.all(step.ids.map((id) => read(ctx, family, id, step.part))));
+        break;
+      case "Memo":
+        reads.push(await readThroughMemos(ctx, step));
         break;
       case "Write":
         if (step.change.kind === "Append" && step.ids.length > 1) family.appendMany(ctx, step.ids, value);

@@ -22,6 +22,8 @@ pub struct Mix {
     pub padding: usize,
     /// Whether one value in four is large.
     pub large_values: bool,
+    /// Of every four reads, how many go through memos.
+    pub memos_in_four: usize,
 }
 
 impl Mix {
@@ -47,6 +49,7 @@ impl Mix {
             calls_one_in: random.pick(&[3, 8, 40]),
             padding: random.pick(&[0, 0, 0, 0, 60, 999]),
             large_values: random.one_in(6),
+            memos_in_four: random.pick(&[0, 1, 3]),
         }
     }
 
@@ -158,6 +161,10 @@ impl Generator<'_> {
             (Family::Feed, _) => Part::Newest { limit },
             _ => Part::Whole,
         };
+        if self.random.below(4) < self.mix.memos_in_four {
+            let (nested, looks_at_clock) = (self.random.one_in(3), self.random.one_in(10));
+            return Step::Memo { family, ids, part, nested, looks_at_clock };
+        }
         Step::Read { family, ids, part }
     }
 

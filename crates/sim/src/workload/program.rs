@@ -31,6 +31,15 @@ pub enum Step {
         ids: Vec<Text>,
         part: Part,
     },
+    /// The same as a `Read`, through a memo for each id, and if it is `nested` one more for them all.
+    #[serde(rename_all = "camelCase")]
+    Memo {
+        family: Family,
+        ids: Vec<Text>,
+        part: Part,
+        nested: bool,
+        looks_at_clock: bool,
+    },
     /// A value that it writes is the text `request.nonce.tag`, then `tag % 100_000` dashes.
     Write {
         family: Family,

@@ -1,11 +1,12 @@
 //! Reading objects, arrays and strings in place, with no copy made and no code run.
 
+use std::ffi::c_void;
 use std::slice;
 
 use rquickjs_sys as sys;
 
 use super::{
-    CLASS_ARRAY, CLASS_OBJECT, FAST_ARRAY, INDEX_ATOM, Mould, Object, Property, Shape, StringHeader,
+    CLASS_ARRAY, CLASS_OBJECT, EXOTIC, FAST_ARRAY, INDEX_ATOM, Mould, Object, Property, Shape, StringHeader,
     references,
 };
 use crate::quickjs::Ref;
@@ -90,6 +91,33 @@ impl<'a> Ref<'a> {
         // SAFETY: the object is alive.
         self.object().is_some_and(|object| unsafe { (*object).class == class })
             && self.has_prototype(prototype)
+    }
+
+    #[inline]
+    pub(in crate::quickjs) fn has_class(self, class: sys::JSClassID) -> bool {
+        // SAFETY: the object is alive.
+        self.object().is_some_and(|object| unsafe { u32::from((*object).class) == class })
+    }
+
+    /// What an object of one of our own classes points to.
+    ///
+    /// # Safety
+    /// It is such an object.
+    #[inline]
+    pub(in crate::quickjs) unsafe fn opaque(self) -> *mut c_void {
+        unsafe { (*self.raw().u.ptr.cast::<Object>()).opaque }
+    }
+
+    /// Turns an ordinary object into one of an exotic class.
+    ///
+    /// # Safety
+    /// It is a new object, and `opaque` is what that class expects.
+    #[inline]
+    pub(in crate::quickjs) unsafe fn make_exotic(self, class: sys::JSClassID, opaque: *mut c_void) {
+        let object = unsafe { &mut *self.raw().u.ptr.cast::<Object>() };
+        object.class = class as u16;
+        object.flags |= EXOTIC;
+        object.opaque = opaque;
     }
 
     /// Of an ordinary object with this prototype.

@@ -3,7 +3,7 @@
 //! The public interface copies every string that it shows, allocates a list to name an object's
 //! properties, and has no way to ask for a poll or to hide objects from the collector. These mirrors
 //! hold for the exact version in `Cargo.toml`, on 64-bit little-endian machines. The tests of JSON,
-//! of memos and of limits fail if one is wrong.
+//! of decoded values and of limits fail if one is wrong.
 
 mod cast;
 mod look;

@@ -19,7 +19,7 @@ const SMALLEST_KEPT: usize = 1024;
 /// A slot for the JavaScript form of one register, feed or key's versions. Its owner replaces it with an empty one whenever
 /// that value changes. It may outlive the runtime that filled it, or be shown to another.
 #[derive(Default)]
-pub struct Memo(Cell<Option<Box<Kept>>>);
+pub struct DecodedSlot(Cell<Option<Box<Kept>>>);
 
 struct Kept {
     engine: Weak<Engine>,
@@ -34,7 +34,7 @@ impl Drop for Kept {
     }
 }
 
-impl Memo {
+impl DecodedSlot {
     /// The length of a part's JSON, if its decoded form is worth keeping.
     #[inline]
     pub fn json_bytes(part: &Part) -> Option<usize> {
@@ -42,7 +42,7 @@ impl Memo {
         is_worth_keeping(first, count).then(|| first.len() * count)
     }
 
-    /// Roughly the bytes that a full memo of `part` holds.
+    /// Roughly the bytes that a full slot of `part` holds.
     pub fn weight(part: &Part) -> usize {
         first_and_count(part).map_or(0, |(first, count)| count * decoded_size(first))
     }
@@ -66,10 +66,10 @@ impl Memo {
 impl Engine {
     /// A register's value.
     #[inline]
-    pub fn decode_one(&self, json: &str, memo: Option<&Memo>) -> Attempt<Js> {
+    pub fn decode_one(&self, json: &str, slot: Option<&DecodedSlot>) -> Attempt<Js> {
         let decode = || self.codec.decode_frozen(&self.vm, json);
-        match memo.filter(|_| is_worth_keeping(json, 1)) {
-            Some(memo) => memo.recall(self).map_or_else(|| memo.fill(self, decode), Ok),
+        match slot.filter(|_| is_worth_keeping(json, 1)) {
+            Some(slot) => slot.recall(self).map_or_else(|| slot.fill(self, decode), Ok),
             None => decode(),
         }
     }
@@ -78,15 +78,15 @@ impl Engine {
     pub fn decode_list<'a>(
         &self,
         entries: impl ExactSizeIterator<Item = &'a str> + Clone,
-        memo: Option<&Memo>,
+        slot: Option<&DecodedSlot>,
     ) -> Attempt<Js> {
         let count = entries.len();
-        let memo =
-            memo.filter(|_| entries.clone().next().is_some_and(|first| is_worth_keeping(first, count)));
+        let slot =
+            slot.filter(|_| entries.clone().next().is_some_and(|first| is_worth_keeping(first, count)));
         let decode = || self.vm.array_of(entries.map(|entry| self.codec.decode_frozen(&self.vm, entry)));
-        let Some(memo) = memo else { return decode() };
+        let Some(slot) = slot else { return decode() };
         let enough = |kept: &Js| kept.get().elements().is_some_and(|elements| elements.len() >= count);
-        let kept = memo.recall(self).filter(enough).map_or_else(|| memo.fill(self, decode), Ok)?;
+        let kept = slot.recall(self).filter(enough).map_or_else(|| slot.fill(self, decode), Ok)?;
         self.vm.array_of((0..count).map(|index| self.vm.element(kept.get(), index as u32)))
     }
 }
@@ -119,14 +119,14 @@ fn decoded_size(json: &str) -> usize {
 }
 
 /// A copy is empty: it goes with a copy of the value, which may then change.
-impl Clone for Memo {
-    fn clone(&self) -> Memo {
-        Memo::default()
+impl Clone for DecodedSlot {
+    fn clone(&self) -> DecodedSlot {
+        DecodedSlot::default()
     }
 }
 
-impl fmt::Debug for Memo {
+impl fmt::Debug for DecodedSlot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Memo")
+        f.write_str("DecodedSlot")
     }
 }

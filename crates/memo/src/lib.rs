@@ -1,0 +1,22 @@
+//! The results of memoized queries, and the snapshots that they hold for.
+//!
+//! A query that reads only the state is a function of its code, its argument and the values of the keys
+//! that it read: its **read set**. So a result that was computed on one snapshot is also the result on
+//! any other in which those keys have the same values.
+//!
+//! Nothing is invalidated. A result is checked each time that it is wanted, by asking the cache whether
+//! each key of its read set is unchanged between the two snapshots, as the "verifying traces" of
+//! [Build Systems à la Carte](https://doi.org/10.1145/3236774) are. So an executor needs no stream of
+//! changes, a write costs it nothing, and there is no message whose loss could leave a result stale.
+//! Whatever the cache cannot vouch for is computed again.
+//!
+//! The runtime gathers a run's [`Inputs`], and the executor keeps [`Memos`]. Rules 35 to 40 are theirs.
+
+#![forbid(unsafe_code)]
+
+mod inputs;
+mod table;
+
+pub use cache::Name;
+pub use inputs::{Inputs, Memo};
+pub use table::{Function, Memos, Visible};

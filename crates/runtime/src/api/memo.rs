@@ -1,0 +1,289 @@
+//! Memoized queries: `memo(body)`, and its `get` and `getMany`.
+//!
+//! The host is asked for each result first. For one that it lacks, the body is **run**: as a small call inside
+//! the caller's, with its own `ctx`, promise jobs and waits. So whatever happens while a run has its turn is
+//! known to be that run's doing, be it a read, a look at the clock or a random number. A run that misses waits
+//! like a read, and the other runs of its batch go on meanwhile, so all their misses travel together.
+//!
+//! A run belongs to one call, and so to one view. Requests share only finished results, through the host.
+//! Whether it was recalled or has just been computed, a result reaches the caller as JSON.
+
+use std::borrow::Cow;
+
+use causal::rules;
+use hence_memo::{Inputs, Memo};
+use lattice::{Family, Json};
+use smallvec::SmallVec;
+
+use crate::engine::{Call, Engine};
+use crate::json::{MAX_SPLICED_DEPTH, Unencodable};
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Resolvers};
+use crate::{BATCH, CallId, MemoQuestion};
+
+/// How deeply memos may nest.
+const MAX_DEPTH: u8 = 32;
+/// The most arguments of one `getMany`.
+const MAX_ARGUMENTS: u32 = 250_000;
+/// Begins an argument that is spelt as JSON. Most are strings, which are spelt as themselves.
+const AS_JSON: char = '\0';
+
+/// What a run has depended on so far.
+pub struct Dependencies {
+    inputs: Inputs,
+    /// Whether the inputs are all that it depended on, so that its result may be kept.
+    is_complete: bool,
+    /// The caller's writes are seen as they were when it asked.
+    mark: u32,
+    /// How many runs this one is inside, itself included.
+    depth: u8,
+}
+
+/// One run of a memo's body.
+struct Run {
+    /// Of its argument, among those that were asked for.
+    place: usize,
+    call: Call,
+    dependencies: Dependencies,
+}
+
+/// One `get` or `getMany`.
+struct Lookup {
+    question: MemoQuestion,
+    is_many: bool,
+    answers: Vec<Js>,
+    unfinished: Vec<Run>,
+    /// Of the runs that threw, the one with the first argument: which of them ends first depends on the cache.
+    failure: Option<(usize, String)>,
+}
+
+/// A lookup whose runs are waiting for misses.
+pub struct Waiting {
+    lookup: Lookup,
+    resolvers: Resolvers,
+}
+
+impl Engine {
+    pub(super) fn look_up(&self, call: CallId, function: u32, is_many: bool, given: Ref) -> Attempt<Js> {
+        let count = match given.elements() {
+            _ if !is_many => 1,
+            Some(elements) => elements.len() as u32,
+            None if given.is_array() => self.vm.length(given)?,
+            None => return Err(self.must_be(ErrorKind::Type, "the arguments", "an array")),
+        };
+        if count > MAX_ARGUMENTS {
+            return Err(self.must_be(ErrorKind::Range, "the arguments", &format!("at most {MAX_ARGUMENTS}")));
+        }
+        let mut lookup = Lookup {
+            question: MemoQuestion { call, mark: self.mark(call)?, function },
+            is_many,
+            answers: Vec::with_capacity(count as usize),
+            unfinished: Vec::new(),
+            failure: None,
+        };
+        for first in (0..count).step_by(BATCH) {
+            let mut batch = SmallVec::<[Js; BATCH]>::new();
+            for index in first..count.min(first + BATCH as u32) {
+                batch.push(if is_many { self.vm.element(given, index)? } else { self.vm.keep(given) });
+            }
+            self.look_up_batch(&mut lookup, &batch)?;
+        }
+        if lookup.unfinished.is_empty() && lookup.failure.is_none() {
+            return self.vm.fulfilled(self.answer_of(lookup)?);
+        }
+        let (promise, resolvers) = self.vm.promise()?;
+        self.settle_or_wait(Waiting { lookup, resolvers }).map(|()| promise)
+    }
+
+    fn look_up_batch(&self, lookup: &mut Lookup, batch: &[Js]) -> Attempt<()> {
+        let mut spellings = SmallVec::<[Cow<str>; BATCH]>::new();
+        for argument in batch {
+            spellings.push(self.spell(argument.get())?);
+        }
+        let spellings: SmallVec<[&str; BATCH]> = spellings.iter().map(|spelling| &**spelling).collect();
+        let depth = self.dependencies.borrow().as_ref().map_or(0, |outer| outer.depth);
+
+        let (first, mut is_found) = (lookup.answers.len(), [false; BATCH]);
+        lookup.answers.resize_with(first + batch.len(), || Js::UNDEFINED);
+        self.with_host(|host| {
+            let mut outcome = Ok(());
+            host.recall(lookup.question, &spellings, &mut |at, memo| {
+                // A result that could not be computed this deep must not be had from the table either.
+                if outcome.is_ok() && depth + memo.height <= MAX_DEPTH {
+                    is_found[at] = true;
+                    let answer =
+                        self.inherit(memo).and_then(|()| self.codec.decode_lazily(&self.vm, memo.json));
+                    outcome = answer.map(|answer| lookup.answers[first + at] = answer);
+                }
+            });
+            outcome
+        })?;
+
+        for at in (0..batch.len()).filter(|&at| !is_found[at]) {
+            if depth == MAX_DEPTH {
+                return Err(self.break_limit(format!("memos may nest at most {MAX_DEPTH} deep")));
+            }
+            let (inputs, mark) = (Inputs::new(spellings[at]), lookup.question.mark);
+            self.vm.charge(size_of::<Run>() + inputs.bytes())?;
+            let dependencies = Dependencies { inputs, is_complete: true, mark, depth: depth + 1 };
+            let body = self.declarations.borrow().memo_body(lookup.question.function);
+            self.take_turn(
+                lookup,
+                Run { place: first + at, call: self.new_call(), dependencies },
+                |engine| {
+                    // The body sees nothing of its argument that the spelling leaves out.
+                    let argument = match spellings[at].strip_prefix(AS_JSON) {
+                        None => batch[at].clone(),
+                        Some("") => Js::UNDEFINED,
+                        Some(json) => engine.codec.decode(&engine.vm, json)?,
+                    };
+                    engine.enter(body.get(), argument.get()).map(Some)
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The text by which an argument is known. Two that have the same are the same to the body.
+    #[inline]
+    fn spell<'a>(&self, argument: Ref<'a>) -> Attempt<Cow<'a, str>> {
+        if let Some(text) = self.vm.text(argument)?.filter(|text| !text.starts_with(AS_JSON)) {
+            return Ok(text);
+        }
+        let max_bytes = self.app.limits.result_bytes;
+        match self.codec.encode(&self.vm, argument, max_bytes) {
+            Ok(json) => Ok(format!("{AS_JSON}{}", &*json).into()),
+            Err(Unencodable::Nothing) => Ok(AS_JSON.to_string().into()),
+            Err(why) => Err(self.unencodable("the argument of a memo", why, max_bytes)),
+        }
+    }
+
+    /// Does `work` as a run's, and all that follows from it. The run then ends, or is put aside.
+    fn take_turn(
+        &self,
+        lookup: &mut Lookup,
+        Run { place, mut call, dependencies }: Run,
+        work: impl FnOnce(&Engine) -> Attempt<Option<Js>>,
+    ) -> Attempt<()> {
+        let clock_reads = self.vm.clock_reads();
+        let outer = self.dependencies.replace(Some(dependencies));
+        let outcome = self.nested_step(&mut call, work);
+        if self.vm.clock_reads() != clock_reads {
+            self.depend_on_chance();
+        }
+        let dependencies = self.dependencies.replace(outer).expect("it was put there above");
+        // Nothing is kept of a run that a limit cut short, even if it caught the error.
+        self.check_limits()?;
+
+        let outcome = match outcome {
+            Ok(None) => {
+                lookup.unfinished.push(Run { place, call, dependencies });
+                return Ok(());
+            }
+            Ok(Some(json)) if is_too_deep(&json) => Err("the result of a memo is nested too deeply".into()),
+            Ok(Some(json)) => Ok(json),
+            Err(report) => Err(report.to_string()),
+        };
+        let Dependencies { inputs, is_complete, .. } = dependencies;
+        self.vm.refund(size_of::<Run>() + inputs.bytes());
+        // An outer run may catch the error, and then depends on what led to it.
+        let memo = inputs.with(outcome.as_deref().unwrap_or_default());
+        self.inherit(memo)?;
+        if !is_complete && rules::holds(38) {
+            self.depend_on_chance();
+        }
+        match outcome {
+            Ok(ref json) => {
+                lookup.answers[place] = self.codec.decode_lazily(&self.vm, json)?;
+                self.with_host(|host| Ok(is_complete.then(|| host.remember(lookup.question, memo))))?;
+            }
+            Err(report) if lookup.failure.as_ref().is_none_or(|(first, _)| place < *first) => {
+                lookup.failure = Some((place, report));
+            }
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Gives a turn to each run that is waiting.
+    pub(super) fn retry_memos(&self) -> Attempt<()> {
+        let all = std::mem::take(&mut self.waits.borrow_mut().memos);
+        for mut waiting in all {
+            for run in std::mem::take(&mut waiting.lookup.unfinished) {
+                self.take_turn(&mut waiting.lookup, run, |engine| engine.retry_misses().map(|()| None))?;
+            }
+            self.settle_or_wait(waiting)?;
+        }
+        Ok(())
+    }
+
+    fn settle_or_wait(&self, waiting: Waiting) -> Attempt<()> {
+        if !waiting.lookup.unfinished.is_empty() {
+            self.waits.borrow_mut().memos.push(waiting);
+            return Ok(());
+        }
+        let Waiting { lookup, resolvers } = waiting;
+        let (settle, value) = match &lookup.failure {
+            Some((_, report)) => (resolvers.reject, self.error_from(report)?),
+            None => (resolvers.resolve, self.answer_of(lookup)?),
+        };
+        self.vm.call(settle.get(), Ref::UNDEFINED, &[value.get()]).map(drop)
+    }
+
+    fn answer_of(&self, mut lookup: Lookup) -> Attempt<Js> {
+        match lookup.is_many {
+            true => self.vm.array_of(lookup.answers.into_iter().map(Ok)),
+            false => Ok(lookup.answers.swap_remove(0)),
+        }
+    }
+
+    /// How far the writes that a read sees have come.
+    #[inline]
+    pub(super) fn mark(&self, call: CallId) -> Attempt<u32> {
+        match &*self.dependencies.borrow() {
+            Some(dependencies) => Ok(dependencies.mark),
+            None => self.with_host(|host| Ok(host.mark(call))),
+        }
+    }
+
+    /// Notes a read, if a memo is running.
+    #[inline]
+    pub(super) fn depend_on(&self, family: Family, id: &str) -> Attempt<()> {
+        self.add_inputs(|inputs| inputs.read(family, id))
+    }
+
+    /// Rule 38: a memo depends on all that the memos inside it did, whether they ran or were recalled.
+    #[inline]
+    fn inherit(&self, nested: Memo) -> Attempt<()> {
+        self.add_inputs(|inputs| _ = rules::holds(38).then(|| inputs.include(nested)))
+    }
+
+    #[inline]
+    fn add_inputs(&self, add: impl FnOnce(&mut Inputs)) -> Attempt<()> {
+        let growth = self.dependencies.borrow_mut().as_mut().map(|Dependencies { inputs, .. }| {
+            let before = inputs.bytes();
+            add(inputs);
+            inputs.bytes() - before
+        });
+        growth.map_or(Ok(()), |bytes| self.vm.charge(bytes))
+    }
+
+    /// Rule 39: a result that may depend on the time or on a random number is good for its own call only.
+    pub(super) fn depend_on_chance(&self) {
+        if let Some(dependencies) = &mut *self.dependencies.borrow_mut() {
+            dependencies.is_complete &= !rules::holds(39);
+        }
+    }
+
+    /// Throws if a memo is running. What it does beside returning would not be done when it is recalled.
+    #[inline]
+    pub(super) fn forbid_in_memo(&self, what: &str) -> Attempt<()> {
+        match self.dependencies.borrow().is_some() {
+            true => Err(self.throw(&format!("a memo cannot {what}"))),
+            false => Ok(()),
+        }
+    }
+}
+
+fn is_too_deep(json: &Json) -> bool {
+    json.len() > 2 * MAX_SPLICED_DEPTH && Json::depth(json) > MAX_SPLICED_DEPTH
+}
