@@ -135,6 +135,7 @@ impl Server {
         workers.run(Lane::Read, move || {
             let _watch = watch();
             let (mut allowance, mut large) = (SMALL_BYTES, false);
+            slow.iter().for_each(|&(at, _)| results[at] = Err(Unable::Deferred));
             for (at, want) in slow {
                 let mut before = allowance;
                 let mut fill = read(&mut excerpt, &want, snapshot, &mut allowance)?;
@@ -145,7 +146,9 @@ impl Server {
                 }
                 let Some(fill) = fill else {
                     // One that does not fit beside the others may yet fit in a message of its own.
-                    results[at] = Err(if before == LARGE_BYTES { Unable::TooLarge } else { Unable::Behind });
+                    if before == LARGE_BYTES {
+                        results[at] = Err(Unable::TooLarge);
+                    }
                     break;
                 };
                 results[at] = Ok(fill);
