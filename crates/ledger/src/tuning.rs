@@ -4,8 +4,8 @@ use std::time::Duration;
 /// is rare in production happens all the time.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The time between commits while requests overlap, so that they share the syncs. It is best a
-    /// whole fraction of the tick.
+    /// The time between commits while requests overlap, so that they share the syncs. It is best the
+    /// tick or a whole fraction of it. Committing more often than the tick publishes nothing sooner.
     pub pace: Duration,
     /// How far ahead of its clock a leader reserves. A failover moves time on by up to this much.
     pub reservation: Duration,
@@ -27,7 +27,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            pace: Duration::from_millis(5),
+            pace: Duration::from_millis(10),
             reservation: Duration::from_millis(400),
             batch_bytes: 1 << 20,
             segment_bytes: 8 << 20,
