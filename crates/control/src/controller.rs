@@ -131,10 +131,12 @@ impl Machine for Controller {
                     self.keeper.propose(ledger, epoch, office.rank(io.now()), io.now());
                 }
                 Control::Renew { holder, council, asked, floor } if office.knows_council => {
-                    if let Some(grant) = office.leases.renew(holder, council, asked, floor, io.now()) {
+                    if let Some(grant) = office.leases.renew(from, holder, council, asked, floor, io.now()) {
                         io.send(from, grant.into());
                     }
                 }
+                Control::AwaitClearing { holder, time } => office.leases.await_clearing(holder, time),
+                Control::FloorRaised { holder, floor } => office.leases.floor_raised(holder, floor),
                 Control::Knock => drop(self.keeper.knocks.insert(from)),
                 Control::Demand(demand) => office.fleet.demand(&demand),
                 _ => {}

@@ -5,6 +5,11 @@
 //! The two majorities share a controller. Either that one counted the gateway's floor before it
 //! cleared the stamp, or it granted the lease afterwards, with a floor above the stamp.
 //!
+//! Renewals alone would clear every stamp in time. A gateway that holds a barrier hurries that up: as
+//! soon as the frontier has passed the stamp, the controller asks every holder to raise its floor, and
+//! tells the waiting gateway when all have. So a barrier takes one round trip more than its publication,
+//! and an app without barriers pays for none of it.
+//!
 //! A controller that starts knows neither whom it leased to nor what it cleared. So it clears
 //! nothing until any such lease has run out, and grants nothing until its floor has passed a
 //! *probe*: an empty record that it appends after starting. What was cleared before lies below a
@@ -15,7 +20,7 @@
 //! have known of the first for a whole lease, when nothing can be granted under the council before.
 //! Each change is followed by a new probe, which covers what earlier councils cleared.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,9 +34,13 @@ use wire::{Io, Moment, Peer, Table};
 
 const PROBE_AGAIN: Duration = Duration::from_millis(50);
 /// The floor trails the frontier, so that it is a snapshot that executors have already reached.
-const TRAILING_TICKS: u32 = 2;
+const TRAILING_TICKS: f32 = 2.0;
+/// It trails by less for a barrier. Requests then wait for a cache that is later than this.
+const TRAILING_TICKS_FOR_A_BARRIER: f32 = 0.5;
 
 struct Holder {
+    /// The connection of its last renewal.
+    peer: Peer,
     floor: Time,
     expires: Moment,
 }
@@ -53,7 +62,7 @@ pub struct Leases {
     lease: Duration,
     started: Moment,
     probe: Probe,
-    /// Frontiers that are too fresh to be the floor, and when each may be.
+    /// Frontiers that are too fresh to be the floor, and when each came.
     fresh: VecDeque<(Moment, Time)>,
     frontier: Time,
     floor: Time,
@@ -63,6 +72,13 @@ pub struct Leases {
     /// asking, but never hears, delays a barrier by no more than a dead one does.
     aged_floor: Time,
     holders: Table<u64, Holder>,
+    /// The times that holders wait to see cleared, each with its holder.
+    awaited: BTreeSet<(Time, u64)>,
+    /// The last floor that holders were asked to raise theirs to, and when they may be asked again.
+    raised: Time,
+    next_raise: Moment,
+    /// Whether an awaited time may have been cleared since `poll` last looked.
+    may_have_cleared: bool,
     /// The highest time that this process has cleared. It is kept only to check grants against.
     cleared: Time,
 }
@@ -81,6 +97,10 @@ impl Leases {
             aging: VecDeque::new(),
             aged_floor: Time::ZERO,
             holders: Table::default(),
+            awaited: BTreeSet::new(),
+            raised: Time::ZERO,
+            next_raise: Moment(0),
+            may_have_cleared: false,
             cleared: Time::ZERO,
         }
     }
@@ -114,13 +134,14 @@ impl Leases {
         !causal::rules::holds(17) || matches!(self.probe, Probe::Saved(time) if time <= self.floor)
     }
 
-    pub fn advance(&mut self, frontier: Time, tick: Duration, now: Moment) {
+    pub fn advance(&mut self, frontier: Time, now: Moment) {
         self.frontier = self.frontier.max(frontier);
-        self.fresh.push_back((now + tick * TRAILING_TICKS, frontier));
+        self.fresh.push_back((now, frontier));
     }
 
     pub fn renew(
         &mut self,
+        peer: Peer,
         holder: u64,
         council: u64,
         asked: Moment,
@@ -131,17 +152,92 @@ impl Leases {
             return None;
         }
         self.holders.retain(|_, holder| now < holder.expires);
-        let granted = if causal::rules::holds(15) { self.floor } else { Time::ZERO };
+        let granted = self.granted_floor();
         // One that has a lease may go on using it, and never see this grant.
-        let holder = self.holders.entry(holder).or_insert(Holder { floor: granted, expires: now });
-        *holder = Holder { floor: holder.floor.max(floor), expires: now + self.lease };
+        let holder = self.holders.entry(holder).or_insert(Holder { peer, floor: granted, expires: now });
+        *holder = Holder { peer, floor: holder.floor.max(floor), expires: now + self.lease };
+        self.may_have_cleared = true;
+        Some(Control::Grant { council, asked, floor: granted, cleared: self.clear(now) })
+    }
 
+    /// Notes that a holder waits for a time to be cleared.
+    pub fn await_clearing(&mut self, holder: u64, time: Time) {
+        self.awaited.retain(|(_, other)| *other != holder && self.holders.contains_key(other));
+        self.awaited.insert((time, holder));
+        self.may_have_cleared = true;
+    }
+
+    /// Takes a holder's word that it starts no request below `floor`. Its lease is not extended.
+    pub fn floor_raised(&mut self, holder: u64, floor: Time) {
+        if let Some(holder) = self.holders.get_mut(&holder) {
+            holder.floor = holder.floor.max(floor);
+            self.may_have_cleared = true;
+        }
+    }
+
+    fn granted_floor(&self) -> Time {
+        if causal::rules::holds(15) { self.floor } else { Time::ZERO }
+    }
+
+    /// Returns the time below which no holder of a lease from this controller will start a request.
+    fn clear(&mut self, now: Moment) -> Time {
         let forgotten_leases = causal::rules::holds(17) && now < self.started + self.lease;
         let lowest = self.holders.values().map(|holder| holder.floor).fold(self.floor, Time::min);
         let lowest = if causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
         let cleared = if forgotten_leases { Time::ZERO } else { lowest };
-        self.check_grant(granted, cleared, now);
-        Some(Control::Grant { council, asked, floor: granted, cleared })
+        self.check_grant(self.granted_floor(), cleared, now);
+        cleared
+    }
+
+    /// Makes floors of the frontiers that have trailed for long enough. Returns when a barrier next needs that.
+    fn raise_own_floor(&mut self, tick: Duration, now: Moment) -> Moment {
+        while let Some(&(came, frontier)) = self.fresh.front() {
+            let is_awaited = self.awaits_between(self.floor, self.frontier);
+            let ripe =
+                came + tick.mul_f32(if is_awaited { TRAILING_TICKS_FOR_A_BARRIER } else { TRAILING_TICKS });
+            if now < ripe {
+                return if is_awaited { ripe } else { Moment::NEVER };
+            }
+            self.fresh.pop_front();
+            self.floor = self.floor.max(frontier);
+            self.aging.push_back((now + self.lease, self.floor));
+        }
+        Moment::NEVER
+    }
+
+    fn awaits_between(&self, after: Time, through: Time) -> bool {
+        self.awaited.iter().any(|&(time, _)| after < time && time <= through)
+    }
+
+    /// Asks holders to raise their floors past what is awaited, and answers those whose wait is over.
+    /// It may be called only while this controller may grant leases. Returns when to call it again.
+    pub fn hurry_barriers(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
+        let (now, floor) = (io.now(), self.granted_floor());
+        if self.awaited.is_empty() || !self.is_granting() {
+            return Moment::NEVER;
+        }
+        if std::mem::take(&mut self.may_have_cleared) {
+            let time = self.clear(now);
+            for (_, holder) in self.awaited.extract_if(..=(time, u64::MAX), |_| true) {
+                if let Some(holder) = self.holders.get(&holder) {
+                    io.send(holder.peer, Control::Cleared { council: self.council, time }.into());
+                }
+            }
+        }
+        if !self.awaits_between(self.raised, floor) {
+            return Moment::NEVER;
+        }
+        if now < self.next_raise {
+            return self.next_raise;
+        }
+        self.raised = floor;
+        self.next_raise = now + map.shortest_raise();
+        for holder in self.holders.values().filter(|holder| holder.floor < floor) {
+            io.send(holder.peer, Control::RaiseFloor(floor).into());
+        }
+        // If another controller has raised them all already, none will answer.
+        self.may_have_cleared = true;
+        now
     }
 
     /// Stops the controller rather than send a grant that could let a request miss a barrier.
@@ -171,14 +267,11 @@ impl Leases {
         let outlasts_gateways = self.lease > map.settings.lease || !causal::rules::holds(16);
         assert!(outlasts_gateways, "rule 16: gateways' leases are longer than this controller waits");
         let now = io.now();
-        while let Some((_, frontier)) = self.fresh.pop_front_if(|(ripe, _)| *ripe <= now) {
-            self.floor = self.floor.max(frontier);
-            self.aging.push_back((now + self.lease, self.floor));
-        }
+        let next_floor = self.raise_own_floor(map.settings.tick, now);
         while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
             self.aged_floor = floor;
         }
-        let Probe::Sending { id, due } = &mut self.probe else { return Moment::NEVER };
+        let Probe::Sending { id, due } = &mut self.probe else { return next_floor };
         if now >= *due && self.frontier > Time::ZERO {
             let ledger = (io.random() % map.ledgers.len() as u64) as LedgerId;
             let key = u128::from(io.random()) << 64 | u128::from(io.random());
@@ -195,6 +288,6 @@ impl Leases {
             }
             *due = now + PROBE_AGAIN;
         }
-        if self.frontier > Time::ZERO { *due } else { Moment::NEVER }
+        if self.frontier > Time::ZERO { next_floor.min(*due) } else { next_floor }
     }
 }

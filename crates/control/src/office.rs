@@ -175,7 +175,7 @@ impl Office {
         }
         if let Some(advance) = self.follower.advance() {
             self.advanced = now;
-            self.leases.advance(advance.frontier, self.map.settings.tick, now);
+            self.leases.advance(advance.frontier, now);
         }
         if self.follower.trimmed() {
             // Only the frontier is wanted, so there is nothing to miss by starting again from now.
@@ -192,7 +192,9 @@ impl Office {
             self.keep_fleet(io);
         }
         let (following, probing) = (self.follower.poll(&self.map, io), self.leases.poll(&self.map, io));
-        following.min(probing).min(self.fleet.due()).min(self.chores_due)
+        let hurrying =
+            if self.knows_council { self.leases.hurry_barriers(&self.map, io) } else { Moment::NEVER };
+        following.min(probing).min(hurrying).min(self.fleet.due()).min(self.chores_due)
     }
 
     fn chores(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) {

@@ -279,6 +279,13 @@ impl Machine for Gateway {
             (Peer::At(controller), Message::Control(Control::Grant { council, asked, floor, cleared })) => {
                 self.leases.grant(controller, council, asked, floor, cleared, io.now());
             }
+            (_, Message::Control(Control::RaiseFloor(floor))) => {
+                let holder = self.incarnation(io);
+                self.leases.raise_floor(from, holder, floor, io);
+            }
+            (Peer::At(controller), Message::Control(Control::Cleared { council, time })) => {
+                self.leases.hear_cleared(controller, council, time);
+            }
             (_, Message::Control(message)) => {
                 let has_new_map = self.uplink.receive(from, message, io);
                 if has_new_map {
@@ -303,7 +310,7 @@ impl Machine for Gateway {
         });
         self.answer_those_finished(now, io);
         // Renewals come so often that they also time the waits for leases and barriers.
-        let renewal = self.leases.poll(incarnation, !self.barriers.is_empty(), io);
+        let renewal = self.leases.poll(incarnation, self.barriers.iter().map(|held| held.time).min(), io);
         routing.min(renewal).min(self.code.poll(self.uplink.controllers(), io)).min(self.heartbeat(now, io))
     }
 }

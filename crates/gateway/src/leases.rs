@@ -6,8 +6,8 @@
 //! is answered once a majority has cleared its time. The two majorities share a controller, so
 //! whichever gateway takes the next request has raised its floor already, or has no lease.
 //!
-//! A barrier waits for every gateway to learn a floor and then to report it. So controllers are asked
-//! in turn, not together: each report then carries a floor that another has only just granted.
+//! A barrier waits for every gateway to learn a floor and then to report it. Renewals would do that, but
+//! they are rare. So a gateway that holds a barrier tells the controllers, which then ask all gateways at once.
 //!
 //! Nothing here trusts two clocks to agree, only that they run at about the same rate.
 
@@ -19,10 +19,9 @@ use wire::map::{Map, Role};
 use wire::message::control::Control;
 use wire::{Address, Io, Moment, Peer};
 
-/// Far more often than a lease needs, because a barrier waits for every gateway's next renewal.
-/// With many gateways, both give way to [`Map::shortest_renewal`].
-const RENEWAL: Duration = Duration::from_millis(30);
-const RENEWAL_WHILE_WAITING: Duration = Duration::from_millis(10);
+/// A lease outlasts several lost renewals, and a barrier whose own messages are lost waits for two.
+/// With many gateways this gives way to [`Map::shortest_renewal`].
+const RENEWALS_A_LEASE: u32 = 10;
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
 const SLACK: u32 = 16;
 
@@ -38,10 +37,13 @@ struct Granted {
 pub struct Leases {
     council: u64,
     length: Duration,
-    shortest_renewal: Duration,
+    renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
     /// When a renewal was last sent to any controller. It is kept only to check leases against.
     last_asked: Moment,
+    /// The time that controllers were last asked to clear.
+    awaited: Option<Time>,
+    next_renewal: Moment,
     floor: Time,
     /// The two of these that a majority has granted.
     until: Moment,
@@ -51,7 +53,8 @@ pub struct Leases {
 impl Leases {
     pub fn follow(&mut self, map: &Map) {
         self.length = map.settings.lease - map.settings.lease / SLACK;
-        self.shortest_renewal = map.shortest_renewal();
+        self.renewal = map.shortest_renewal().max(map.settings.lease / RENEWALS_A_LEASE);
+        self.next_renewal = Moment(0);
         let controllers = || map.with_role(Role::Controller).map(|(_, address)| address);
         if self.council != map.council()
             || !controllers().all(|address| self.controllers.contains_key(&address))
@@ -89,6 +92,26 @@ impl Leases {
         assert!(runs_from_asking, "rule 16: a lease starts later than it was asked for");
     }
 
+    /// Raises the floor as a controller asks, and tells it so.
+    pub fn raise_floor(&mut self, controller: Peer, holder: u64, floor: Time, io: &mut dyn Io) {
+        if causal::rules::holds(15) {
+            self.floor = self.floor.max(floor);
+        }
+        io.send(controller, Control::FloorRaised { holder, floor: self.floor }.into());
+    }
+
+    /// Takes a controller's word that it has cleared a time.
+    pub fn hear_cleared(&mut self, from: Address, council: u64, time: Time) {
+        let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
+            return;
+        };
+        granted.cleared = granted.cleared.max(time);
+        if causal::rules::holds(15) {
+            self.floor = self.floor.max(time);
+        }
+        self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));
+    }
+
     /// The highest value that more than half of the controllers have reached.
     fn by_majority<T: Ord + Copy>(&self, value: impl Fn(&Granted) -> T) -> T {
         let mut values: Vec<T> = self.controllers.values().map(value).collect();
@@ -106,13 +129,26 @@ impl Leases {
         self.cleared
     }
 
-    /// Renews if that is due, and returns when it next is.
-    pub fn poll(&mut self, holder: u64, barrier_waits: bool, io: &mut dyn Io) -> Moment {
+    /// Renews if that is due, and returns when it next is. `awaited` is the time of the earliest barrier that is held.
+    pub fn poll(&mut self, holder: u64, awaited: Option<Time>, io: &mut dyn Io) -> Moment {
         if !causal::rules::holds(causal::rules::CAUSALITY) {
             return Moment::NEVER;
         }
-        let wanted = if barrier_waits { RENEWAL_WHILE_WAITING } else { RENEWAL };
-        let period = wanted.max(self.shortest_renewal).as_micros() as u64;
+        if let Some(time) = awaited.filter(|_| awaited != self.awaited) {
+            self.awaited = awaited;
+            for &controller in self.controllers.keys() {
+                io.send(Peer::At(controller), Control::AwaitClearing { holder, time }.into());
+            }
+        }
+        if io.now() >= self.next_renewal {
+            self.next_renewal = self.renew(holder, io);
+        }
+        self.next_renewal
+    }
+
+    /// Asks the controllers in turn, so that each report carries a floor that another has only just granted.
+    fn renew(&mut self, holder: u64, io: &mut dyn Io) -> Moment {
+        let period = self.renewal.as_micros().max(1) as u64;
         let (now, count, mut next) = (io.now(), self.controllers.len() as u64, Moment::NEVER);
         for (turn, (&controller, granted)) in (0..).zip(&mut self.controllers) {
             // `holder` is random, which keeps gateways out of step with each other.

@@ -135,7 +135,6 @@ impl Server {
         workers.run(Lane::Read, move || {
             let _watch = watch();
             let (mut allowance, mut large) = (SMALL_BYTES, false);
-            slow.iter().for_each(|&(at, _)| results[at] = Err(Unable::Deferred));
             for (at, want) in slow {
                 let mut before = allowance;
                 let mut fill = read(&mut excerpt, &want, snapshot, &mut allowance)?;
@@ -146,9 +145,7 @@ impl Server {
                 }
                 let Some(fill) = fill else {
                     // One that does not fit beside the others may yet fit in a message of its own.
-                    if before == LARGE_BYTES {
-                        results[at] = Err(Unable::TooLarge);
-                    }
+                    results[at] = Err(if before == LARGE_BYTES { Unable::TooLarge } else { Unable::Behind });
                     break;
                 };
                 results[at] = Ok(fill);

@@ -59,6 +59,24 @@ fn a_barrier_is_quick_unless_it_must_outlast_a_silent_holder() {
 }
 
 #[test]
+fn an_awaited_time_is_cleared_as_soon_as_every_holder_has_raised_its_floor() {
+    let mut cluster = Cluster::start();
+    let controller = cluster.controller(0);
+    let [waiter, other] = [0, 1].map(|holder| cluster.renew(holder, Time::ZERO).map(|_| holder).unwrap());
+    let time = cluster.world.inspect::<Ledger>(cluster.ledger).unwrap().closed + ms(1);
+    let asked = cluster.exchange(controller, Control::AwaitClearing { holder: waiter, time }, ms(20));
+    let Some(Message::Control(Control::RaiseFloor(floor))) = asked else { panic!("{asked:?}") };
+    assert!(floor >= time);
+
+    let mut answers =
+        Vec::from_iter(cluster.exchange(controller, Control::FloorRaised { holder: waiter, floor }, ms(20)));
+    answers.retain(|answer| !matches!(answer, Message::Control(Control::RaiseFloor(_))));
+    assert!(answers.is_empty(), "one holder has not answered: {answers:?}");
+    let answer = cluster.exchange(controller, Control::FloorRaised { holder: other, floor }, ms(5));
+    assert!(matches!(answer, Some(Message::Control(Control::Cleared { time, .. })) if time == floor));
+}
+
+#[test]
 fn a_holder_that_asks_but_never_hears_does_not_block_barriers() {
     let mut cluster = Cluster::start();
     let waited = cluster.barrier(|cluster| assert!(cluster.renew(1, Time::ZERO).is_some()));

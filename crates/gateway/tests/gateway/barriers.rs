@@ -27,7 +27,8 @@ fn a_barrier_that_is_never_cleared_times_out() {
 fn one_controller_can_raise_the_floor() {
     let mut rig = Rig::new(1, Duration::ZERO);
     rig.set(&[1], |controller| controller.floor = BARRIER);
-    rig.run(30);
+    // That is the time between renewals.
+    rig.run(100);
     rig.offer(1, 5);
     assert_eq!(rig.seen(0)[0].token.snapshot(), BARRIER);
 }

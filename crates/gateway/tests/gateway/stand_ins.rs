@@ -60,12 +60,20 @@ pub struct Controller {
     pub floor: Time,
     pub cleared: Time,
     pub demands: Vec<Demand>,
+    awaited: Option<(Peer, Time)>,
 }
 
 impl Controller {
     pub fn new(map: Map, executors: &[Address]) -> Controller {
         let rosters = [("app", executors.to_vec())].into();
-        Controller { map, rosters, floor: Time::ZERO, cleared: Time::ZERO, demands: Vec::new() }
+        Controller {
+            map,
+            rosters,
+            floor: Time::ZERO,
+            cleared: Time::ZERO,
+            demands: Vec::new(),
+            awaited: None,
+        }
     }
 }
 
@@ -89,6 +97,7 @@ impl Machine for Controller {
                 let floor = self.floor.max(self.cleared);
                 io.send(from, Control::Grant { council, asked, floor, cleared: self.cleared }.into());
             }
+            Message::Control(Control::AwaitClearing { time, .. }) => self.awaited = Some((from, time)),
             Message::Control(Control::Demand(demand)) => self.demands.push(demand),
             Message::Invoke(Invoke::AskCode(code)) => {
                 io.send(from, Invoke::Code(code, Some(Arc::new(Bundle::of("")))).into())
@@ -99,7 +108,10 @@ impl Machine for Controller {
 
     fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
 
-    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        if let Some((gateway, _)) = self.awaited.take_if(|(_, time)| *time <= self.cleared) {
+            io.send(gateway, Control::Cleared { council: self.map.council(), time: self.cleared }.into());
+        }
         Moment::NEVER
     }
 }

@@ -40,6 +40,24 @@ pub enum Control {
         floor: Time,
         cleared: Time,
     },
+    /// A gateway holds a barrier's answer until this time is cleared, and asks for that to be soon.
+    /// This and the next three only hurry what renewals would bring about anyway, so any may be lost.
+    AwaitClearing {
+        holder: u64,
+        time: Time,
+    },
+    /// A controller asks a gateway to raise its floor to this, and to say so.
+    RaiseFloor(Time),
+    /// A gateway starts no request below `floor`.
+    FloorRaised {
+        holder: u64,
+        floor: Time,
+    },
+    /// The answer to `AwaitClearing`. It says what a grant's `cleared` does, and is no lease.
+    Cleared {
+        council: u64,
+        time: Time,
+    },
 
     /// A gateway's load on an app: sent as often as heartbeats, and at once if the app has no
     /// executor. Controllers send gateways an `Invoke::Revision` when an app's roster changes.
