@@ -1,10 +1,14 @@
-//! HTTP in front of a [`Gateway`], on the gateway's own thread and `epoll` set.
+//! HTTP/1.1 and HTTP/2 in front of a [`Gateway`], on the gateway's own thread and `epoll` set.
 //!
-//! No client can take the service from the rest. Each gets one read and one request a turn, and
+//! No client can take the service from the rest. Each gets one read a turn, and
 //! when connections or memory run short, those that have sat the longest and proved the least go.
 
+mod calls;
 mod connection;
-mod lobby;
+mod handshakes;
+mod http1;
+mod http2;
+mod pipe;
 pub(crate) mod request;
 mod response;
 
@@ -16,16 +20,13 @@ use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stre
 use slab::Slab;
 use wire::{Io, Machine, Message, Moment, Peer};
 
-use crate::{Call, Gateway, Problem, Ticket};
-use connection::Connection;
-use lobby::Lobby;
-use request::{Request, unescape};
-use response::{Head, JSON};
+use crate::Gateway;
+use calls::{Calls, SLOT_BITS, slot_of};
+use connection::{Connection, Protocol};
+use handshakes::HandshakeQueue;
+use response::Reply;
 
 const LISTENER: u64 = u64::MAX;
-/// A ticket is a serial number, then this many bits of its connection's slot.
-const SLOT_BITS: u32 = 17;
-const SERIAL_BITS: u32 = 56 - SLOT_BITS;
 /// For requests that are partly received and responses that are partly sent, all together.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// Enough to empty the kernel's queue. Clients would time out in it, reconnect, and so keep it full.
@@ -38,13 +39,13 @@ pub struct Server {
     gateway: Gateway,
     listener: Listener,
     https: Option<Acceptor>,
-    lobby: Lobby,
+    handshakes: HandshakeQueue,
     poller: Poller,
     scratch: Scratch,
     connections: Slab<Connection>,
     max_connections: usize,
     held_bytes: usize,
-    /// Slots with a pipelined request to go on to.
+    /// Slots with a pipelined request to go on to, or with responses to send together.
     resumable: Vec<usize>,
     serial: u64,
     next_check: Moment,
@@ -68,7 +69,7 @@ impl Server {
             gateway,
             listener,
             https,
-            lobby: Lobby::new(files / 8),
+            handshakes: HandshakeQueue::new(files / 8),
             poller: poller.clone(),
             scratch: Scratch::default(),
             connections: Slab::new(),
@@ -88,144 +89,103 @@ impl Server {
         self.machine_busy = Box::new(busy);
     }
 
-    fn accept(&mut self, now: Moment) {
+    fn accept(&mut self, io: &mut dyn Io) {
         let most = ACCEPTS_A_TURN.min(self.max_connections / 8);
         let sockets: Vec<Socket> = std::iter::from_fn(|| self.listener.accept()).take(most).collect();
         let is_crowd = sockets.len() >= CROWD;
         for socket in sockets.into_iter().filter(|socket| !(is_crowd && net::has_hung_up(socket))) {
             match self.https {
-                Some(_) => self.lobby.enter(socket, now),
-                None => self.open(socket, now),
+                Some(_) => self.handshakes.push(socket, io.now()),
+                None => self.open(socket, io),
             }
         }
     }
 
-    fn open(&mut self, socket: Socket, now: Moment) {
+    fn open(&mut self, socket: Socket, io: &mut dyn Io) {
         if self.connections.len() >= self.max_connections {
             let room = self.max_connections - self.max_connections.div_ceil(32);
-            self.evict(|connection| connection.ticket().is_none(), |server| server.connections.len() <= room);
+            let excess = self.connections.len() - room;
+            for slot in self.least_deserving(|connection| !connection.has_calls()).take(excess) {
+                self.step(slot, io, |_, _, _| Err(io::ErrorKind::QuotaExceeded.into()));
+            }
         }
         let token = FIRST_HOST_TOKEN + self.connections.vacant_key() as u64;
         if self.connections.len() < self.max_connections
             && let Ok(stream) =
                 Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
         {
-            self.connections.insert(Connection::new(stream, now));
+            self.connections.insert(Connection::new(stream, io.now()));
         }
     }
 
-    /// Closes the least deserving of the eligible connections until there is enough room.
-    fn evict(&mut self, eligible: impl Fn(&Connection) -> bool, enough: impl Fn(&Server) -> bool) {
-        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection));
-        let mut candidates: Vec<_> =
-            candidates.map(|(slot, connection)| (connection.proven, connection.since(), slot)).collect();
+    /// Returns the slots of the eligible connections, in the order in which they are to make room.
+    fn least_deserving<F: Fn(&dyn Protocol) -> bool>(
+        &self,
+        eligible: F,
+    ) -> impl Iterator<Item = usize> + use<F> {
+        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection.protocol()));
+        let mut candidates: Vec<_> = candidates
+            .map(|(slot, connection)| (connection.is_proven, connection.protocol().since(), slot))
+            .collect();
         candidates.sort_unstable();
-        for (_, _, slot) in candidates {
-            if enough(self) {
-                break;
-            }
-            self.close(slot);
-        }
+        candidates.into_iter().map(|(_, _, slot)| slot)
     }
 
-    fn close(&mut self, slot: usize) {
-        let connection = self.connections.remove(slot);
-        self.held_bytes -= connection.held_bytes();
-        if let Some(ticket) = connection.ticket() {
-            self.gateway.abandon(ticket, net::now());
-        }
-    }
-
-    /// Lets a connection take a step, and keeps the books after it.
+    /// Lets a connection take a step, and keeps the books after it. An error closes the connection.
     fn step(
         &mut self,
         slot: usize,
-        step: impl FnOnce(&mut Connection, &mut Gateway, &mut Scratch, Ticket) -> io::Result<()>,
+        io: &mut dyn Io,
+        step: impl FnOnce(&mut dyn Protocol, &mut Calls, &mut Scratch) -> io::Result<()>,
     ) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
-        self.serial = (self.serial + 1) % (1 << SERIAL_BITS);
-        self.held_bytes -= connection.held_bytes();
-        let result =
-            step(connection, &mut self.gateway, &mut self.scratch, self.serial << SLOT_BITS | slot as u64);
-        self.held_bytes += connection.held_bytes();
-        match connection.ticket() {
-            _ if result.is_err() => self.close(slot),
-            Some(ticket) if connection.has_ended() => self.gateway.abandon(ticket, net::now()),
-            _ if connection.can_resume() => self.resumable.push(slot),
-            _ => {}
+        let now = io.now();
+        let calls = &mut Calls { gateway: &mut self.gateway, io, serial: &mut self.serial, slot, now };
+        self.held_bytes -= connection.protocol().held_bytes();
+        if step(connection.protocol_mut(), calls, &mut self.scratch).is_err() {
+            return self.connections.remove(slot).protocol_mut().abandon_calls(calls);
         }
-        if self.held_bytes > MAX_HELD_BYTES {
-            // At least one is above the mean, and an ordinary request is far below it.
-            let large = self.held_bytes / self.connections.len() / 2;
-            self.evict(
-                |connection| connection.held_bytes() >= large,
-                |server| server.held_bytes <= MAX_HELD_BYTES / 8 * 7,
-            );
+        if connection.wants_http2() {
+            let switched = self.connections.remove(slot).into_http2(now);
+            assert_eq!(self.connections.insert(switched), slot, "a slab reuses the slot that was freed last");
+        }
+        let connection = self.connections[slot].protocol();
+        self.held_bytes += connection.held_bytes();
+        if connection.can_resume() {
+            self.resumable.push(slot);
         }
     }
-}
 
-/// Starts a call and returns its ticket, or writes the response to anything else.
-fn handle(
-    request: Request,
-    out: &mut Vec<u8>,
-    gateway: &mut Gateway,
-    ticket: Ticket,
-    io: &mut dyn Io,
-) -> Option<Ticket> {
-    let target = request.path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once("/call/"));
-    let problem = match (request.method, request.path, target) {
-        ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
-            Ok(arguments) => {
-                let call = Call {
-                    app: &unescape(app),
-                    function: &unescape(function),
-                    bearer: request.bearer,
-                    arguments,
-                    session: request.session.as_deref(),
-                    key: request.key.as_deref(),
-                    affinity: request.affinity.as_deref(),
-                    traceparent: request.traceparent,
-                };
-                gateway.call(ticket, call, io);
-                return Some(ticket);
-            }
-            Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
-        },
-        ("OPTIONS", ..) => {
-            response::write_preflight(out, request.manner);
-            return None;
+    fn limit_memory(&mut self, io: &mut dyn Io) {
+        if self.held_bytes <= MAX_HELD_BYTES {
+            return;
         }
-        (_, _, Some(_)) => Problem::WrongMethod,
-        ("GET" | "HEAD", "/health", _) => match gateway.readiness(io.now()) {
-            Ok(()) => {
-                Head::new(out, 200, request.manner).body(JSON, r#"{"ready":true}"#);
-                return None;
+        // At least one is above the mean, and an ordinary request is far below it.
+        let large = self.held_bytes / self.connections.len() / 2;
+        let is_large = move |connection: &dyn Protocol| connection.held_bytes() >= large;
+        for slot in self.least_deserving(is_large) {
+            while self.held_bytes > MAX_HELD_BYTES / 8 * 7
+                && self.connections.get(slot).map(Connection::protocol).is_some_and(is_large)
+            {
+                self.step(slot, io, |connection, _, _| connection.shed());
             }
-            Err(problem) => problem,
-        },
-        _ => Problem::NoSuchPath,
-    };
-    response::write_problem(out, &problem, request.manner);
-    None
+        }
+    }
 }
 
 impl Host for Server {
     fn ready(&mut self, event: Event, io: &mut dyn Io) {
-        let now = io.now();
         if event.token == LISTENER {
-            return self.accept(now);
+            return self.accept(io);
         }
-        self.step((event.token - FIRST_HOST_TOKEN) as usize, |connection, gateway, scratch, ticket| {
+        self.step((event.token - FIRST_HOST_TOKEN) as usize, io, |connection, calls, scratch| {
             if event.writable {
-                connection.write(now)?;
+                connection.write(calls.now)?;
             }
             // If the slot has changed hands in this turn, this read merely finds nothing.
-            if event.readable {
-                connection.read(scratch, now, |request, out| handle(request, out, gateway, ticket, io))?;
-            }
-            Ok(())
+            if event.readable { connection.read(scratch, calls) } else { Ok(()) }
         });
+        self.limit_memory(io);
     }
 }
 
@@ -240,39 +200,38 @@ impl Machine for Server {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
-        for socket in self.lobby.admit(now) {
-            self.open(socket, now);
-        }
-        let mut resumable = std::mem::take(&mut self.resumable);
-        resumable.sort_unstable();
-        resumable.dedup();
-        for slot in resumable {
-            self.step(slot, |connection, gateway, _, ticket| {
-                connection.resume(now, |request, out| handle(request, out, gateway, ticket, io))
-            });
+        for socket in self.handshakes.admit(now) {
+            self.open(socket, io);
         }
         let deadline = self.gateway.poll(io);
         // Executors can be at work while the responses are written.
         io.flush();
         let load = self.gateway.routes_locally().then_some((self.load * 100.0) as u8);
         while let Some((ticket, response)) = self.gateway.next_response() {
-            self.step((ticket % (1 << SLOT_BITS)) as usize, |connection, _, _, _| {
-                if connection.ticket() != Some(ticket) {
-                    return Ok(());
-                }
-                connection.proven |= response.is_ok();
-                connection.respond(now, |out, manner| response::write(out, &response, load, manner))
-            });
+            let slot = slot_of(ticket);
+            if let Some(connection) = self.connections.get_mut(slot) {
+                connection.is_proven |= response.is_ok();
+            }
+            let reply = Reply::to_call(&response, load);
+            self.step(slot, io, |connection, _, _| connection.respond(ticket, &reply, now));
+            self.limit_memory(io);
         }
         if now >= self.next_check {
             self.next_check = now + CHECK_EVERY;
             self.load = (self.load + (self.machine_busy)()) / 2.0;
-            let checked = self.connections.iter().filter(|(_, connection)| connection.is_overdue(now));
-            for slot in checked.map(|(slot, _)| slot).collect::<Vec<_>>() {
-                self.step(slot, |connection, _, _, _| connection.time_out(now));
+            for slot in self.connections.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+                self.step(slot, io, |connection, _, _| connection.expire(now));
             }
         }
-        if self.resumable.is_empty() && self.lobby.is_empty() {
+        let serial = self.serial;
+        let mut resumable = std::mem::take(&mut self.resumable);
+        resumable.sort_unstable();
+        resumable.dedup();
+        for slot in resumable {
+            self.step(slot, io, |connection, calls, _| connection.resume(calls));
+        }
+        let has_new_calls = self.serial != serial;
+        if !has_new_calls && self.resumable.is_empty() && self.handshakes.is_empty() {
             deadline.min(self.listener.poll(now))
         } else {
             now

@@ -1,4 +1,4 @@
-//! HTTP/1.1 requests, from bytes that may come in any pieces.
+//! Requests, and how those of HTTP/1.1 are read from bytes that may come in any pieces.
 //!
 //! `httparse` reads the head. What is left to do here is framing, and it is strict: a request whose
 //! length could be read in two ways is refused, so that no proxy in front can be made to disagree.
@@ -11,8 +11,8 @@ use httparse::Status;
 use crate::Problem;
 
 pub const MAX_BODY: usize = 4 << 20;
-const MAX_HEAD: usize = 32 << 10;
-const MAX_HEADERS: usize = 100;
+pub const MAX_HEAD: usize = 32 << 10;
+pub const MAX_HEADERS: usize = 100;
 const MAX_CHUNK_LINE: usize = 1024;
 
 /// How to answer a request, apart from what to say.
@@ -38,6 +38,28 @@ pub struct Request<'a> {
     pub traceparent: Option<&'a str>,
     pub manner: Manner,
     pub body: Cow<'a, [u8]>,
+}
+
+impl<'a> Request<'a> {
+    /// Takes note of a header that means the same in every version of HTTP.
+    pub fn add_header(&mut self, name: &str, value: &'a [u8]) {
+        let is = |expected: &str| name.eq_ignore_ascii_case(expected);
+        if is("authorization") {
+            let parts = str::from_utf8(value).ok().and_then(|value| value.split_once(' '));
+            self.bearer = parts
+                .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+                .map_or("", |(_, key)| key.trim_ascii());
+        } else if is("hence-session") {
+            let tokens = text(value).unwrap_or_default();
+            self.session = Some(self.session.take().map_or(tokens.clone(), |earlier| earlier + "," + tokens));
+        } else if is("idempotency-key") {
+            self.key = text(value);
+        } else if is("hence-affinity") {
+            self.affinity = text(value);
+        } else if is("traceparent") {
+            self.traceparent = str::from_utf8(value).ok();
+        }
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -186,27 +208,14 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
                 return Err(Problem::BadRequest("the only Transfer-Encoding taken is chunked"));
             }
             framing.chunked = true;
-        } else if is("authorization") {
-            let parts = str::from_utf8(value).ok().and_then(|value| value.split_once(' '));
-            request.bearer = parts
-                .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-                .map_or("", |(_, key)| key.trim_ascii());
-        } else if is("hence-session") {
-            let tokens = text(value).unwrap_or_default();
-            request.session =
-                Some(request.session.take().map_or(tokens.clone(), |earlier| earlier + "," + tokens));
-        } else if is("idempotency-key") {
-            request.key = text(value);
-        } else if is("hence-affinity") {
-            request.affinity = text(value);
-        } else if is("traceparent") {
-            request.traceparent = str::from_utf8(value).ok();
         } else if is("connection") {
             request.manner.keep_alive = !has(b"close") && (request.manner.keep_alive || has(b"keep-alive"));
         } else if is("expect") {
             framing.expects_continue = has(b"100-continue") && !http_1_0;
         } else if is("origin") {
             request.manner.has_origin = true;
+        } else {
+            request.add_header(name, value);
         }
     }
     match framing.length {
@@ -216,7 +225,7 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
     }
 }
 
-fn number(digits: &[u8]) -> Option<usize> {
+pub fn number(digits: &[u8]) -> Option<usize> {
     let step = |number: usize, &digit: &u8| {
         digit.is_ascii_digit().then(|| number.saturating_mul(10).saturating_add((digit - b'0').into()))
     };

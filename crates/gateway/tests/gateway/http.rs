@@ -7,12 +7,22 @@ use std::time::Duration;
 
 use follow::Identity;
 use hence_gateway::{Gateway, Server};
+use net::tls::Acceptor;
 use net::{Driver, Listener};
 use wire::{Address, Machine};
 
 use crate::stand_ins::{Controller, Executor, map};
 
-static GATEWAY: LazyLock<Address> = LazyLock::new(|| {
+pub static GATEWAY: LazyLock<Address> = LazyLock::new(|| {
+    let address = start_gateway(None);
+    while Client::to(address).ask("GET /health HTTP/1.1\r\n\r\n").status != 200 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    address
+});
+
+/// Starts a gateway, with stand-ins behind it. It is not ready at once.
+pub fn start_gateway(https: Option<Acceptor>) -> Address {
     fn start<M: Machine + Send + 'static>(make: impl FnOnce(Address) -> M) -> Address {
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, mut machine) = (listener.address(), make(listener.address()));
@@ -26,14 +36,11 @@ static GATEWAY: LazyLock<Address> = LazyLock::new(|| {
     std::thread::spawn(move || {
         let (mut driver, gateway) =
             (Driver::new(None, None).unwrap(), Gateway::new(Identity { node: 9, pid: 0, controllers }));
-        let mut server = Server::new(gateway, listener, None, driver.poller()).unwrap();
+        let mut server = Server::new(gateway, listener, https, driver.poller()).unwrap();
         driver.run_all(&mut [net::Tenant::Host(&mut server)])
     });
-    while Client::to(address).ask("GET /health HTTP/1.1\r\n\r\n").status != 200 {
-        std::thread::sleep(Duration::from_millis(10));
-    }
     address
-});
+}
 
 struct Client(BufReader<TcpStream>);
 

@@ -3,6 +3,7 @@
 mod barriers;
 mod code;
 mod http;
+mod http2;
 mod local;
 mod rig;
 mod routing;

@@ -1,7 +1,7 @@
 //! New HTTPS connections, waiting for their handshakes.
 //!
 //! A handshake costs as much as dozens of calls. Taken in order, a few thousand outlast their
-//! clients' patience; those reconnect, and the gateway never does anything else again. So they get a
+//! clients' time-outs; those reconnect, and the gateway never does anything else again. So they get a
 //! share of its time, the newest go first, and none is spent on a client that has left.
 
 use std::collections::VecDeque;
@@ -12,27 +12,27 @@ use wire::Moment;
 
 /// A turn begins one handshake, and another for each of these since the last turn.
 const TIME_FOR_ONE: Duration = Duration::from_millis(1);
-const MOST_A_TURN: u128 = 16;
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const MAX_A_TURN: u128 = 16;
+const MAX_WAIT: Duration = Duration::from_secs(10);
 
-pub struct Lobby {
+pub struct HandshakeQueue {
     waiting: VecDeque<(Moment, Socket)>,
     room: usize,
     last_turn: Moment,
 }
 
-impl Lobby {
-    pub fn new(room: usize) -> Lobby {
-        Lobby { waiting: VecDeque::new(), room, last_turn: Moment(0) }
+impl HandshakeQueue {
+    pub fn new(room: usize) -> HandshakeQueue {
+        HandshakeQueue { waiting: VecDeque::new(), room, last_turn: Moment(0) }
     }
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    pub fn enter(&mut self, socket: Socket, now: Moment) {
+    pub fn push(&mut self, socket: Socket, now: Moment) {
         let is_full = self.waiting.len() >= self.room;
-        self.waiting.pop_front_if(|(entered, _)| is_full || now.since(*entered) > LONGEST_WAIT);
+        self.waiting.pop_front_if(|(entered, _)| is_full || now.since(*entered) > MAX_WAIT);
         self.waiting.push_back((now, socket));
     }
 
@@ -43,7 +43,7 @@ impl Lobby {
         let newest_first = std::iter::from_fn(|| self.waiting.pop_back()).map(|(_, socket)| socket);
         newest_first
             .filter(|socket| !net::has_hung_up(socket))
-            .take((1 + earned).min(MOST_A_TURN) as usize)
+            .take((1 + earned).min(MAX_A_TURN) as usize)
             .collect()
     }
 }

@@ -1,0 +1,211 @@
+//! One HTTP/1.1 connection. It has one request in hand at a time; those pipelined behind it wait.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use net::{Scratch, Stream};
+use wire::Moment;
+
+use super::calls::{Calls, Handled};
+use super::connection::{IDLE_LIMIT, Protocol, TRANSFER_LIMIT};
+use super::request::{Manner, Parsed, Parser};
+use super::response::{CONTINUE, Reply};
+use crate::{Problem, Ticket};
+
+/// No HTTP/1.1 request begins as the preface of HTTP/2 does.
+const HTTP2_PREFACE: &[u8] = b"PRI * ";
+const LINGER: Duration = Duration::from_secs(5);
+/// How far a client may send ahead of its answers before it is made to wait.
+const READ_AHEAD: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Receiving,
+    Waiting(Ticket, Manner),
+    /// The response has not all left.
+    Sending(Manner),
+    /// What still comes is read and dropped. Closing on unread bytes would reset the connection,
+    /// and the client might never see why its request was refused.
+    Lingering,
+}
+
+pub struct Http1 {
+    stream: Stream,
+    phase: Phase,
+    since: Moment,
+    /// What has come and has not been dealt with.
+    unread: Vec<u8>,
+    parser: Parser,
+    /// The client will send no more, though it may be listening.
+    ended: bool,
+}
+
+impl Http1 {
+    pub fn new(stream: Stream, now: Moment) -> Http1 {
+        let (phase, parser) = (Phase::Receiving, Parser::default());
+        Http1 { stream, phase, since: now, unread: Vec::new(), parser, ended: false }
+    }
+
+    pub fn wants_http2(&self) -> bool {
+        self.phase == Phase::Receiving && self.unread.starts_with(HTTP2_PREFACE)
+    }
+
+    /// Returns the stream, and the bytes that have been read from it and not dealt with.
+    pub fn into_parts(self) -> (Stream, Vec<u8>) {
+        (self.stream, self.unread)
+    }
+
+    /// Returns how many of the bytes it has dealt with.
+    fn take(&mut self, bytes: &[u8], calls: &mut Calls) -> io::Result<usize> {
+        if bytes.starts_with(HTTP2_PREFACE) {
+            return Ok(0);
+        }
+        match self.parser.parse(bytes) {
+            Parsed::Whole(request, length) => {
+                let manner = request.manner;
+                match calls.handle(request) {
+                    Handled::Started(ticket) => self.phase = Phase::Waiting(ticket, manner),
+                    Handled::Answered(reply) => self.send(&reply, manner, calls.now)?,
+                }
+                Ok(length)
+            }
+            Parsed::Partial { wants_continue } => {
+                if wants_continue {
+                    self.stream.outgoing().extend_from_slice(CONTINUE);
+                    self.stream.flush()?;
+                }
+                Ok(0)
+            }
+            Parsed::Refused(problem, manner) => {
+                self.send(&Reply::problem(&problem), manner, calls.now).map(|()| bytes.len())
+            }
+        }
+    }
+
+    fn send(&mut self, reply: &Reply, manner: Manner, now: Moment) -> io::Result<()> {
+        reply.write(self.stream.outgoing(), manner);
+        self.phase = Phase::Sending(manner);
+        self.since = now;
+        self.write(now)
+    }
+}
+
+impl Protocol for Http1 {
+    fn read(&mut self, scratch: &mut Scratch, calls: &mut Calls) -> io::Result<()> {
+        let fresh = match self.stream.read(scratch) {
+            // It is read again after its end only if it has broken.
+            Err(error)
+                if error.kind() == ErrorKind::UnexpectedEof
+                    && !self.ended
+                    && self.phase != Phase::Lingering =>
+            {
+                self.ended = true;
+                self.stream.set_reading(false)?;
+                return self.resume(calls);
+            }
+            result => result?,
+        };
+        match self.phase {
+            Phase::Lingering => {}
+            // The usual request comes whole, and is never copied.
+            Phase::Receiving if self.unread.is_empty() => {
+                if !fresh.is_empty() {
+                    self.since = calls.now;
+                    let taken = self.take(fresh, calls)?;
+                    self.unread.extend_from_slice(&fresh[taken..]);
+                }
+            }
+            _ => {
+                self.unread.extend_from_slice(fresh);
+                self.resume(calls)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn can_resume(&self) -> bool {
+        self.phase == Phase::Receiving
+            && (self.ended || (!self.unread.is_empty() && !self.parser.has_begun()))
+    }
+
+    /// Goes on to the next request among the bytes that have come already.
+    fn resume(&mut self, calls: &mut Calls) -> io::Result<()> {
+        if self.phase == Phase::Receiving {
+            let mut unread = std::mem::take(&mut self.unread);
+            let taken = if unread.is_empty() { 0 } else { self.take(&unread, calls)? };
+            if taken == 0 && self.ended {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            if taken < unread.len() {
+                unread.drain(..taken);
+                self.unread = unread;
+            }
+        }
+        if self.ended {
+            self.abandon_calls(calls);
+        }
+        self.stream.set_reading(!self.ended && (self.unread.len() < READ_AHEAD || self.parser.has_begun()))
+    }
+
+    fn write(&mut self, now: Moment) -> io::Result<()> {
+        self.stream.flush()?;
+        match self.phase {
+            Phase::Sending(manner) if self.stream.is_drained() => {
+                self.since = now;
+                if manner.keep_alive {
+                    self.phase = Phase::Receiving;
+                    return Ok(());
+                }
+                (self.phase, self.unread, self.parser) = (Phase::Lingering, Vec::new(), Parser::default());
+                self.stream.finish()?;
+                self.stream.set_reading(true)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn respond(&mut self, ticket: Ticket, reply: &Reply, now: Moment) -> io::Result<()> {
+        match self.phase {
+            Phase::Waiting(awaited, manner) if awaited == ticket => self.send(reply, manner, now),
+            _ => Ok(()),
+        }
+    }
+
+    fn expire(&mut self, now: Moment) -> io::Result<()> {
+        let limit = match self.phase {
+            Phase::Waiting(..) => return Ok(()),
+            Phase::Receiving if self.unread.is_empty() => IDLE_LIMIT,
+            Phase::Receiving | Phase::Sending(_) => TRANSFER_LIMIT,
+            Phase::Lingering => LINGER,
+        };
+        match self.phase {
+            _ if now.since(self.since) < limit => Ok(()),
+            Phase::Receiving if !self.unread.is_empty() => {
+                self.send(&Reply::problem(&Problem::TooSlow), Manner::default(), now)
+            }
+            _ => Err(ErrorKind::TimedOut.into()),
+        }
+    }
+
+    fn has_calls(&self) -> bool {
+        matches!(self.phase, Phase::Waiting(..))
+    }
+
+    fn abandon_calls(&mut self, calls: &mut Calls) {
+        if let Phase::Waiting(ticket, _) = self.phase {
+            calls.abandon(ticket);
+        }
+    }
+
+    fn since(&self) -> Moment {
+        self.since
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.unread.len() + self.parser.held_bytes() + self.stream.backlog()
+    }
+
+    fn shed(&mut self) -> io::Result<()> {
+        Err(ErrorKind::OutOfMemory.into())
+    }
+}

@@ -1,0 +1,427 @@
+//! One HTTP/2 connection (RFC 9113). The `h2` crate has the framing, header compression and flow
+//! control. It is polled from the gateway's own loop, so there is no runtime and no other thread.
+//!
+//! A stream is an [`Upload`] until its request is whole, then a [`Waiter`] while its call runs, and then a
+//! [`Download`] until the client has had room for its response. A limit that closes an HTTP/1.1 connection
+//! ends only the stream here, since a load balancer's other streams are other people's.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+
+use bytes::Bytes;
+use h2::server::{Builder, Handshake, SendResponse};
+use h2::{Reason, RecvStream, SendStream, StreamId};
+use http::header::{CONTENT_LENGTH, EXPECT};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use net::{Scratch, Stream};
+use wire::{Moment, Table};
+
+use super::calls::{Calls, Handled};
+use super::connection::{IDLE_LIMIT, Protocol, TRANSFER_LIMIT};
+use super::pipe::Pipe;
+use super::request::{MAX_BODY, MAX_HEAD, MAX_HEADERS, Manner, Request, number};
+use super::response::Reply;
+use crate::{Problem, Ticket};
+
+/// How many streams a client may have open.
+const MAX_STREAMS: usize = 1024;
+/// How many calls a connection may have under way. A call whose stream was reset counts until it ends, so
+/// resetting streams as fast as they are opened (CVE-2023-44487) starts no more work than this.
+const MAX_CALLS: usize = 2 * MAX_STREAMS;
+/// How far a client may send ahead of what has been read, on a stream and in all.
+const WINDOW: u32 = MAX_BODY as u32;
+/// About what the `h2` crate and this module keep for a stream, beside its headers and bodies.
+const STREAM_BYTES: usize = 1024;
+
+pub struct Http2 {
+    state: State,
+    pipe: Pipe,
+    uploads: Table<StreamId, Upload>,
+    waiters: Table<Ticket, Waiter>,
+    /// The oldest is first.
+    downloads: VecDeque<Download>,
+    /// The sum of the uploads' and downloads' sizes.
+    transfer_bytes: usize,
+    woken: Arc<Mutex<Vec<Woken>>>,
+    can_resume: bool,
+    /// When a request last came or a response was last made.
+    since: Moment,
+    /// When the socket last took some bytes, or had none to take.
+    last_written: Moment,
+}
+
+enum State {
+    Greeting(Handshake<Pipe>),
+    Open(h2::server::Connection<Pipe, Bytes>),
+}
+
+struct Upload {
+    head: Parts,
+    body: Vec<u8>,
+    source: RecvStream,
+    responder: SendResponse<Bytes>,
+    since: Moment,
+}
+
+struct Waiter {
+    /// `None` once the client has reset the stream.
+    responder: Option<SendResponse<Bytes>>,
+    manner: Manner,
+}
+
+struct Download {
+    /// The crate shares this until it has written the last of it.
+    body: Bytes,
+    sink: SendStream<Bytes>,
+    is_refusal: bool,
+    since: Moment,
+}
+
+/// A stream on which more has come, or that has been reset.
+#[derive(Clone, Copy)]
+enum Woken {
+    Upload(StreamId),
+    Waiter(Ticket),
+}
+
+struct StreamWaker {
+    stream: Woken,
+    queue: Arc<Mutex<Vec<Woken>>>,
+}
+
+impl Wake for StreamWaker {
+    fn wake(self: Arc<Self>) {
+        self.queue.lock().expect("a panic ends the process").push(self.stream);
+    }
+}
+
+/// How far an upload has come.
+enum Arrival {
+    Partial,
+    Whole,
+    Refused(Problem),
+    Reset,
+}
+
+impl Upload {
+    fn size(&self) -> usize {
+        let headers = self.head.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 100);
+        let target = self.head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        STREAM_BYTES + target + headers.sum::<usize>() + self.body.len()
+    }
+
+    fn manner(&self) -> Manner {
+        let has_origin = self.head.headers.contains_key(http::header::ORIGIN);
+        Manner { has_origin, head_only: self.head.method == "HEAD", ..Manner::default() }
+    }
+
+    /// Takes what has come of the body. `waker` is woken when there is more.
+    fn receive(&mut self, waker: &Waker) -> Arrival {
+        let headers = &self.head.headers;
+        if headers.len() > MAX_HEADERS {
+            return Arrival::Refused(Problem::HeadTooLarge);
+        }
+        if headers.get(CONTENT_LENGTH).and_then(|length| number(length.as_bytes())) > Some(MAX_BODY) {
+            return Arrival::Refused(Problem::BodyTooLarge);
+        }
+        let context = &mut Context::from_waker(waker);
+        loop {
+            match self.source.poll_data(context) {
+                Poll::Pending => return Arrival::Partial,
+                Poll::Ready(Some(Ok(data))) => {
+                    let _ = self.source.flow_control().release_capacity(data.len());
+                    if self.body.len() + data.len() > MAX_BODY {
+                        return Arrival::Refused(Problem::BodyTooLarge);
+                    }
+                    self.body.extend_from_slice(&data);
+                }
+                // The crate also ends the body of a stream that was reset without an error.
+                Poll::Ready(None) if self.responder.poll_reset(context).is_pending() => {
+                    return Arrival::Whole;
+                }
+                Poll::Ready(_) => return Arrival::Reset,
+            }
+        }
+    }
+
+    fn request(&self) -> Request<'_> {
+        let Upload { head, body, .. } = self;
+        let mut request = Request {
+            method: head.method.as_str(),
+            path: head.uri.path(),
+            body: body.into(),
+            ..Request::default()
+        };
+        head.headers.iter().for_each(|(name, value)| request.add_header(name.as_str(), value.as_bytes()));
+        request
+    }
+}
+
+impl Download {
+    fn size(&self) -> usize {
+        STREAM_BYTES + self.body.len()
+    }
+}
+
+impl Http2 {
+    /// `unread` is what has come so far, from the first byte of the client's preface.
+    pub fn new(stream: Stream, unread: Vec<u8>, now: Moment) -> Http2 {
+        let pipe = Pipe::new(stream, unread);
+        let handshake = Builder::new()
+            .max_concurrent_streams(MAX_STREAMS as u32)
+            // After a pause, one read may hold a whole load balancer's requests and their cancellations.
+            .max_pending_accept_reset_streams(MAX_STREAMS)
+            .max_header_list_size(MAX_HEAD as u32)
+            .initial_window_size(WINDOW)
+            .initial_connection_window_size(WINDOW)
+            .handshake(pipe.clone());
+        Http2 {
+            state: State::Greeting(handshake),
+            pipe,
+            uploads: Table::default(),
+            waiters: Table::default(),
+            downloads: VecDeque::new(),
+            transfer_bytes: 0,
+            woken: Arc::default(),
+            can_resume: true,
+            since: now,
+            last_written: now,
+        }
+    }
+
+    /// Lets the crate read and write all that it can, and returns the next new stream.
+    fn accept(&mut self, now: Moment) -> io::Result<Option<Upload>> {
+        let context = &mut Context::from_waker(Waker::noop());
+        loop {
+            match &mut self.state {
+                State::Greeting(handshake) => match Pin::new(handshake).poll(context) {
+                    Poll::Ready(open) => self.state = State::Open(open.map_err(io::Error::other)?),
+                    Poll::Pending => return Ok(None),
+                },
+                State::Open(connection) => {
+                    let Poll::Ready(next) = connection.poll_accept(context) else { return Ok(None) };
+                    let (request, responder) =
+                        next.ok_or(ErrorKind::UnexpectedEof)?.map_err(io::Error::other)?;
+                    let (head, source) = request.into_parts();
+                    return Ok(Some(Upload { head, body: Vec::new(), source, responder, since: now }));
+                }
+            }
+        }
+    }
+
+    /// Deals with every stream that is new or has been woken.
+    fn advance(&mut self, calls: &mut Calls) -> io::Result<()> {
+        loop {
+            while let Some(mut upload) = self.accept(calls.now)? {
+                self.since = calls.now;
+                if upload
+                    .head
+                    .headers
+                    .get(EXPECT)
+                    .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"))
+                {
+                    let _ = upload.responder.send_informational(head(100, HeaderMap::new()));
+                }
+                self.receive(upload, calls);
+            }
+            let woken = std::mem::take(&mut *self.woken.lock().expect("a panic ends the process"));
+            if woken.is_empty() {
+                return Ok(());
+            }
+            for stream in woken {
+                match stream {
+                    Woken::Upload(id) => {
+                        self.take_upload(id).into_iter().for_each(|upload| self.receive(upload, calls))
+                    }
+                    Woken::Waiter(ticket) => self.watch_for_reset(ticket, calls),
+                }
+            }
+        }
+    }
+
+    fn waker(&self, stream: Woken) -> Waker {
+        Arc::new(StreamWaker { stream, queue: self.woken.clone() }).into()
+    }
+
+    fn take_upload(&mut self, id: StreamId) -> Option<Upload> {
+        self.uploads.remove(&id).inspect(|upload| self.transfer_bytes -= upload.size())
+    }
+
+    fn receive(&mut self, mut upload: Upload, calls: &mut Calls) {
+        // The usual request comes whole, and needs no waker.
+        let arrival = match upload.receive(Waker::noop()) {
+            Arrival::Partial => upload.receive(&self.waker(Woken::Upload(upload.source.stream_id()))),
+            arrival => arrival,
+        };
+        let handled = match arrival {
+            Arrival::Partial => {
+                self.transfer_bytes += upload.size();
+                self.uploads.insert(upload.source.stream_id(), upload);
+                return;
+            }
+            Arrival::Reset => return,
+            Arrival::Refused(problem) => Handled::Answered(Reply::problem(&problem)),
+            Arrival::Whole if self.waiters.len() >= MAX_CALLS => {
+                return upload.responder.send_reset(Reason::REFUSED_STREAM);
+            }
+            Arrival::Whole => calls.handle(upload.request()),
+        };
+        let manner = upload.manner();
+        match handled {
+            Handled::Answered(reply) => self.send(upload.responder, &reply, manner, calls.now),
+            Handled::Started(ticket) => {
+                self.waiters.insert(ticket, Waiter { responder: Some(upload.responder), manner });
+                self.watch_for_reset(ticket, calls);
+            }
+        }
+    }
+
+    fn watch_for_reset(&mut self, ticket: Ticket, calls: &mut Calls) {
+        let waker = self.waker(Woken::Waiter(ticket));
+        let Some(waiter) = self.waiters.get_mut(&ticket) else { return };
+        let is_reset = |responder: &mut SendResponse<_>| {
+            responder.poll_reset(&mut Context::from_waker(&waker)).is_ready()
+        };
+        if waiter.responder.take_if(is_reset).is_some() {
+            calls.abandon(ticket);
+        }
+    }
+
+    /// Queues a response. It does nothing if the stream has been reset.
+    fn send(&mut self, mut responder: SendResponse<Bytes>, reply: &Reply, manner: Manner, now: Moment) {
+        self.since = now;
+        self.can_resume = true;
+        let mut headers = HeaderMap::with_capacity(6);
+        reply.headers(manner, |name, value| {
+            let mut value = HeaderValue::try_from(value.concat()).expect("the gateway's own text");
+            // These differ each time, and would only push the rest out of the compression table.
+            value.set_sensitive(name.starts_with("Hence-"));
+            headers.append(HeaderName::from_bytes(name.as_bytes()).expect("a valid name"), value);
+        });
+        let has_body = !manner.head_only && !reply.body.is_empty();
+        let Ok(mut sink) = responder.send_response(head(reply.status, headers), !has_body) else { return };
+        if has_body {
+            let body = Bytes::copy_from_slice(reply.body.as_bytes());
+            let _ = sink.send_data(body.clone(), true);
+            let download = Download { body, sink, is_refusal: reply.status != 200, since: now };
+            self.transfer_bytes += download.size();
+            self.downloads.push_back(download);
+        }
+    }
+
+    fn cancel_download(&mut self, index: usize) {
+        let mut download = self.downloads.remove(index).expect("one of the downloads");
+        self.transfer_bytes -= download.size();
+        download.sink.send_reset(Reason::CANCEL);
+        self.can_resume = true;
+    }
+}
+
+fn head(status: u16, headers: HeaderMap) -> http::Response<()> {
+    let mut head = http::Response::new(());
+    *head.status_mut() = StatusCode::from_u16(status).expect("a valid status");
+    *head.headers_mut() = headers;
+    head
+}
+
+impl Protocol for Http2 {
+    fn read(&mut self, scratch: &mut Scratch, calls: &mut Calls) -> io::Result<()> {
+        self.pipe.fill(scratch)?;
+        self.resume(calls)
+    }
+
+    fn write(&mut self, now: Moment) -> io::Result<()> {
+        let backlog = self.pipe.backlog();
+        self.can_resume |= self.pipe.flush()?;
+        if backlog == 0 || self.pipe.backlog() < backlog {
+            self.last_written = now;
+        }
+        Ok(())
+    }
+
+    fn respond(&mut self, ticket: Ticket, reply: &Reply, now: Moment) -> io::Result<()> {
+        if let Some(Waiter { responder: Some(responder), manner }) = self.waiters.remove(&ticket) {
+            self.send(responder, reply, manner, now);
+        }
+        Ok(())
+    }
+
+    fn can_resume(&self) -> bool {
+        self.can_resume
+    }
+
+    fn resume(&mut self, calls: &mut Calls) -> io::Result<()> {
+        let advanced = self.advance(calls);
+        self.can_resume = false;
+        self.downloads.retain(|download| {
+            let is_done = download.body.is_unique();
+            self.transfer_bytes -= if is_done { download.size() } else { 0 };
+            // Letting go of a stream whose request is not whole queues a reset, to stop the rest of it.
+            self.can_resume |= is_done && download.is_refusal;
+            !is_done
+        });
+        // Even after an error this is worth doing, as the crate's last frame tells the client why.
+        self.write(calls.now).and(advanced)
+    }
+
+    fn expire(&mut self, now: Moment) -> io::Result<()> {
+        let is_late = |since| now.since(since) >= TRANSFER_LIMIT;
+        let is_stuck = self.pipe.backlog() > 0 && is_late(self.last_written);
+        let is_idle = self.waiters.is_empty() && now.since(self.since) >= IDLE_LIMIT;
+        match &mut self.state {
+            _ if is_stuck => return Err(ErrorKind::TimedOut.into()),
+            State::Greeting(_) if is_late(self.since) => return Err(ErrorKind::TimedOut.into()),
+            State::Open(connection) if is_idle => {
+                connection.abrupt_shutdown(Reason::NO_ERROR);
+                self.can_resume = true;
+            }
+            _ => {}
+        }
+        let late = self.uploads.extract_if(|_, upload| is_late(upload.since));
+        for (_, upload) in late.collect::<Vec<_>>() {
+            self.transfer_bytes -= upload.size();
+            let manner = upload.manner();
+            self.send(upload.responder, &Reply::problem(&Problem::TooSlow), manner, now);
+        }
+        while self.downloads.front().is_some_and(|download| is_late(download.since)) {
+            self.cancel_download(0);
+        }
+        Ok(())
+    }
+
+    fn has_calls(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    fn abandon_calls(&mut self, calls: &mut Calls) {
+        self.waiters.keys().for_each(|&ticket| calls.abandon(ticket));
+    }
+
+    fn since(&self) -> Moment {
+        self.since
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.transfer_bytes + self.pipe.held_bytes()
+    }
+
+    /// Resets the stream that holds the most.
+    fn shed(&mut self) -> io::Result<()> {
+        let upload =
+            self.uploads.iter().map(|(&id, upload)| (upload.size(), id)).max_by_key(|&(size, _)| size);
+        let download = self.downloads.iter().map(Download::size).zip(0..).max();
+        match (upload, download) {
+            (Some((size, id)), _) if download.is_none_or(|(other, _)| other < size) => {
+                self.take_upload(id).expect("just found").responder.send_reset(Reason::REFUSED_STREAM);
+                self.can_resume = true;
+            }
+            (_, Some((_, index))) => self.cancel_download(index),
+            _ => return Err(ErrorKind::OutOfMemory.into()),
+        }
+        Ok(())
+    }
+}

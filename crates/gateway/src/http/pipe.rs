@@ -1,0 +1,97 @@
+//! A connection's bytes, as the `h2` crate wants to read and write them.
+//!
+//! The crate makes no system call through this. The server reads the socket when `epoll` says so, and
+//! writes it once all of a turn's frames are made, so many responses leave in one packet.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes};
+use net::{Scratch, Stream};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// No more frames are made while this much waits for the socket.
+const MAX_BACKLOG: usize = 256 << 10;
+
+/// One handle is the crate's, and one is ours. Both are used on one thread, so the lock is never waited for.
+#[derive(Clone)]
+pub struct Pipe(Arc<Mutex<Shared>>);
+
+struct Shared {
+    stream: Stream,
+    unread: Bytes,
+    /// The crate has been told to wait with its writing.
+    is_blocked: bool,
+}
+
+impl Pipe {
+    pub fn new(stream: Stream, unread: Vec<u8>) -> Pipe {
+        Pipe(Arc::new(Mutex::new(Shared { stream, unread: unread.into(), is_blocked: false })))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    /// Reads the socket once.
+    pub fn fill(&self, scratch: &mut Scratch) -> io::Result<()> {
+        let shared = &mut *self.lock();
+        shared.unread = [&shared.unread, shared.stream.read(scratch)?].concat().into();
+        Ok(())
+    }
+
+    /// Writes the socket once. Returns whether the crate, having been blocked, may now go on.
+    pub fn flush(&self) -> io::Result<bool> {
+        let shared = &mut *self.lock();
+        shared.stream.flush()?;
+        // The crate stops reading when it cannot write, and then the client must stop sending.
+        shared.stream.set_reading(shared.unread.is_empty())?;
+        Ok(shared.stream.backlog() < MAX_BACKLOG && std::mem::take(&mut shared.is_blocked))
+    }
+
+    /// Returns how many bytes wait for the socket.
+    pub fn backlog(&self) -> usize {
+        self.lock().stream.backlog()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let shared = self.lock();
+        shared.unread.len() + shared.stream.backlog()
+    }
+}
+
+impl AsyncRead for Pipe {
+    fn poll_read(self: Pin<&mut Self>, _: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let unread = &mut self.lock().unread;
+        if unread.is_empty() {
+            *unread = Bytes::new();
+            return Poll::Pending;
+        }
+        let length = unread.len().min(into.remaining());
+        into.put_slice(&unread[..length]);
+        unread.advance(length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Pipe {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let mut shared = self.lock();
+        if shared.stream.backlog() >= MAX_BACKLOG {
+            shared.is_blocked = true;
+            return Poll::Pending;
+        }
+        shared.stream.outgoing().extend_from_slice(bytes);
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
