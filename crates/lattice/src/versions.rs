@@ -7,6 +7,13 @@ use crate::{Json, Op, Origin};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions(Vec<(Stamp, Json)>);
 
+/// The puts must be oldest first.
+impl FromIterator<(Stamp, Json)> for Versions {
+    fn from_iter<I: IntoIterator<Item = (Stamp, Json)>>(puts: I) -> Versions {
+        Versions(Vec::from_iter(puts))
+    }
+}
+
 impl Versions {
     /// Adds the value that `op` puts, in place of those that it covers.
     pub(crate) fn revise(&mut self, value: &Json, op: &Op, origin: &Origin) {

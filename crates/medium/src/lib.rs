@@ -4,10 +4,13 @@
 //! A scrub needs the second twice over. The kernel's copy of a file stays sound while the disk's rots, and
 //! reading everything through its cache would push out what requests are using.
 //!
+//! A store also asks what the kernel has cached (`cache`), and reads the rest in batches (`direct`).
+//!
 //! It also has the [`Format`] mark that every data folder carries.
 
+mod cache;
+mod direct;
 mod format;
-
 mod space;
 
 use std::fs::{File, OpenOptions};
@@ -15,6 +18,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+pub use cache::{Residency, advise_needed, advise_random, write_behind};
+pub use direct::{Extent, open_direct, read_directly, read_from_device};
 pub use format::Format;
 pub use space::{Ballast, Volume, folder_bytes, is_full, wait_for_room};
 

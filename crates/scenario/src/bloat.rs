@@ -104,14 +104,15 @@ async fn metadata(cluster: &Cluster, id: &str) -> Result<usize> {
     let mut store = net::Client::new(replica.context("the key has no store")?, None)?;
     // A store may be a little behind the controller.
     let (span, snapshot) = (Span { first: place, last: place }, status.frontier - Duration::from_secs(1));
-    store.send(Survey::Begin { id: 0, span, snapshot, purpose: Purpose::Copy });
+    store.send(Survey::Begin { id: 0, spans: vec![span], snapshot, purpose: Purpose::Copy });
     let mut most = 0;
     let survey = move || loop {
-        let (rows, last) = match store.receive(Duration::from_secs(20))? {
-            Message::Survey(Survey::Page { content: Content::Rows { rows, .. }, last, .. }) => (rows, last),
+        let (frame, last) = match store.receive(Duration::from_secs(20))? {
+            Message::Survey(Survey::Page { content: Content::Rows { frame, .. }, last, .. }) => (frame, last),
             other => bail!("a store answered {other:?}"),
         };
-        let sizes = rows.iter().map(|(_, value)| value.len().checked_sub(PAYLOAD).unwrap_or(value.len()));
+        let lengths = store::value_lengths(&frame).context("a store sent a page that is not sound")?;
+        let sizes = lengths.into_iter().map(|length| length.checked_sub(PAYLOAD).unwrap_or(length));
         most = sizes.fold(most, usize::max);
         if last {
             return Ok(most);

@@ -68,6 +68,7 @@ impl Plan {
             store_operations: random.pick(&[100, 400_000, 400_000, 400_000]),
             range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
             disk_reserve_bytes: 2 << 10,
+            purge_after: millis(random.pick(&[2000, 10_000, 86_400_000])),
             routing: random.pick(&[Routing::Global, Routing::Local]),
             ..Settings::default()
         };

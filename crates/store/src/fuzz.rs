@@ -6,16 +6,18 @@ use causal::{Stamp, Time, View};
 use lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Write};
 use wire::message::read::Want;
 
-use crate::engine::{Batch, Disk, MemoryDisk};
+use crate::engine::pack::{begin_frame, end_frame};
+use crate::engine::{Cell, Engine, MemoryDisk, Mode, Reader, Rows, Version};
+use crate::export::{Export, Ingest};
 use crate::fold::{Backlog, fold};
 use crate::history::History;
-use crate::layout::{self, Manifest};
+use crate::layout;
 
 const ID: &str = "id";
 
-/// Folds an op into one key's rows, and overwrites those with `values`, in order. Reading, hashing
-/// and folding them again may then fail, but must not panic: a store that panics at every start
-/// never gets as far as copying better rows.
+/// Folds an op into one key's rows, and overwrites those with `values`, in order. Reading, merging,
+/// hashing and folding them again may then fail, but must not panic: a store that panics at every
+/// start never gets as far as copying better rows. Each value is also offered as a page of a copy.
 pub fn rows(choice: u8, values: &[&[u8]]) {
     // The large forms have more rows than a head.
     let json = || format!("\"{}\"", "x".repeat(if choice < 128 { 1 } else { 5000 })).as_str().into();
@@ -33,27 +35,39 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
     let family = Family(kind as u64);
     let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
     let record = Arc::new(Record { origin, writes: vec![Write { family, op, ids: [ID.into()].into() }] });
-    let backlogs = [Backlog { spans: Span::ALL.into(), records: vec![record.clone()] }];
+    let backlog = || Backlog { spans: Span::ALL.into(), records: vec![record.clone()] };
 
-    let engine = MemoryDisk::default().open(0).expect("memory does not fail");
-    let mut batch = Batch::new();
-    fold(&*engine.rows(), &backlogs, Time::ZERO, &mut batch).expect("there are no rows yet");
-    batch.insert(0, ([0].into(), None));
-    for ((key, held), &value) in batch.iter_mut().zip(values) {
-        let row = (key.clone(), value.into());
-        _ = (layout::hash(&row), layout::keys_in(&row).count());
-        *held = Some(row.1);
-    }
-    engine.commit(batch).expect("memory does not fail");
+    let engine = Engine::open(&MemoryDisk::default(), 0).expect("memory does not fail");
+    let (mut writer, mut others) = (engine.writer(), values.iter());
+    fold(Rows::default(), &[backlog()], Time::ZERO, &mut |key, cell| {
+        writer.push(key, others.next().map_or(cell, |value| Cell::Inline(value)))
+    })
+    .expect("there are no rows yet");
+    let mut version = Version::default();
+    version.ingest(&Span::ALL.into(), writer.finish(&Span::ALL.into()).expect("memory does not fail"));
 
-    _ = Manifest::load(&*engine.rows());
-    let mut history = History::new(engine.rows(), Time::ZERO, Span::ALL.into());
-    history.newest.extend([record], Time(2));
+    let mut history = History::new(version.rows(), Time::ZERO, Span::ALL.into());
+    history.newest.extend([record.clone()], Time(2));
+    let reader = Reader::new(version.rows(), Mode::Waiting);
     for selector in selectors {
         let want = Want { key: Key { family, id: ID.into() }, selector };
         for snapshot in [Time::ZERO, Time(2)] {
-            _ = history.newest.read(&want, Place::of(ID), snapshot, &mut (1 << 20));
+            _ = history.newest.read(&reader, &want, Place::of(ID), snapshot, &mut (1 << 20));
         }
     }
-    _ = fold(&*engine.rows(), &backlogs, Time(2), &mut Batch::new());
+    if let Ok(mut export) = Export::new(&engine, version.rows(), backlog()) {
+        let mut sum = 0;
+        while let Ok(true) = export.step_inline(&mut |key, cell| {
+            sum ^= layout::hash(key, cell);
+            Ok(())
+        }) {}
+    }
+
+    for value in values {
+        let (mut ingest, mut frame) = (Ingest::new(&engine, Span::ALL.into()), Vec::new());
+        let start = begin_frame(&mut frame);
+        frame.extend_from_slice(value);
+        end_frame(&mut frame, start, 0);
+        _ = ingest.add(frame.into()).and_then(|()| ingest.finish());
+    }
 }

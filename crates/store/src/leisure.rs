@@ -34,9 +34,22 @@ pub fn idle<T>(wait: impl FnOnce() -> T) -> T {
     work
 }
 
-/// To be called often, with no lock held. It does nothing on a thread that has never been [`idle`].
-#[inline]
-pub fn pause() {
+/// Counts small pieces of work, and rests between them when that is due.
+#[derive(Default)]
+pub struct Pacer(u32);
+
+impl Pacer {
+    /// To be called for each row, with no lock held. It does nothing on a thread that has never been [`idle`].
+    #[inline]
+    pub fn tick(&mut self) {
+        self.0 = self.0.wrapping_add(1);
+        if self.0.is_multiple_of(32) {
+            pause();
+        }
+    }
+}
+
+fn pause() {
     if EARNED.get() >= REST && PIECE_BEGAN.get().is_some_and(|began| began.elapsed() >= PIECE) {
         let began = Instant::now();
         std::thread::sleep(REST);

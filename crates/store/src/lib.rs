@@ -1,19 +1,23 @@
 //! The store: one of three leaderless replicas of some ranges of keys.
 //!
 //! The ledgers are its write-ahead log. It follows them, keeps the recent records in memory
-//! (`history`), and a few times a minute folds them into sorted rows on disk (`fold`, `layout`,
-//! `engine`), in one atomic batch that also says how far the rows go. A read is the rows plus the
-//! records up to its snapshot. After a crash it follows the ledgers again from where the rows end.
+//! (`history`), and a few times a minute folds them into a new run of sorted rows on disk (`fold`,
+//! `layout`, `engine`), in one commit that also says how far the rows go. Runs are merged in the
+//! background (`compaction`). A read is the runs plus the records up to its snapshot. After a crash it
+//! follows the ledgers again from where the rows end.
 //!
-//! Rows depend only on the records folded into them, not on when the folds fell. So replicas are
-//! compared by hashing rows, and a missing range is repaired by copying them (`survey`).
+//! Fully merged rows depend only on the records folded into them, not on when the folds fell. So
+//! replicas are compared by hashing them, and what is missing or damaged is repaired by copying them
+//! (`export`, `survey`).
 //!
-//! The serving thread never writes to the disk, and reads from it only while that is quick. All
-//! else is a job for `workers`. Which store holds what is not decided here: see `control::placement`.
+//! The serving thread never writes to the disk, and reads only what the kernel has cached. All else is
+//! a job for `workers`. Which store holds what is not decided here: see `control::placement`.
 
 mod busy;
 mod client;
+mod compaction;
 mod engine;
+mod export;
 mod fold;
 #[doc(hidden)]
 pub mod fuzz;
@@ -34,8 +38,9 @@ mod workers;
 
 pub use client::{Findings, List, Lookup, Verify};
 pub use engine::{DiskImage, MemoryDisk};
+pub use export::value_lengths;
 pub use machine::Store;
 
 /// The version of everything in a store's folder. A node refuses a folder of any other, so raise
 /// this with each change that an earlier or later build would misread.
-pub const FOLDER_FORMAT: u32 = 1;
+pub const FOLDER_FORMAT: u32 = 2;

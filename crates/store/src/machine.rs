@@ -10,24 +10,23 @@ use wire::message::survey::Survey;
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::busy;
-use crate::engine::{Disk, Engine, Fault, Folder, MemoryDisk, Result};
-use crate::layout::Manifest;
-use crate::replica::Replica;
+use crate::compaction::{Compactor, Limits};
+use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result};
+use crate::history::History;
+use crate::replica::{Pressure, Replica};
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::Surveys;
-use crate::workers::{Done, Workers};
+use crate::workers::{Done, Lane, Workers};
 
-/// A disk that damages what is written to it is broken, and copying to it again will not help.
-const MOST_DAMAGES: u32 = 5;
-
+/// The state machine of the store role.
 pub struct Store {
     uplink: Uplink,
     disk: Box<dyn Disk>,
     workers: Workers,
     /// Opened when the first map says how much memory it may use.
-    engine: Option<Arc<dyn Engine>>,
+    engine: Option<Arc<Engine>>,
     replica: Option<Replica>,
     /// A map has come that the replica has not been opened with.
     may_open: bool,
@@ -36,18 +35,23 @@ pub struct Store {
     server: Server,
     surveys: Surveys,
     scrub: Scrub,
+    compactor: Compactor,
     space: DiskSpace,
     meter: busy::Meter,
     effort: Option<Effort>,
     /// When to try again, if the disk was too full to be opened.
     reopen: Moment,
+    /// How often it has found damage.
     damages: u32,
+    /// The first frontier that it had. A folder that was set aside goes once every range is whole beyond it.
+    first_frontier: Option<Time>,
+    has_removed_set_aside: bool,
 }
 
 impl Store {
     /// A store that keeps its rows under `folder`. Its threads call `wake` when it needs a turn.
     pub fn on_disk(identity: Identity, folder: PathBuf, wake: impl Fn() + Send + Sync + 'static) -> Store {
-        Store::new(identity, Box::new(Folder(folder)), Workers::threads(wake))
+        Store::new(identity, Box::new(RealDisk(folder)), Workers::threads(wake))
     }
 
     /// A store with no threads or files, whose every choice comes from its `Io`.
@@ -67,11 +71,14 @@ impl Store {
             server: Server::default(),
             surveys: Surveys::default(),
             scrub: Scrub::default(),
+            compactor: Compactor::default(),
             space: DiskSpace::default(),
             meter: busy::Meter::default(),
             effort: None,
             reopen: Moment::NEVER,
             damages: 0,
+            first_frontier: None,
+            has_removed_set_aside: false,
         }
     }
 
@@ -81,14 +88,15 @@ impl Store {
 
     fn survey(&mut self, from: Peer, message: Survey, io: &mut dyn Io) {
         let (id, outcome) = match (message, &mut self.replica) {
-            (Survey::Begin { id, span, snapshot, purpose }, replica) => {
+            (Survey::Begin { id, spans, snapshot, purpose }, replica) => {
                 let begin = |replica: &mut Replica| {
-                    let copy_bytes = replica.copy_bytes();
-                    let (history, _) = replica.serving().filter(|_| span.first <= span.last)?;
+                    let (copy_bytes, engine) = (replica.copy_bytes(), replica.engine().clone());
+                    let (history, _) =
+                        replica.serving().filter(|_| spans.iter().all(|span| span.first <= span.last))?;
                     Some(self.surveys.begin(
                         (from, id),
-                        (span, snapshot, purpose),
-                        history,
+                        (spans.into_iter().collect(), snapshot, purpose),
+                        (&engine, history),
                         copy_bytes,
                         &mut self.workers,
                         io.now(),
@@ -109,9 +117,23 @@ impl Store {
         let Some(map) = self.uplink.map() else { return Ok(()) };
         let engine = match &self.engine {
             Some(engine) => engine,
-            None => self.engine.insert(self.disk.open(map.settings.store_memory_bytes / 4)?),
+            None => {
+                let cache_bytes = map.settings.store_memory_bytes / 4;
+                let engine = match Engine::open(&*self.disk, cache_bytes) {
+                    Err(fault @ Fault::Unreadable(_)) => {
+                        tracing::error!(
+                            "{fault}; it is set aside, and its ranges will be copied from other replicas"
+                        );
+                        self.disk.set_aside()?;
+                        self.damages += 1;
+                        Engine::open(&*self.disk, cache_bytes)
+                    }
+                    opened => opened,
+                };
+                self.engine.insert(Arc::new(engine?))
+            }
         };
-        self.disk_version = Manifest::load(&*engine.rows())?.map_or(0, |manifest| manifest.map_version);
+        self.disk_version = engine.version().checkpoint.as_ref().map_or(0, |saved| saved.map_version);
         self.replica = Replica::open(self.uplink.node(), map, engine.clone())?;
         Ok(())
     }
@@ -123,9 +145,19 @@ impl Store {
                 Done::Nothing => {}
                 Done::Written(written) => {
                     self.replica.as_mut().expect("a replica outlives its writes").written(written, now);
+                    self.compactor.wake();
+                }
+                Done::Compacted(outcome) => {
+                    self.compactor.compacted(outcome);
+                    self.replica.iter_mut().for_each(Replica::committed);
+                }
+                Done::Ingested(ingested) => {
+                    if let Some(replica) = &mut self.replica {
+                        replica.ingested(ingested, now);
+                    }
                 }
                 Done::Measured(capacity) => self.space.measured(capacity, now),
-                Done::Paged(paged) => self.surveys.paged(paged, io),
+                Done::Paged(paged) => self.surveys.paged(paged, self.frontier(), io),
                 Done::Answered(to, answer) => self.server.answered(to, answer, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");
@@ -144,14 +176,39 @@ impl Store {
         }
         self.surveys.prune(None, now, &mut self.workers);
         let Some(engine) = &self.engine else { return Ok(self.reopen) };
-        let next = self.scrub.poll(&**engine, &mut self.workers, now);
-        let next = next.min(self.space.poll(engine, &mut self.workers, now));
+        let next = self.space.poll(engine, &mut self.workers, now);
         let settings = &self.uplink.map().expect("the engine was opened with one").settings;
         let is_full = self.space.update(self.replica.as_ref(), settings).is_some_and(wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next) };
         replica.advance(now);
         let next = next.min(self.server.poll(replica, &mut self.workers, io)?);
-        Ok(next.min(replica.poll(self.uplink.pulse(), is_full, &mut self.workers, io)))
+        for damage in engine.take_damage() {
+            replica.damaged(&damage);
+            self.scrub.hurry(now);
+            self.damages += 1;
+        }
+        let next = next.min(self.scrub.poll(engine, &mut self.workers, now));
+        let pressure = Pressure { is_full, is_crowded: self.compactor.is_behind(engine) };
+        let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));
+
+        let fold = replica.history().and_then(History::oldest_fold).unwrap_or_else(|| engine.version().folds);
+        let limits = Limits { fold, purge_after: settings.purge_after, is_full };
+        self.compactor.poll(engine, limits, &mut self.workers);
+        self.remove_set_aside();
+        Ok(next)
+    }
+
+    /// Removes any folder that was set aside, once every range has been whole since this store opened.
+    fn remove_set_aside(&mut self) {
+        self.first_frontier = self.first_frontier.or(Some(self.frontier()).filter(|&time| time > Time::ZERO));
+        let is_whole = self.first_frontier.is_some_and(|first| self.uplink.pulse().synced > first);
+        if is_whole && !std::mem::replace(&mut self.has_removed_set_aside, true) {
+            let engine = self.engine.clone();
+            self.workers.run(Lane::Bulk, move || {
+                engine.inspect(|engine| engine.remove_set_aside());
+                Ok(Done::Nothing)
+            });
+        }
     }
 
     fn measure_effort(&mut self, now: Moment) -> Option<Effort> {
@@ -160,20 +217,6 @@ impl Store {
         let operations = self.replica.as_ref()?.operations();
         let is_copying = busy::is_copying(self.uplink.map()?, self.uplink.node());
         Some(self.meter.sample(busy::Totals { operations, serving, reading }, is_copying, now))
-    }
-
-    /// Carries on as a store with an empty disk.
-    fn start_afresh(&mut self, damage: Fault) -> Result<()> {
-        if self.damages >= MOST_DAMAGES {
-            return Err(Fault::Failed(format!("again and again, {damage}")));
-        }
-        tracing::error!("{damage}; it is set aside, and will be copied from other replicas");
-        self.workers.disown();
-        self.workers.discard((self.engine.take(), self.replica.take(), std::mem::take(&mut self.surveys)));
-        self.workers.discard(std::mem::take(&mut self.scrub));
-        (self.server, self.may_open) = (Server::default(), true);
-        self.space = DiskSpace::default();
-        self.disk.set_aside().map(|()| self.damages += 1)
     }
 }
 
@@ -206,11 +249,7 @@ impl Machine for Store {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let next = match self.turn(io) {
-            Err(damage @ Fault::Damaged(_)) => self.start_afresh(damage).map(|()| io.now()),
-            other => other,
-        };
-        let next = next.unwrap_or_else(|fault| {
+        let next = self.turn(io).unwrap_or_else(|fault| {
             if let Fault::Full(_) = fault {
                 self.space.cannot_open();
                 self.may_open = false;
@@ -235,6 +274,7 @@ impl Machine for Store {
             self.space.report(&mut report);
             report.effort = effort;
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
+            report.gauges.push(("damages".into(), self.damages.into()));
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
             report.gauges.push(("keys_read".into(), self.server.keys_read as f64));
             report.gauges.push(("keys_read_by_workers".into(), self.server.keys_handed_off as f64));

@@ -1,6 +1,10 @@
 //! Answering `Read::Get`.
+//!
+//! The serving thread answers what it can from memory, and notes what the rest needs of the disk. A
+//! worker then has all of that read at once, and finishes the message.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
@@ -8,9 +12,9 @@ use lattice::{Place, Span};
 use wire::message::read::{Fill, Read, Unable, Want};
 use wire::{Io, Moment, Peer};
 
-use crate::engine::Result;
+use crate::engine::{Engine, FETCH_ROUNDS, Fault, Mode, Reader, Result};
 use crate::history::{Generation, Unread};
-use crate::ration::{LARGE_BYTES, Ration, SMALL_BYTES};
+use crate::ration::{LARGE_BYTES, Ration, SMALL_BYTES, Spent};
 use crate::replica::Replica;
 use crate::workers::{Done, Lane, Workers};
 
@@ -24,8 +28,6 @@ const MOST_ERRANDS: usize = 512;
 const INLINE_BYTES: usize = 256 << 10;
 /// A peer that has this much to take is not given more.
 const MOST_BACKLOG: usize = 16 << 20;
-/// A key with this many recent changes is hot: its rows are in memory, and its memo is worth using.
-const HOT_CHANGES: usize = 64;
 
 pub struct Get {
     pub from: Peer,
@@ -91,35 +93,34 @@ impl Server {
         workers: &mut Workers,
         io: &mut dyn Io,
     ) -> Result<()> {
+        let engine = replica.engine().clone();
         let Some((history, load)) = replica.serving() else {
             get.refuse(Unable::NotHere, io);
             return Ok(());
         };
         let Get { from, id, snapshot, wants } = get;
         self.keys_read += wants.len() as u64;
-        let (cold, watch) = (workers.cold(io), workers.watch()());
+        let rows = history.covering(snapshot).map(|generation| generation.rows.clone());
+        let reader = Reader::new(rows.unwrap_or_default(), Mode::Cached);
         let (mut results, mut slow) = (Vec::with_capacity(wants.len()), Vec::new());
         let (mut allowance, mut overflowed) = (INLINE_BYTES, false);
         for want in wants {
             let place = Place::of(&want.key.id);
             load.count(place);
-            let fill = match history.at(snapshot, Span { first: place, last: place }) {
+            let attempt = match history.at(snapshot, Span { first: place, last: place }) {
                 // Finding that a value is too large costs as much as reading it.
-                Ok(_) if overflowed => None,
-                Ok(generation) if cold && generation.changes_to(&want.key) < HOT_CHANGES => None,
-                Ok(generation) => {
-                    let fill = read(generation, &want, snapshot, &mut allowance)?;
-                    overflowed = fill.is_none();
-                    fill.map(Ok)
-                }
-                Err(unable) => Some(Err(unable)),
+                Ok(_) if overflowed => Attempt::TooLarge,
+                Ok(generation) => read(&engine, generation, &reader, &want, snapshot, &mut allowance)?,
+                Err(unable) => Attempt::Done(Err(unable)),
             };
-            results.push(fill.unwrap_or_else(|| {
+            overflowed |= matches!(attempt, Attempt::TooLarge);
+            results.push(if let Attempt::Done(result) = attempt {
+                result
+            } else {
                 slow.push((results.len(), want));
                 Err(Unable::Behind)
-            }));
+            });
         }
-        drop(watch);
 
         let Some(generation) =
             history.covering(snapshot).filter(|_| !slow.is_empty() && self.errands < MOST_ERRANDS)
@@ -129,29 +130,15 @@ impl Server {
         };
         self.errands += 1;
         self.keys_handed_off += slow.len() as u64;
-        let (mut excerpt, watch) =
-            (generation.excerpt(slow.iter().map(|(_, want)| &want.key)), workers.watch());
+        let is_large = overflowed || reader.cold_bytes() > INLINE_BYTES as u64;
+        let excerpt = generation.excerpt(slow.iter().map(|(_, want)| &want.key));
         let ration = self.ration.topped_up(io.now());
-        workers.run(Lane::Read, move || {
-            let _watch = watch();
-            let (mut allowance, mut large) = (SMALL_BYTES, false);
-            for (at, want) in slow {
-                let mut before = allowance;
-                let mut fill = read(&mut excerpt, &want, snapshot, &mut allowance)?;
-                if fill.is_none() && !large && ration.take_large() {
-                    (large, before) = (true, before + LARGE_BYTES - SMALL_BYTES);
-                    allowance = before;
-                    fill = read(&mut excerpt, &want, snapshot, &mut allowance)?;
-                }
-                let Some(fill) = fill else {
-                    // One that does not fit beside the others may yet fit in a message of its own.
-                    results[at] = Err(if before == LARGE_BYTES { Unable::TooLarge } else { Unable::Behind });
-                    break;
-                };
-                results[at] = Ok(fill);
-            }
-            if large {
-                ration.give_back(allowance);
+        let mut rest =
+            Rest { engine, excerpt, reader, snapshot, allowance: SMALL_BYTES, ration, is_rationed: false };
+        workers.run(if is_large { Lane::LargeRead } else { Lane::Read }, move || {
+            rest.read(slow, &mut results)?;
+            if rest.is_rationed {
+                rest.ration.give_back(rest.allowance);
             }
             Ok(Done::Answered(from, Read::Got { id, results }))
         });
@@ -159,16 +146,94 @@ impl Server {
     }
 }
 
-/// `None` if the answer is over the allowance.
+/// What a worker needs to finish a message.
+struct Rest {
+    engine: Arc<Engine>,
+    excerpt: Generation,
+    reader: Reader,
+    snapshot: Time,
+    /// How many more bytes the answer may take.
+    allowance: usize,
+    ration: Spent,
+    /// Whether the allowance has been raised out of the ration.
+    is_rationed: bool,
+}
+
+impl Rest {
+    /// Reads each want, and puts its result at the given index.
+    fn read(&mut self, mut wants: Vec<(usize, Want)>, results: &mut [Result<Fill, Unable>]) -> Result<()> {
+        for round in 1..=FETCH_ROUNDS {
+            self.reader.fetch()?;
+            if round == FETCH_ROUNDS {
+                self.reader.mode = Mode::Waiting;
+            }
+            for (at, want) in std::mem::take(&mut wants) {
+                match self.attempt(&want)? {
+                    Attempt::Done(result) => results[at] = result,
+                    Attempt::Cold => wants.push((at, want)),
+                    // One that does not fit beside the others may yet fit in a message of its own.
+                    Attempt::TooLarge if self.allowance < LARGE_BYTES => return Ok(()),
+                    Attempt::TooLarge => {
+                        results[at] = Err(Unable::TooLarge);
+                        // To find that out cost as much as the largest answer.
+                        self.allowance = 0;
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn attempt(&mut self, want: &Want) -> Result<Attempt> {
+        loop {
+            let attempt = read(
+                &self.engine,
+                &mut self.excerpt,
+                &self.reader,
+                want,
+                self.snapshot,
+                &mut self.allowance,
+            )?;
+            if !matches!(attempt, Attempt::TooLarge) || self.is_rationed || !self.ration.take_large() {
+                return Ok(attempt);
+            }
+            self.is_rationed = true;
+            self.allowance += LARGE_BYTES - SMALL_BYTES;
+            // So large a value must not be begun again for each piece of it that is cold.
+            self.reader.mode = Mode::Waiting;
+        }
+    }
+}
+
+enum Attempt {
+    Done(Result<Fill, Unable>),
+    /// The reader must fetch something first.
+    Cold,
+    /// The answer is over the allowance.
+    TooLarge,
+}
+
+/// Reads one want. Only an answer reduces `allowance`.
 fn read(
+    engine: &Engine,
     generation: &mut Generation,
+    reader: &Reader,
     want: &Want,
     snapshot: Time,
     allowance: &mut usize,
-) -> Result<Option<Fill>> {
-    match generation.read(want, Place::of(&want.key.id), snapshot, allowance) {
-        Ok(fill) => Ok(Some(fill)),
-        Err(Unread::TooLarge) => Ok(None),
-        Err(Unread::Fault(fault)) => Err(fault),
+) -> Result<Attempt> {
+    let mut left = *allowance;
+    match generation.read(reader, want, Place::of(&want.key.id), snapshot, &mut left) {
+        Ok(fill) => {
+            *allowance = left;
+            Ok(Attempt::Done(Ok(fill)))
+        }
+        Err(Unread::TooLarge) => Ok(Attempt::TooLarge),
+        Err(Unread::Fault(Fault::Cold)) => Ok(Attempt::Cold),
+        // Another replica has it.
+        Err(Unread::Fault(fault)) => {
+            engine.unless_damaged::<()>(Err(fault)).map(|_| Attempt::Done(Err(Unable::NotHere)))
+        }
     }
 }

@@ -29,7 +29,7 @@ pub struct DiskSpace {
 
 impl DiskSpace {
     /// Has a worker measure the disk if that is due, and returns when it next is.
-    pub fn poll(&mut self, engine: &Arc<dyn Engine>, workers: &mut Workers, now: Moment) -> Moment {
+    pub fn poll(&mut self, engine: &Arc<Engine>, workers: &mut Workers, now: Moment) -> Moment {
         if now >= self.due {
             let engine = engine.clone();
             self.due = Moment::NEVER;

@@ -26,6 +26,12 @@ impl From<Span> for Spans {
     }
 }
 
+/// The places that are in both, if there are any.
+pub fn overlap(a: Span, b: Span) -> Option<Span> {
+    Some(Span { first: a.first.max(b.first), last: a.last.min(b.last) })
+        .filter(|span| span.first <= span.last)
+}
+
 impl Spans {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -44,6 +50,17 @@ impl Spans {
     pub fn covers(&self, span: Span) -> bool {
         let at = self.0.partition_point(|own| own.last < span.last);
         self.0.get(at).is_some_and(|own| own.first <= span.first)
+    }
+
+    /// The parts of it that lie in `span`.
+    pub fn within(&self, span: Span) -> impl Iterator<Item = Span> + Clone {
+        let onward = &self.0[self.0.partition_point(|own| own.last < span.first)..];
+        onward.iter().map_while(move |own| overlap(*own, span))
+    }
+
+    /// The places that are in it and not in `other`.
+    pub fn difference(&self, other: &Spans) -> Spans {
+        self.complement().union(other).complement()
     }
 
     pub fn union(&self, other: &Spans) -> Spans {

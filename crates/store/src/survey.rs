@@ -1,19 +1,21 @@
-//! Answering surveys: a span's rows as a fold up to the snapshot would leave them, a page at a time.
+//! Answering surveys: some spans' rows as a fold up to the snapshot would leave them, a page at a time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
-use lattice::Span;
 use wire::message::read::Unable;
-use wire::message::survey::{ByteBuf, Content, Purpose, Survey};
+use wire::message::survey::{Content, Purpose, Survey};
 use wire::{Io, Moment, Peer};
 
-use crate::engine::{Batch, Bytes, Result, Row, Rows};
-use crate::fold::{Backlog, fold};
+use crate::engine::pack::text;
+use crate::engine::{Cell, Engine, FORMAT, Result, RowKey, Rows};
+use crate::export::Export;
+use crate::fold::Backlog;
 use crate::history::History;
 use crate::layout;
+use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
 
 const MOST_SURVEYS: usize = 32;
@@ -29,25 +31,22 @@ const PAGE_BYTES: usize = 8 << 20;
 struct Walk {
     purpose: Purpose,
     page_bytes: usize,
-    rows: Arc<dyn Rows>,
-    /// The records up to the snapshot, until they have been made into `newer`.
-    backlog: Option<Backlog>,
-    newer: std::iter::Peekable<<Batch as IntoIterator>::IntoIter>,
-    from: Bytes,
-    to: Bytes,
-    /// Rows of a copy that have been read but not sent, and whether they are the last.
-    unsent: (VecDeque<Row>, bool),
-    /// How much of the first of them has been sent.
-    sent_bytes: usize,
+    engine: Arc<Engine>,
+    /// What the export is to be made of, until the first page.
+    start: Option<(Rows, Backlog)>,
+    export: Option<Export>,
 }
 
+/// What came of reading a page.
 pub struct Paged {
     asker: (Peer, u64),
-    content: Content,
+    /// `None` if the rows were found damaged.
+    content: Option<Content>,
     /// `None` after the last page.
     walk: Option<Box<Walk>>,
 }
 
+/// The surveys that a store is answering.
 #[derive(Default)]
 pub struct Surveys {
     /// Those that wait for their asker, and since when.
@@ -56,43 +55,37 @@ pub struct Surveys {
 }
 
 impl Surveys {
+    /// Starts on the first page.
     pub fn begin(
         &mut self,
         asker: (Peer, u64),
-        (span, snapshot, purpose): (Span, Time, Purpose),
-        history: &mut History,
+        (spans, snapshot, purpose): (Spans, Time, Purpose),
+        (engine, history): (&Arc<Engine>, &mut History),
         copy_bytes: usize,
         workers: &mut Workers,
         now: Moment,
     ) -> Result<(), Unable> {
-        let generation = history.at(snapshot, span)?;
+        spans.iter().try_for_each(|span| history.at(snapshot, span).map(drop))?;
+        let generation = history.covering(snapshot).filter(|_| !spans.is_empty()).ok_or(Unable::NotHere)?;
         if self.paused.len() + self.running >= MOST_SURVEYS {
             let idlest = self.paused.iter().min_by_key(|(_, (_, since))| *since);
             let (&idle, _) =
                 idlest.filter(|(_, (_, since))| now.since(*since) > IDLE).ok_or(Unable::Behind)?;
             workers.discard(self.paused.remove(&idle));
         }
-        let (from, to) = layout::bounds(span);
         let records = generation.records(generation.base, snapshot).to_vec();
         let walk = Walk {
             purpose,
-            page_bytes: if purpose == Purpose::Copy {
-                COPIED_PAGE_BYTES.min(copy_bytes)
-            } else {
-                PAGE_BYTES.min(copy_bytes)
-            },
-            rows: generation.rows.clone(),
-            backlog: Some(Backlog { spans: span.into(), records }),
-            newer: Batch::new().into_iter().peekable(),
-            from,
-            to,
-            unsent: Default::default(),
-            sent_bytes: 0,
+            page_bytes: copy_bytes.min(if purpose == Purpose::Copy { COPIED_PAGE_BYTES } else { PAGE_BYTES }),
+            engine: engine.clone(),
+            start: Some((generation.rows.clone(), Backlog { spans, records })),
+            export: None,
         };
         self.run(asker, Box::new(walk), workers);
         Ok(())
     }
 
+    /// Starts on the next page.
     pub fn next(&mut self, asker: (Peer, u64), workers: &mut Workers) -> Result<(), Unable> {
         let (walk, _) = self.paused.remove(&asker).ok_or(Unable::Expired)?;
         self.run(asker, walk, workers);
@@ -102,14 +95,18 @@ impl Surveys {
     fn run(&mut self, asker: (Peer, u64), mut walk: Box<Walk>, workers: &mut Workers) {
         self.running += 1;
         workers.run(Lane::Bulk, move || {
-            let (content, last) = walk.page()?;
-            Ok(Done::Paged(Paged { asker, content, walk: (!last).then_some(walk) }))
+            let page = walk.page();
+            let (content, last) = walk.engine.unless_damaged(page)?.unzip();
+            Ok(Done::Paged(Paged { asker, content, walk: (last == Some(false)).then_some(walk) }))
         });
     }
 
-    pub fn paged(&mut self, Paged { asker, content, walk }: Paged, io: &mut dyn Io) {
+    /// Sends a page that a worker has read. `frontier` is the store's.
+    pub fn paged(&mut self, Paged { asker, content, walk }: Paged, frontier: Time, io: &mut dyn Io) {
         self.running -= 1;
-        io.send(asker.0, Survey::Page { id: asker.1, content, last: walk.is_none() }.into());
+        let (id, last) = (asker.1, walk.is_none());
+        let refusal = Survey::Refused { id, why: Unable::NotHere, frontier };
+        io.send(asker.0, content.map_or(refusal, |content| Survey::Page { id, content, last }).into());
         self.paused.extend(walk.map(|walk| (asker, (walk, io.now()))));
     }
 
@@ -125,71 +122,42 @@ impl Surveys {
 impl Walk {
     /// The next page, and whether it is the last.
     fn page(&mut self) -> Result<(Content, bool)> {
-        let (rows, last) = match std::mem::take(&mut self.unsent) {
-            (rows, last) if !rows.is_empty() => (Vec::from(rows), last),
-            _ => self.read_rows()?,
-        };
-        let keys = || rows.iter().flat_map(layout::keys_in);
+        if let Some((rows, backlog)) = self.start.take() {
+            self.export = Some(Export::new(&self.engine, rows, backlog)?);
+        }
+        let export = self.export.as_mut().expect("it was made for the first page");
+        let (mut sum, mut keys, mut ids) = (0u128, 0, Vec::new());
+        let (mut bytes, mut has_more) = (0, true);
+        let weigh = |key: RowKey, cell: Cell| 16 + key.id.len() + cell.length() as usize;
         let content = match self.purpose {
-            Purpose::Copy => return Ok(self.copied_page(rows.into(), last)),
+            Purpose::Copy => {
+                let (frame, last) = export.page(self.page_bytes)?;
+                return Ok((Content::Rows { format: FORMAT, frame: frame.into() }, last));
+            }
             Purpose::Compare => {
-                let hashes = rows.iter().map(layout::hash);
-                Content::Digest { sum: hashes.fold(0, u128::wrapping_add), keys: keys().count() as u64 }
+                while has_more && bytes < self.page_bytes {
+                    has_more = export.step_inline(&mut |key, cell| {
+                        bytes += weigh(key, cell);
+                        sum = sum.wrapping_add(layout::hash(key, cell));
+                        keys += u64::from(layout::is_key(key));
+                        Ok(())
+                    })?;
+                }
+                Content::Digest { sum, keys }
             }
-            Purpose::List(wanted) => Content::Ids(
-                keys().filter(|(family, _)| *family == wanted).map(|(_, id)| id.into()).collect(),
-            ),
+            Purpose::List(family) => {
+                while has_more && bytes < self.page_bytes {
+                    has_more = export.step(&mut |key, cell| {
+                        bytes += weigh(key, if let Cell::Blob(_) = cell { Cell::Tombstone } else { cell });
+                        if key.family == family && layout::is_key(key) {
+                            ids.push(text(key.id)?.into());
+                        }
+                        Ok(())
+                    })?;
+                }
+                Content::Ids(ids)
+            }
         };
-        Ok((content, last))
-    }
-
-    /// A row may be larger than a frame, so its value is cut where the page is full.
-    fn copied_page(&mut self, mut unsent: VecDeque<Row>, last: bool) -> (Content, bool) {
-        let (mut rows, mut unfinished) = (Vec::new(), false);
-        // A large row is in memory already, so small pages would only make it take longer.
-        let first_bytes = unsent.front().map_or(0, |(_, value)| value.len());
-        let mut room = self.page_bytes.max(COPIED_PAGE_BYTES.min(first_bytes / 16));
-        while !unfinished && let Some((key, value)) = unsent.pop_front() {
-            let rest = &value[std::mem::take(&mut self.sent_bytes)..];
-            let (now, later) = rest.split_at(rest.len().min(room));
-            rows.push((ByteBuf::from(&key[..]), ByteBuf::from(now)));
-            room -= now.len();
-            unfinished = !later.is_empty();
-            if unfinished {
-                self.sent_bytes = value.len() - later.len();
-                unsent.push_front((key, value));
-            }
-        }
-        self.unsent = (unsent, last);
-        (Content::Rows { format: layout::FORMAT, rows, unfinished }, last && !unfinished)
-    }
-
-    /// The next rows, and whether they are the last.
-    fn read_rows(&mut self) -> Result<(Vec<Row>, bool)> {
-        if let Some(backlog) = self.backlog.take() {
-            let mut batch = Batch::new();
-            fold(&*self.rows, &[backlog], Time::ZERO, &mut batch)?;
-            self.newer = batch.into_iter().peekable();
-        }
-        let mut stored = self.rows.scan(&self.from, &self.to);
-        let mut older = stored.next().transpose()?;
-        let (mut page, mut bytes) = (Vec::new(), 0);
-        loop {
-            let newer = self.newer.next_if(|(key, _)| older.as_ref().is_none_or(|(old, _)| key <= old));
-            let Some((key, value)) = newer.or_else(|| older.clone().map(|(key, value)| (key, Some(value))))
-            else {
-                return Ok((page, true));
-            };
-            if older.as_ref().is_some_and(|(old, _)| *old == key) {
-                older = stored.next().transpose()?;
-            }
-            let Some(value) = value else { continue };
-            bytes += 16 + key.len() + value.len();
-            page.push((key.clone(), value));
-            if bytes >= self.page_bytes {
-                self.from = layout::successor(&key);
-                return Ok((page, false));
-            }
-        }
+        Ok((content, !has_more))
     }
 }

@@ -2,7 +2,6 @@
 
 #![allow(clippy::disallowed_methods)]
 
-use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -12,48 +11,53 @@ use std::time::{Duration, Instant};
 use wire::message::read::Read;
 use wire::{Io, Moment, Peer};
 
+use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
 use crate::leisure;
-use crate::replica::Written;
+use crate::replica::{Ingested, Written};
 use crate::survey::Paged;
 
 /// Each lane has threads of its own, so that one kind of job cannot hold up another. Their queues
 /// are bounded by those who fill them.
 #[derive(Clone, Copy)]
 pub enum Lane {
-    /// Changes the rows. The replica runs one of these at a time.
+    /// Changes what the rows hold. The replica runs one of these at a time.
     Write,
+    /// Steps of compaction, one at a time.
+    Merge,
     /// Long scans, and freeing memory.
     Bulk,
     /// Reads that a request waits for.
     Read,
+    /// Those of them that have much to read.
+    LargeRead,
 }
 
-const THREADS: [(&str, usize); 3] = [("store-write", 1), ("store-bulk", 2), ("store-read", 8)];
+const THREADS: [(&str, usize); 5] =
+    [("store-write", 1), ("store-merge", 1), ("store-bulk", 2), ("store-read", 8), ("store-large", 2)];
 
 pub enum Done {
     Nothing,
     Written(Written),
+    Compacted(Option<Compacted>),
+    Ingested(Ingested),
     Paged(Paged),
     /// What the engine's files could grow to.
     Measured(u64),
     Answered(Peer, Read),
     /// The pass, unless it is over.
-    Scrubbed(Option<Box<dyn Pass>>),
+    Scrubbed(Option<Box<Pass>>),
 }
 
 type Job = Box<dyn FnOnce() -> Result<Done> + Send>;
 
 enum Pool {
-    Threads { lanes: Vec<Sender<(u64, Job)>>, done: Receiver<(u64, Result<Done>)> },
+    Threads { lanes: Vec<Sender<Job>>, done: Receiver<Result<Done>> },
     Simulated(Vec<(Option<Moment>, Job)>),
 }
 
 pub struct Workers {
     pool: Pool,
-    /// What jobs of an earlier era come to is ignored.
-    era: u64,
-    chill: Option<Arc<Chill>>,
     /// The time that the threads of [`Lane::Read`] have spent on their jobs.
     reading_nanoseconds: Arc<AtomicU64>,
 }
@@ -64,7 +68,7 @@ impl Workers {
         let wake = Arc::new(wake);
         let reading_nanoseconds = Arc::new(AtomicU64::new(0));
         let lane = |(lane, (name, count)): (usize, (&str, usize))| {
-            let (sender, jobs) = mpsc::channel::<(u64, Job)>();
+            let (sender, jobs) = mpsc::channel::<Job>();
             let jobs = Arc::new(Mutex::new(jobs));
             for _ in 0..count {
                 let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
@@ -78,11 +82,11 @@ impl Workers {
                     done
                 };
                 let work = move || {
-                    if lane != Lane::Read as usize {
+                    if lane < Lane::Read as usize {
                         leisure::give_way();
                     }
                     let next = || leisure::idle(|| jobs.lock().ok()?.recv().ok());
-                    while next().is_some_and(|(era, job)| report.send((era, timed(job))).is_ok()) {
+                    while next().is_some_and(|job| report.send(timed(job)).is_ok()) {
                         wake();
                     }
                 };
@@ -91,34 +95,23 @@ impl Workers {
             sender
         };
         let lanes = THREADS.into_iter().enumerate().map(lane).collect();
-        let chill = Chill { origin: Instant::now(), until: AtomicU64::new(0) };
-        Workers {
-            pool: Pool::Threads { lanes, done },
-            era: 0,
-            chill: Some(Arc::new(chill)),
-            reading_nanoseconds,
-        }
+        Workers { pool: Pool::Threads { lanes, done }, reading_nanoseconds }
     }
 
     pub fn simulated() -> Workers {
-        Workers {
-            pool: Pool::Simulated(Vec::new()),
-            era: 0,
-            chill: None,
-            reading_nanoseconds: Arc::default(),
-        }
+        Workers { pool: Pool::Simulated(Vec::new()), reading_nanoseconds: Arc::default() }
     }
 
     pub fn run(&mut self, lane: Lane, job: impl FnOnce() -> Result<Done> + Send + 'static) {
         match &mut self.pool {
             Pool::Threads { lanes, .. } => {
-                lanes[lane as usize].send((self.era, Box::new(job))).expect("workers outlive their store");
+                lanes[lane as usize].send(Box::new(job)).expect("workers outlive their store");
             }
             Pool::Simulated(jobs) => jobs.push((None, Box::new(job))),
         }
     }
 
-    /// Drops something that may take long to free, or may delete files as it goes.
+    /// Drops something that may take long to free.
     pub fn discard(&mut self, garbage: impl Send + 'static) {
         self.run(Lane::Bulk, move || {
             drop(garbage);
@@ -126,19 +119,9 @@ impl Workers {
         });
     }
 
-    /// Nothing will be heard of the jobs that have been started so far.
-    pub fn disown(&mut self) {
-        self.era += 1;
-        if let Pool::Simulated(jobs) = &mut self.pool {
-            jobs.clear();
-        }
-    }
-
     pub fn finished(&mut self, now: Moment) -> Option<Result<Done>> {
         match &mut self.pool {
-            Pool::Threads { done, .. } => {
-                done.try_iter().find(|(era, _)| *era == self.era).map(|(_, done)| done)
-            }
+            Pool::Threads { done, .. } => done.try_recv().ok(),
             Pool::Simulated(jobs) => {
                 let due = jobs.iter().position(|(due, _)| due.is_some_and(|due| due <= now))?;
                 Some(jobs.remove(due).1())
@@ -160,52 +143,5 @@ impl Workers {
     pub fn reading_time(&self) -> Option<Duration> {
         let total = Duration::from_nanos(self.reading_nanoseconds.load(Relaxed));
         matches!(self.pool, Pool::Threads { .. }).then(|| total / THREADS[Lane::Read as usize].1 as u32)
-    }
-
-    /// Whether reads have lately had to wait for the disk.
-    pub fn cold(&self, io: &mut dyn Io) -> bool {
-        match &self.chill {
-            Some(chill) => chill.origin.elapsed() < Duration::from_micros(chill.until.load(Relaxed)),
-            None => io.random().is_multiple_of(8),
-        }
-    }
-
-    /// Drop it after some reads, on the thread that made them, to keep [`Workers::cold`] true.
-    pub fn watch(&self) -> impl FnOnce() -> Option<Watch> + Send + use<> {
-        let chill = self.chill.clone();
-        || Some(Watch { chill: chill?, began: Instant::now() })
-    }
-}
-
-/// Handing a read to a thread costs more than a read from memory, so it is done only for a while
-/// after one has gone to the disk.
-struct Chill {
-    origin: Instant,
-    until: AtomicU64,
-}
-
-pub struct Watch {
-    chill: Arc<Chill>,
-    began: Instant,
-}
-
-impl Drop for Watch {
-    fn drop(&mut self) {
-        thread_local!(static BLOCKS_READ: Cell<i64> = const { Cell::new(0) });
-        const SLOW: Duration = Duration::from_micros(150);
-        const LINGERS: Duration = Duration::from_millis(200);
-        if self.began.elapsed() < SLOW {
-            return;
-        }
-        // A thread that only lost its core is slow too, and more threads would not help it.
-        // SAFETY: all zeroes is a valid `rusage`, and the call writes only to it.
-        let blocks = unsafe {
-            let mut usage: libc::rusage = std::mem::zeroed();
-            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-            usage.ru_inblock
-        };
-        if BLOCKS_READ.replace(blocks) != blocks {
-            self.chill.until.store((self.chill.origin.elapsed() + LINGERS).as_micros() as u64, Relaxed);
-        }
     }
 }

@@ -26,6 +26,9 @@ pub struct Settings {
     /// How long a storage node rests between one reading of all its files and the next.
     #[serde(default = "ten_minutes")]
     pub scrub_rest: Duration,
+    /// Data that is deleted or overwritten leaves the stores' disks within this time.
+    #[serde(default = "a_day")]
+    pub purge_after: Duration,
     /// Each serving machine's cache, for all of its apps together.
     pub cache_bytes: u64,
     /// The results of memoized queries that each executor keeps.
@@ -71,6 +74,7 @@ impl Default for Settings {
             repair_after: Duration::from_secs(10),
             recover_after: Duration::ZERO,
             scrub_rest: ten_minutes(),
+            purge_after: a_day(),
             cache_bytes: 256 << 20,
             memo_bytes: 32 << 20,
             relay_cache_bytes: 1 << 30,
@@ -87,4 +91,8 @@ impl Default for Settings {
 
 fn ten_minutes() -> Duration {
     Duration::from_secs(600)
+}
+
+fn a_day() -> Duration {
+    Duration::from_secs(24 * 3600)
 }

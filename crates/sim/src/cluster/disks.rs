@@ -74,9 +74,7 @@ impl Disks {
     pub fn corrupt(&self, draw: u64) {
         self.damaged.set(true);
         self.ledger.corrupt(draw);
-        if draw.is_multiple_of(3) {
-            self.store.corrupt();
-        }
+        self.store.corrupt(draw);
     }
 
     /// Makes part of one of the ledgers' files unreadable, or removes the file. The node must be down.

@@ -158,7 +158,7 @@ impl Rig {
 
     /// Empties the kernel's cache of the store's files.
     pub fn evict(&self) {
-        for table in fs::read_dir(self.folder.join("rows-1/tables")).unwrap() {
+        for table in fs::read_dir(self.folder.join("rows-1")).unwrap() {
             let file = fs::File::open(table.unwrap().path()).unwrap();
             // SAFETY: the descriptor is open, and no memory is passed.
             unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
@@ -228,7 +228,7 @@ fn reading(file: &str, name: &str) -> f64 {
 
 /// Microseconds of CPU.
 fn thread_times() -> [f64; 4] {
-    ["store-write", "store-compact", "store-bulk", "store-read"].map(|name| {
+    ["store-write", "store-merge", "store-bulk", "store-read"].map(|name| {
         let tasks = fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path());
         let named = tasks.filter(|task| fs::read_to_string(task.join("comm")).unwrap().trim() == name);
         let stats = named.map(|task| fs::read_to_string(task.join("schedstat")).unwrap());

@@ -1,93 +1,251 @@
-//! All that a store needs of a disk: sorted rows, changed in atomic batches and read from snapshots.
+//! Sorted rows on a disk: a log-structured merge tree, merged in tiers, with large values kept apart
+//! as in [WiscKey](https://www.usenix.org/conference/fast16/technical-sessions/presentation/lu).
+//!
+//! ```text
+//!             places ───────────────────────────────►
+//!   newest    run  [ table                          ]      each fold writes one
+//!             run  [ table                          ]
+//!             run  [ table         ][ table         ]      six of a size are merged into one
+//!   oldest    run  [ table ][ table ]      [ table  ]      copied spans go straight in here
+//! ```
+//!
+//! There is no journal and no memtable, since the ledgers are the one and the store's history is the
+//! other. A **table** is an immutable file. A **slice** is what a table has in one span, and a **run** is
+//! a row of slices. So dropping a range, losing a damaged id and taking in a copy are all edits to a
+//! list, the [`Version`], and a commit writes that list to the manifest.
+//!
+//! The engine does not know what rows mean: `layout` says how those of several runs combine, and
+//! `compaction` when runs are merged. It has no threads and no clock, and reaches the disk through the
+//! traits in `files`, so the simulation runs all of it but `real`.
 
-mod checksums;
+mod cursor;
+mod files;
+mod index;
+mod manifest;
 mod memory;
-mod tree;
+pub mod pack;
+mod reader;
+mod real;
+mod row;
+mod scrub;
+mod table;
+mod version;
+mod writer;
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-pub use lsm_tree::Slice as Bytes;
+pub use cursor::{Cursor, RunCursor};
+pub use files::Disk;
+use files::Folder;
+use lattice::{Place, Span};
 pub use memory::{DiskImage, MemoryDisk};
-pub use tree::Folder;
+pub use reader::{FETCH_ROUNDS, Mode, Reader};
+pub use real::RealDisk;
+pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
+pub use scrub::Pass;
+use table::IndexCache;
+pub use version::{Checkpoint, Merge, Rows, Run, Slice, Version};
+pub use writer::RunWriter;
 
+use crate::spans::Spans;
+
+/// The version of the engine's files and of the layout. It is in the manifest, and in every page of a copy.
+pub const FORMAT: u8 = 3;
+
+/// Why rows could not be read or written.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
-    /// The rows are set aside, and copied afresh from other replicas.
-    #[error("the store's data is damaged: {0}")]
-    Damaged(String),
+    /// The spans are set aside, and copied afresh from other replicas.
+    #[error("{}", .0.what)]
+    Damaged(Box<Damage>),
+    /// A row passes its checksum but makes no sense. [`Fault::at`] turns this into damage.
+    #[error("a row is missing or malformed")]
+    Malformed,
+    /// The whole folder is set aside.
+    #[error("the store's folder cannot be read: {0}")]
+    Unreadable(Box<str>),
+    /// The read would have had to wait for the disk.
+    #[error("the rows are not in memory")]
+    Cold,
     /// Nothing was written. It is tried again later, and reads go on meanwhile.
     #[error("the store's disk is full: {0}")]
-    Full(String),
+    Full(Box<str>),
     /// The node stops.
     #[error("the store cannot use its disk: {0}")]
-    Failed(String),
+    Failed(Box<str>),
 }
 
+/// Rows that cannot be read.
+#[derive(Clone, Debug)]
+pub struct Damage {
+    pub spans: Spans,
+    /// For an operator.
+    pub what: String,
+}
+
+impl Fault {
+    fn damaged_at(place: Place, what: String) -> Fault {
+        Fault::Damaged(Box::new(Damage { spans: Span { first: place, last: place }.into(), what }))
+    }
+
+    /// Says where a malformed row is.
+    pub fn at(self, place: Place) -> Fault {
+        match self {
+            Fault::Malformed => Fault::damaged_at(place, self.to_string()),
+            other => other,
+        }
+    }
+}
+
+/// The outcome of anything that touches rows.
 pub type Result<T, E = Fault> = std::result::Result<T, E>;
 
-/// A key and a value.
-pub type Row = (Bytes, Bytes);
-
-/// Rows to write, or with `None` to delete, in strict order of key.
-pub type Batch = Vec<(Bytes, Option<Bytes>)>;
-
-pub trait Disk: Send {
-    fn open(&self, cache_bytes: u64) -> Result<Arc<dyn Engine>>;
-
-    /// Makes the next `open` find no rows. Engines that are still open cannot affect that one.
-    fn set_aside(&self) -> Result<()>;
+/// The sizes, in bytes, at which a writer ends one thing and begins the next. Readers need none of them.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    /// A block ends at the first new id after this.
+    pub block: usize,
+    /// An id of up to this size lies in one block, and so takes one read.
+    pub id: usize,
+    pub segment: usize,
+    /// A value of this size is a blob. It must be above what a row of a feed's small entries can reach.
+    pub blob: usize,
+    /// A table, together with its new blobs. It is also the size of a step of a merge.
+    pub table: u64,
 }
 
-/// Any of these may wait for the disk.
-pub trait Engine: Send + Sync {
-    /// The rows as they are now. Later changes do not show in it.
-    fn rows(&self) -> Arc<dyn Rows>;
+/// What all the tables and writers of an engine share.
+struct Shared {
+    folder: Arc<dyn Folder>,
+    cache: Arc<IndexCache>,
+    /// The last number that was given to a file or a run.
+    last_number: AtomicU64,
+}
 
-    /// On return all of the batch is synced. After a crash, all of it is there or none.
-    fn commit(&self, batch: Batch) -> Result<()>;
+impl Shared {
+    fn next_number(&self) -> u64 {
+        self.last_number.fetch_add(1, Relaxed) + 1
+    }
 
-    /// Below this, the cost of a batch is mostly its syncs, however short memory is.
-    fn least_batch_bytes(&self) -> usize;
+    fn skip_numbers_through(&self, number: u64) {
+        self.last_number.fetch_max(number, Relaxed);
+    }
+}
 
-    /// Frees what can be freed cheaply in `from..to`, which may then hold any rows that it ever did.
-    fn shed(&self, from: &[u8], to: &[u8]) -> Result<()>;
+/// An open folder of rows.
+pub struct Engine {
+    shared: Arc<Shared>,
+    pub sizes: Sizes,
+    /// This is locked only for a moment, so the serving thread may take it.
+    current: Mutex<Arc<Version>>,
+    /// This is held while the manifest is written.
+    committing: Mutex<()>,
+    /// What any thread has found, and the serving thread has yet to act on.
+    damage: Mutex<Vec<Damage>>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+impl Engine {
+    /// Opens the rows on a disk, with a cache of this size for their index.
+    pub fn open(disk: &dyn Disk, cache_bytes: u64) -> Result<Engine> {
+        let (folder, sizes) = disk.open()?;
+        let shared = Shared {
+            folder,
+            cache: Arc::new(table::index_cache(cache_bytes)),
+            last_number: AtomicU64::new(0),
+        };
+        let (version, damage) = manifest::load(&shared)?;
+        Ok(Engine {
+            shared: Arc::new(shared),
+            sizes,
+            current: Mutex::new(Arc::new(version)),
+            committing: Mutex::new(()),
+            damage: Mutex::new(Vec::from_iter(damage)),
+        })
+    }
+
+    /// Passes on an outcome, but turns damage into `None` and keeps it for [`Engine::take_damage`].
+    pub fn unless_damaged<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
+        match outcome {
+            Err(Fault::Damaged(damage)) => {
+                lock(&self.damage).push(*damage);
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// The damage that has been found since the last call.
+    pub fn take_damage(&self) -> Vec<Damage> {
+        std::mem::take(&mut lock(&self.damage))
+    }
+
+    /// The version that was last committed. It never waits for the disk.
+    pub fn version(&self) -> Arc<Version> {
+        lock(&self.current).clone()
+    }
+
+    /// Applies `edit` to the current version. On return the result is synced, and after a crash all of
+    /// it is there or none.
+    pub fn commit(&self, edit: impl FnOnce(&mut Version)) -> Result<()> {
+        let _committing = lock(&self.committing);
+        let old = self.version();
+        let mut new = Version::clone(&old);
+        edit(&mut new);
+        new.tidy();
+        let new = Arc::new(new);
+        let outcome = manifest::save(&new, &self.shared);
+        let (before, after) = (manifest::claims(&old), manifest::claims(&new));
+        // After any other error, either manifest may be the one on the disk.
+        if !matches!(outcome, Err(Fault::Full(_))) {
+            after.values().for_each(|claim| claim.set_listed(true));
+        }
+        outcome?;
+        before
+            .iter()
+            .filter(|(number, _)| !after.contains_key(number))
+            .for_each(|(_, claim)| claim.set_listed(false));
+        *lock(&self.current) = new.clone();
+        Ok(())
+    }
+
+    /// Begins some tables on the disk.
+    pub fn writer(&self) -> RunWriter {
+        RunWriter::new(self.shared.clone(), self.shared.folder.clone(), self.sizes)
+    }
+
+    /// Begins some tables in memory. They can be read like any others, but must not be committed.
+    pub fn scratch_writer(&self) -> RunWriter {
+        RunWriter::new(self.shared.clone(), memory::scratch(), self.sizes)
+    }
+
+    /// An id that no run has had.
+    pub fn new_run_id(&self) -> u64 {
+        self.shared.next_number()
+    }
 
     /// The size that its files could grow to: their size now, and all that is free on their disk.
-    fn capacity(&self) -> Result<u64>;
-
-    /// Begins a scrub. Unlike the other methods, it never waits for the disk.
-    fn pass(&self) -> Box<dyn Pass>;
-}
-
-/// One reading of all that an engine has on its disk, in search of damage.
-pub trait Pass: Send {
-    /// Reads about a megabyte. Returns whether there is more.
-    fn step(&mut self) -> Result<bool>;
-}
-
-pub trait Rows: Send + Sync {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
-
-    /// The rows in `from..to`, in order.
-    fn scan(&self, from: &[u8], to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_>;
-
-    /// The space that they take.
-    fn bytes(&self) -> u64;
-}
-
-/// For a history in which nothing is whole yet.
-pub struct NoRows;
-
-impl Rows for NoRows {
-    fn get(&self, _key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(None)
+    pub fn capacity(&self) -> Result<u64> {
+        Ok(self.version().file_bytes + self.free_bytes()?)
     }
 
-    fn scan(&self, _from: &[u8], _to: &[u8]) -> Box<dyn Iterator<Item = Result<Row>> + '_> {
-        Box::new(std::iter::empty())
+    /// The bytes that are free on its disk.
+    pub fn free_bytes(&self) -> Result<u64> {
+        self.shared.folder.free_bytes()
     }
 
-    fn bytes(&self) -> u64 {
-        0
+    /// The memory that its index takes.
+    pub fn index_bytes(&self) -> u64 {
+        self.shared.cache.weight()
+    }
+
+    /// Removes any folder that was set aside as unreadable.
+    pub fn remove_set_aside(&self) {
+        self.shared.folder.remove_set_aside();
     }
 }

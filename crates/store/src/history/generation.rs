@@ -1,14 +1,14 @@
 use std::sync::Arc;
 
-use causal::Time;
+use causal::{Time, assert_rule};
 use hashbrown::HashTable;
 use lattice::{Family, Key, Kind, Place, Record, Text};
 use smallvec::SmallVec;
 use wire::message::read::{Fill, Want};
 
 use super::read::{Changes, Memo, Reading, Unread};
-use crate::engine::Rows;
-use crate::layout::{self, scalar};
+use crate::engine::{Mode, Reader, RowKey, Rows};
+use crate::layout;
 use crate::spans::Spans;
 
 /// A set's size is brought up to date after this many changes, so that no read has many to count.
@@ -51,7 +51,7 @@ fn hash(place: Place, family: Family) -> u64 {
 
 /// Answers for the spans in `whole`, at snapshots from `base` to `end`.
 pub struct Generation {
-    pub rows: Arc<dyn Rows>,
+    pub rows: Rows,
     pub base: Time,
     pub end: Time,
     pub whole: Spans,
@@ -59,17 +59,16 @@ pub struct Generation {
     records: Vec<Arc<Record>>,
     changes: Vec<Change>,
     logs: HashTable<Log>,
-    recent: scalar::Recent,
 }
 
 impl Generation {
-    pub fn new(rows: Arc<dyn Rows>, base: Time, whole: Spans) -> Generation {
-        let (records, changes, logs, recent) = Default::default();
-        Generation { rows, base, end: base, whole, weight: 0, records, changes, logs, recent }
+    pub fn new(rows: Rows, base: Time, whole: Spans) -> Generation {
+        let (records, changes, logs) = Default::default();
+        Generation { rows, base, end: base, whole, weight: 0, records, changes, logs }
     }
 
     /// The generation that begins with the rows of a fold up to `base`.
-    pub fn successor(&self, rows: Arc<dyn Rows>, base: Time, whole: Spans) -> Generation {
+    pub fn successor(&self, rows: Rows, base: Time, whole: Spans) -> Generation {
         // With nothing whole it counts no members. That takes a lookup each, and was done here.
         let mut next = Generation::new(rows, base, Spans::default());
         next.extend(self.records(base, Time::MAX).iter().cloned(), self.end);
@@ -93,11 +92,13 @@ impl Generation {
         for record in records {
             let (time, index) = (record.stamp().time(), self.records.len() as u32);
             assert!(self.end < time && time <= end, "a record lies outside its advance");
+            let is_new = self.records.last().is_none_or(|last| last.stamp() < record.stamp());
+            assert_rule!(12, is_new, "a store takes each record once, in order");
             self.weight += weigh(&record);
             self.records.push(record.clone());
             for (position, write) in (0..).zip(&record.writes) {
                 self.changes.push(Change { time, record: index, write: position });
-                let mut ids = layout::changed_ids(write).map(|id| (Place::of(id), id)).peekable();
+                let mut ids = layout::changed_ids(write).map(|id| (Place::of(id), id.as_str())).peekable();
                 while ids.peek().is_some() {
                     let batch: SmallVec<[_; AHEAD]> = ids.by_ref().take(AHEAD).collect();
                     self.prefetch(write.family, &batch);
@@ -135,10 +136,10 @@ impl Generation {
         {
             self.weight += COUNT_EVERY * Memo::BYTES_AN_ELEMENT;
             let changes = Changes { records: &self.records, all: &self.changes, own: &log.changes };
-            let (key, memo) = ((place, family, id), log.memo.get_or_insert_default());
-            // If the disk is at fault, the next read or fold finds that too.
-            let _ =
-                Reading { rows: &*self.rows, recent: &mut self.recent, key, changes, memo }.count_members();
+            let (head, memo) = (RowKey::head(place, family, id), log.memo.get_or_insert_default());
+            let reader = &Reader::new(self.rows.clone(), Mode::Cached);
+            // If the rows are cold or damaged, the next read or fold finds that too.
+            let _ = Reading { reader, head, changes, memo }.count_members();
         }
     }
 
@@ -147,18 +148,17 @@ impl Generation {
         self.logs.find(hash(place, key.family), |log| log.is(place, key.family, &key.id))
     }
 
-    pub fn changes_to(&self, key: &Key) -> usize {
-        self.log(key).map_or(0, |log| log.changes.len())
-    }
-
-    /// `allowance` is how many bytes the answer may take, and is reduced by them.
+    /// `reader` is on its rows. `allowance` is how many bytes the answer may take, and is reduced by them.
     pub fn read(
         &mut self,
+        reader: &Reader,
         want: &Want,
         place: Place,
         snapshot: Time,
         allowance: &mut usize,
     ) -> Result<Fill, Unread> {
+        assert!(self.base <= snapshot, "a generation's rows are no newer than the snapshot");
+        assert_rule!(10, snapshot <= self.end, "a store answers only up to its frontier");
         let Key { family, id } = &want.key;
         if !layout::fits(id) {
             return Err(Unread::TooLarge);
@@ -174,9 +174,12 @@ impl Generation {
         let through = later.first().map_or(self.end.max(snapshot), |change| Time(time(change).0 - 1));
 
         let changes = Changes { records: &self.records, all: &self.changes, own: seen };
-        let reading =
-            Reading { rows: &*self.rows, recent: &mut self.recent, key: (place, *family, id), changes, memo };
-        Ok(Fill { value: reading.value(&want.selector, allowance)?, since, through })
+        let reading = Reading { reader, head: RowKey::head(place, *family, id), changes, memo };
+        let value = reading.value(&want.selector, allowance).map_err(|unread| match unread {
+            Unread::Fault(fault) => Unread::Fault(fault.at(place)),
+            other => other,
+        })?;
+        Ok(Fill { value, since, through })
     }
 
     /// A generation that answers as this one does, but only for these keys. It is for another thread.

@@ -14,7 +14,6 @@ mod generation;
 mod read;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
@@ -24,7 +23,7 @@ pub use read::Unread;
 use wire::Moment;
 use wire::message::read::Unable;
 
-use crate::engine::Rows;
+use crate::engine::{Rows, Version};
 use crate::spans::Spans;
 
 pub struct History {
@@ -34,7 +33,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(rows: Arc<dyn Rows>, base: Time, whole: Spans) -> History {
+    pub fn new(rows: Rows, base: Time, whole: Spans) -> History {
         History { older: VecDeque::new(), newest: Generation::new(rows, base, whole) }
     }
 
@@ -63,9 +62,22 @@ impl History {
     }
 
     /// Begins a generation on the rows of a fold up to `base`.
-    pub fn succeed(&mut self, rows: Arc<dyn Rows>, base: Time, whole: Spans, now: Moment) {
+    pub fn succeed(&mut self, rows: Rows, base: Time, whole: Spans, now: Moment) {
         let next = self.newest.successor(rows, base, whole);
         self.older.push_back((std::mem::replace(&mut self.newest, next), now));
+    }
+
+    /// The oldest fold whose rows it needs, if it needs any.
+    pub fn oldest_fold(&self) -> Option<u64> {
+        self.older.iter().map(|(generation, _)| generation).chain([&self.newest]).find_map(|it| it.rows.fold)
+    }
+
+    /// Reads from the tables of `version` from now on, so that it holds on to none that were replaced.
+    pub fn rebase(&mut self, version: &Version) {
+        for generation in self.older.iter_mut().map(|(generation, _)| generation).chain([&mut self.newest]) {
+            generation.rows =
+                generation.rows.fold.map_or_else(Rows::default, |fold| version.rows_after(fold));
+        }
     }
 
     /// Stops answering for all but these spans.

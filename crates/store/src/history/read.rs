@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use lattice::{Adds, Count, Elements, Family, Feed, Json, Kind, Op, Place, Record, Selector, Text, Value};
+use lattice::{Adds, Count, Elements, Feed, Json, Kind, Op, Record, Selector, Text, Value};
 use smallvec::SmallVec;
 
 use super::generation::Change;
-use crate::engine::{Fault, Rows};
+use crate::engine::{Fault, Reader, RowKey};
 use crate::layout::collection::{Collection, Element};
-use crate::layout::{self, Delta, Prefix, feed, scalar};
+use crate::layout::{self, Delta, feed, scalar, versions};
 
 /// A small set or map with no more elements than this is sent whole, whatever was asked.
 const WHOLE_ELEMENTS: u64 = 32;
@@ -90,20 +90,16 @@ impl<'a> Changes<'a> {
 }
 
 pub(super) struct Reading<'a> {
-    pub rows: &'a dyn Rows,
-    pub recent: &'a mut scalar::Recent,
-    pub key: (Place, Family, &'a str),
+    pub reader: &'a Reader,
+    pub head: RowKey<'a>,
     pub changes: Changes<'a>,
     pub memo: &'a mut Memo,
 }
 
 impl Reading<'_> {
-    fn prefix(&self) -> Prefix {
-        Prefix::new(self.key.0, self.key.1, self.key.2)
-    }
-
     pub fn value(self, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
-        match self.key.1.kind() {
+        match self.head.family.kind() {
+            Kind::Versions => self.versions(allowance),
             Kind::Set => self.collection::<Adds>(selector, allowance),
             Kind::Map => self.collection::<Json>(selector, allowance),
             Kind::Feed => {
@@ -126,11 +122,9 @@ impl Reading<'_> {
     }
 
     fn scalar(mut self) -> Result<Value, Fault> {
-        let (changes, (place, family, id)) = (self.changes, self.key);
-        let kind = family.kind();
+        let (changes, kind) = (self.changes, self.head.family.kind());
         let overwritten = kind == Kind::Register && !changes.own.is_empty();
-        let mut value =
-            if overwritten { Value::empty(kind) } else { self.recent.load(self.rows, place, family, id)? };
+        let mut value = if overwritten { Value::empty(kind) } else { scalar::load(self.reader, self.head)? };
         match &mut value {
             Value::Counter(count) => {
                 let amount =
@@ -155,16 +149,32 @@ impl Reading<'_> {
         Ok(value)
     }
 
+    fn versions(self, allowance: &mut usize) -> Result<Value, Unread> {
+        let standing = || self.changes.standing(self.changes.own);
+        let mut stored = Vec::new();
+        for stamp in versions::stamps(self.reader, self.head)? {
+            if !standing().any(|delta| delta.op.covers(delta.origin, stamp)) {
+                let json = versions::value(self.reader, self.head, stamp)?;
+                spend(allowance, json.len())?;
+                stored.push((stamp, json));
+            }
+        }
+        let mut value = Value::Versions(stored.into_iter().collect());
+        let stored_weight = value.weight();
+        standing().for_each(|delta| value.apply(delta.op, delta.origin));
+        spend(allowance, value.weight().saturating_sub(stored_weight))?;
+        Ok(value)
+    }
+
     fn feed(mut self, width: u32, allowance: &mut usize) -> Result<Value, Unread> {
         let changes = self.changes;
         let append = |change| match changes.delta(change).op {
             Op::Append { entry, keep } => (entry, i128::from(*keep)),
             _ => unreachable!("only ops of a family's kind are logged"),
         };
-        let prefix = self.prefix();
-        let head = feed::Head::load(self.rows, &prefix)?;
+        let stored = feed::Stored::load(self.reader, self.head)?;
         let most = self.running(|most, change| append(change).1.min(most.map_or(i128::MAX, |most| most + 1)));
-        let size = (head.size + changes.own.len() as u64).min(most.map_or(u64::MAX, |most| most as u64));
+        let size = (stored.size + changes.own.len() as u64).min(most.map_or(u64::MAX, |most| most as u64));
 
         let wanted = size.min(width.into()) as usize;
         let mut newest = Vec::with_capacity(wanted.min(256));
@@ -174,7 +184,7 @@ impl Reading<'_> {
         }
         let mut spent = Ok(());
         if newest.len() < wanted {
-            head.scan(self.rows, &prefix, |entry| {
+            stored.scan(self.reader, self.head, |entry| {
                 spent = spend(allowance, entry.len());
                 newest.push(entry.into());
                 spent.is_ok() && newest.len() < wanted
@@ -182,20 +192,20 @@ impl Reading<'_> {
         }
         spent?;
         if newest.len() < wanted {
-            return Err(layout::malformed().into());
+            return Err(Fault::Malformed.into());
         }
         Ok(Value::Feed(Box::new(Feed::new(size, width, &newest))))
     }
 
     /// Does now what the next read of this set's size would have to.
     pub fn count_members(self) -> Result<u64, Fault> {
-        Named::new(&Collection::load(self.rows, &self.prefix())?, self.changes, self.memo).size::<Adds>()
+        Named::new(self.reader, &Collection::load(self.reader, self.head)?, self.changes, self.memo)
+            .size::<Adds>()
     }
 
     fn collection<T: Element>(self, selector: &Selector, allowance: &mut usize) -> Result<Value, Unread> {
-        let prefix = self.prefix();
-        let stored = Collection::load(self.rows, &prefix)?;
-        let mut named = Named::new(&stored, self.changes, self.memo);
+        let stored = Collection::load(self.reader, self.head)?;
+        let mut named = Named::new(self.reader, &stored, self.changes, self.memo);
         // Whoever only counts a collection would hold all its elements for nothing.
         let wants_elements = *selector != Selector::Size;
         if wants_elements
@@ -227,24 +237,31 @@ impl Reading<'_> {
 
 /// A set or a map, with its changes sorted by element.
 struct Named<'a> {
+    reader: &'a Reader,
     stored: &'a Collection<'a>,
     changes: Changes<'a>,
     memo: &'a mut Memo,
 }
 
 impl<'a> Named<'a> {
-    fn new(stored: &'a Collection<'a>, changes: Changes<'a>, memo: &'a mut Memo) -> Named<'a> {
+    fn new(
+        reader: &'a Reader,
+        stored: &'a Collection<'a>,
+        changes: Changes<'a>,
+        memo: &'a mut Memo,
+    ) -> Named<'a> {
         for &change in changes.own.iter().skip(memo.named) {
             if let Some(name) = changes.delta(change).op.element() {
                 memo.by_name.entry(name.clone()).or_default().push(change);
             }
             memo.named += 1;
         }
-        Named { stored, changes, memo }
+        Named { reader, stored, changes, memo }
     }
 
     fn element<T: Element>(&self, name: &str, changes: Changes) -> Result<Option<T>, Fault> {
-        Ok(changes.apply(self.stored.get(name)?, self.memo.by_name.get(name).map_or(&[], |its| its)))
+        Ok(changes
+            .apply(self.stored.get(self.reader, name)?, self.memo.by_name.get(name).map_or(&[], |its| its)))
     }
 
     fn size<T: Element>(&mut self) -> Result<u64, Fault> {
@@ -280,7 +297,7 @@ impl<'a> Named<'a> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         let mut changed = self.memo.by_name.range::<str, _>((start, Bound::Unbounded)).peekable();
         let mut going = true;
-        self.stored.scan(after, |name, element: T| {
+        self.stored.scan(self.reader, after, |name, element: T| {
             while going && let Some((new, its)) = changed.next_if(|(changed, _)| changed.as_str() < name) {
                 going = offer(new, self.changes.apply(None, its));
             }

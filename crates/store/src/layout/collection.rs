@@ -1,17 +1,22 @@
 //! Sets and maps. The head holds the size, and also the elements while they are few. Past that each
-//! element is a row, so that a change or a lookup costs the same at any size.
+//! element is a part, so that a change or a lookup costs the same at any size.
+//!
+//! A fold reads what it changes. Only so can the size be kept, without which every read of it would count.
 
+use bytes::Bytes;
 use causal::Time;
 use lattice::{Adds, Elements, Json, Op, Text, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::pack::{Packed, Rest, put_chunk, put_number, text};
-use super::{Delta, Prefix, malformed};
-use crate::engine::{Batch, Bytes, Result, Rows};
+use super::Delta;
+use crate::engine::pack::{Packed, put_chunk, put_number, text};
+use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 
 /// The most that a head holds, counting names and values.
 const HEAD_BYTES: u64 = 4096;
+/// How many elements of a large collection a fold reads from the disk together.
+const ELEMENTS_A_PREFETCH: usize = 64;
 /// One insert's stamp.
 const ADDS_BYTES: usize = 10;
 
@@ -74,7 +79,7 @@ impl Element for Json {
 }
 
 fn decode<T: Element>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|_| malformed())
+    postcard::from_bytes(bytes).map_err(|_| Fault::Malformed)
 }
 
 fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -83,71 +88,93 @@ fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = (&[u8], &[u8])> {
 
 /// A set or a map as the rows have it.
 pub struct Collection<'a> {
-    rows: &'a dyn Rows,
-    prefix: &'a Prefix,
+    head: RowKey<'a>,
     pub size: u64,
     bytes: u64,
-    /// Names and values in turn. Empty if the elements have rows of their own.
-    inline: Rest,
+    /// Names and values in turn. Empty if the elements are parts.
+    inline: Bytes,
 }
 
 impl<'a> Collection<'a> {
-    pub fn load(rows: &'a dyn Rows, prefix: &'a Prefix) -> Result<Collection<'a>> {
-        let Some(head) = rows.get(&prefix.0)? else {
-            return Ok(Collection { rows, prefix, size: 0, bytes: 0, inline: Rest::default() });
+    /// Reads the head.
+    pub fn load(reader: &Reader, head: RowKey<'a>) -> Result<Collection<'a>> {
+        let Some(row) = reader.get(head)? else {
+            return Ok(Collection { head, size: 0, bytes: 0, inline: Bytes::new() });
         };
-        let mut packed = Packed(&head);
+        let mut packed = Packed(&row);
         let (size, bytes) = (packed.number()?, packed.number()?);
         // Every element weighs something.
         if size > bytes {
-            return Err(malformed());
+            return Err(Fault::Malformed);
         }
-        Ok(Collection { rows, prefix, size, bytes, inline: Rest::of(&head, packed) })
+        Ok(Collection { head, size, bytes, inline: row.slice_ref(packed.0) })
     }
 
+    /// Whether all its elements are in the head.
     pub fn is_small(&self) -> bool {
         self.bytes <= HEAD_BYTES
     }
 
-    pub fn get<T: Element>(&self, name: &str) -> Result<Option<T>> {
+    /// One element.
+    pub fn get<T: Element>(&self, reader: &Reader, name: &str) -> Result<Option<T>> {
         if self.is_small() {
-            let found = pairs(self.inline.packed()).find(|(own, _)| *own == name.as_bytes());
+            let found = pairs(Packed(&self.inline)).find(|(own, _)| *own == name.as_bytes());
             return found.map(|(_, value)| decode(value)).transpose();
         }
-        self.rows.get(&self.prefix.part(name.as_bytes()))?.map(|value| decode(&value)).transpose()
+        reader.get(self.head.with_part(name.as_bytes()))?.map(|value| decode(&value)).transpose()
     }
 
     /// Shows `visit` the elements after `after`, in order, until it returns false.
     pub fn scan<T: Element>(
         &self,
+        reader: &Reader,
         after: Option<&str>,
         mut visit: impl FnMut(&str, T) -> bool,
     ) -> Result<()> {
-        self.scan_bytes(after.map(str::as_bytes), |name, value| Ok(visit(text(name)?, decode(value)?)))
+        self.scan_bytes(reader, after.map(str::as_bytes), |name, value| {
+            Ok(visit(text(name)?, decode(value)?))
+        })
     }
 
     fn scan_bytes(
         &self,
+        reader: &Reader,
         after: Option<&[u8]>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>,
     ) -> Result<()> {
         if self.is_small() {
-            for (name, value) in pairs(self.inline.packed()).filter(|&(name, _)| Some(name) > after) {
+            for (name, value) in pairs(Packed(&self.inline)).filter(|&(name, _)| Some(name) > after) {
                 if !visit(name, value)? {
                     break;
                 }
             }
             return Ok(());
         }
-        let mut from = self.prefix.part(after.unwrap_or_default());
-        from.extend(after.map(|_| 0));
-        for row in self.rows.scan(&from, &self.prefix.end()) {
-            let (key, value) = row?;
-            if !visit(&key[self.prefix.0.len() + 1..], &value)? {
-                break;
-            }
+        let from = after.map_or_else(Vec::new, |after| [after, &[0]].concat());
+        reader.parts(self.head.with_part(&from), visit)
+    }
+
+    /// Shows `visit` each of the changes in order, and with `all` the elements between them too.
+    fn changed(
+        &self,
+        reader: &Reader,
+        changes: &[(&[u8], Option<Vec<u8>>)],
+        all: bool,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
+    ) -> Result<()> {
+        let mut changes = changes.iter().peekable();
+        if all {
+            self.scan_bytes(reader, None, |name, value| {
+                while let Some((name, value)) = changes.next_if(|(changed, _)| *changed < name) {
+                    visit(name, value.as_deref())?;
+                }
+                if changes.peek().is_none_or(|(changed, _)| *changed != name) {
+                    visit(name, Some(value))?;
+                }
+                Ok(true)
+            })?;
         }
-        Ok(())
+        changes.try_for_each(|(name, value)| visit(name, value.as_deref()))
     }
 }
 
@@ -163,23 +190,30 @@ pub fn without_inserts(head: &[u8]) -> Vec<u8> {
     names
 }
 
-/// Returns the elements that a later `horizon` would make smaller, each with that horizon.
+/// Writes the rows for a key's deltas, which are in order of stamp. Returns the elements that a later
+/// `horizon` would make smaller, each with that horizon.
 pub fn fold<T: Element>(
-    rows: &dyn Rows,
-    prefix: &Prefix,
+    reader: &mut Reader,
+    head: RowKey,
     mut deltas: Vec<Delta>,
     horizon: Time,
-    batch: &mut Batch,
+    sink: &mut Sink,
 ) -> Result<Vec<(Text, Time)>> {
-    let old = Collection::load(rows, prefix)?;
+    let old = Collection::load(reader, head)?;
     let (mut size, mut bytes) = (old.size, old.bytes);
-    let mut inline = pairs(old.inline.packed()).peekable();
+    let mut inline = pairs(Packed(&old.inline)).peekable();
     let (mut changes, mut contested) = (Vec::new(), Vec::new());
     deltas.sort_by_key(|delta| delta.op.element());
-    for deltas in deltas.chunk_by(|a, b| a.op.element() == b.op.element()) {
-        let name = deltas[0].op.element().map_or(&[][..], |name| name.as_bytes());
+    let mut elements = deltas.chunk_by(|a, b| a.op.element() == b.op.element());
+    loop {
+        if !old.is_small() && changes.len().is_multiple_of(ELEMENTS_A_PREFETCH) && deltas.len() > 1 {
+            let upcoming = elements.clone().take(ELEMENTS_A_PREFETCH);
+            reader.prefetch(upcoming.map(|deltas| head.with_part(name_of(deltas))))?;
+        }
+        let Some(deltas) = elements.next() else { break };
+        let name = name_of(deltas);
         while inline.next_if(|(own, _)| *own < name).is_some() {}
-        let row = if old.is_small() { None } else { rows.get(&prefix.part(name))? };
+        let row = if old.is_small() { None } else { reader.get(head.with_part(name))? };
         let before = row.as_deref().or(inline.next_if(|(own, _)| *own == name).map(|(_, value)| value));
         let mut after = deltas.iter().copied().fold(before.map(decode).transpose()?, T::apply);
         if let Some(later) = after.as_mut().and_then(|element| element.collapse(horizon)) {
@@ -190,42 +224,36 @@ pub fn fold<T: Element>(
         let weigh = |value: Option<&[u8]>| {
             value.map_or(0, |value| (name.len() + T::stored_weight(value.len())) as u64)
         };
-        size =
-            (size + u64::from(after.is_some())).checked_sub(before.is_some().into()).ok_or_else(malformed)?;
-        bytes = (bytes + weigh(after.as_deref())).checked_sub(weigh(before)).ok_or_else(malformed)?;
+        size = (size + u64::from(after.is_some()))
+            .checked_sub(before.is_some().into())
+            .ok_or(Fault::Malformed)?;
+        bytes = (bytes + weigh(after.as_deref())).checked_sub(weigh(before)).ok_or(Fault::Malformed)?;
         changes.push((name, after));
     }
 
-    let small = bytes <= HEAD_BYTES;
-    let mut head = Vec::with_capacity(20 + if small { bytes + 4 * size } else { 0 } as usize);
-    put_number(&mut head, size);
-    put_number(&mut head, bytes);
-    let head_at = batch.len();
-    batch.push((prefix.head(), None));
-    let mut put = |name: &[u8], value: Option<&[u8]>| {
-        if let (true, Some(value)) = (small, value) {
-            put_chunk(&mut head, name);
-            put_chunk(&mut head, value);
-        }
-        let row = value.filter(|_| !small);
-        if row.is_some() || !old.is_small() {
-            batch.push((prefix.part(name)[..].into(), row.map(Bytes::from)));
-        }
-    };
-    // Elements that did not change are written again only if they are in the head, or move.
-    let mut changes = changes.iter().peekable();
-    if small || old.is_small() {
-        old.scan_bytes(None, |name, value| {
-            while let Some((name, value)) = changes.next_if(|(changed, _)| *changed < name) {
-                put(name, value.as_deref());
-            }
-            if changes.peek().is_none_or(|(changed, _)| *changed != name) {
-                put(name, Some(value));
-            }
-            Ok(true)
+    let is_small = bytes <= HEAD_BYTES;
+    let mut row = Vec::with_capacity(20 + if is_small { bytes + 4 * size.min(bytes) } else { 0 } as usize);
+    put_number(&mut row, size);
+    put_number(&mut row, bytes);
+    if is_small {
+        old.changed(reader, &changes, true, |name, value| {
+            value.into_iter().flat_map(|value| [name, value]).for_each(|chunk| put_chunk(&mut row, chunk));
+            Ok(())
         })?;
     }
-    changes.for_each(|(name, value)| put(name, value.as_deref()));
-    batch[head_at].1 = (size > 0).then(|| head.into());
+    if size > 0 || old.size > 0 {
+        sink(head, if size > 0 { Cell::Inline(&row) } else { Cell::Tombstone })?;
+    }
+    // Elements that did not change are written again only if they move into the head or out of it.
+    if !is_small || !old.is_small() {
+        old.changed(reader, &changes, is_small || old.is_small(), |name, value| {
+            sink(head.with_part(name), value.filter(|_| !is_small).map_or(Cell::Tombstone, Cell::Inline))
+        })?;
+    }
     Ok(contested)
+}
+
+/// The name of the element that some deltas all change.
+fn name_of<'a>(deltas: &[Delta<'a>]) -> &'a [u8] {
+    deltas[0].op.element().map_or(&[], |name| name.as_bytes())
 }

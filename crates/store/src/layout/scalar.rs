@@ -1,104 +1,80 @@
-//! Registers, versions, counters and maxima. All those of one id share a row, so one lookup finds a
-//! post, its counters, and that it has no others. A large value has a row of its own instead, and
-//! only its family is listed in the shared one.
+//! Registers, counters and maxima. Each is a head alone, which a fold writes without reading.
 
-use std::collections::hash_map::Entry;
-use std::mem::discriminant;
+use lattice::{Count, Kind, Op, Value};
 
-use lattice::{Family, Kind, Place, Value};
-use wire::Table;
+use super::Delta;
+use crate::engine::pack::text;
+use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 
-use super::pack::{Packed, put_number};
-use super::{Delta, Prefix, malformed};
-use crate::engine::{Batch, Bytes, Result, Rows};
-
-/// Stands for the family in the shared row's key. No real family has these low bits.
-pub const SHARED: Family = Family(7);
-const SHARED_VALUE_BYTES: usize = 512;
-const RECENT_ROWS: usize = 400;
-
-/// Each family in a shared row, in order, with its value, which is empty if it lies apart.
-pub fn entries(row: &[u8]) -> impl Iterator<Item = (Family, &[u8])> {
-    Packed(row)
-        .filter_map(|entry| entry.split_first_chunk())
-        .map(|(family, value)| (Family(u64::from_le_bytes(*family)), value))
+/// What some runs, or some ops, make of a counter or a max.
+#[derive(Clone, Copy)]
+pub enum Number {
+    Sum(Count),
+    Highest(Option<f64>),
 }
 
-fn decode(
-    rows: &dyn Rows,
-    (place, family, id): (Place, Family, &str),
-    entry: Option<&[u8]>,
-) -> Result<Value> {
-    let is_its_kind = |value: &Value| discriminant(value) == discriminant(&Value::empty(family.kind()));
-    let decode = |bytes: &[u8]| postcard::from_bytes(bytes).ok().filter(is_its_kind).ok_or_else(malformed);
-    match entry {
-        None => Ok(Value::empty(family.kind())),
-        Some([]) => decode(&rows.get(&Prefix::new(place, family, id).part(&[]))?.ok_or_else(malformed)?),
-        Some(value) => decode(value),
+impl Number {
+    /// What no run makes of a key of this kind.
+    pub fn new(kind: Kind) -> Number {
+        if kind == Kind::Counter { Number::Sum(Count(0)) } else { Number::Highest(None) }
     }
-}
 
-/// The shared rows that were read last, of one snapshot: an id's keys are read close together.
-#[derive(Default)]
-pub struct Recent(Table<Prefix, Option<Bytes>>);
-
-impl Recent {
-    pub fn load(&mut self, rows: &dyn Rows, place: Place, family: Family, id: &str) -> Result<Value> {
-        if self.0.len() == RECENT_ROWS {
-            self.0.clear();
-        }
-        let row = match self.0.entry(Prefix::new(place, SHARED, id)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                // A copy, since the engine's own would keep a whole block in memory.
-                let row = rows.get(&entry.key().0)?.map(|row| Bytes::from(&row[..]));
-                entry.insert(row)
+    /// Takes in a row that is older than all so far.
+    pub fn add_older(&mut self, cell: Cell) -> Result<()> {
+        let Cell::Inline(bytes) = cell else { return Err(Fault::Malformed) };
+        match self {
+            Number::Sum(sum) => *sum += postcard::from_bytes(bytes).map_err(|_| Fault::Malformed)?,
+            Number::Highest(highest) => {
+                let older = f64::from_le_bytes(bytes.try_into().map_err(|_| Fault::Malformed)?);
+                // Of the two zeroes, which are equal, the older stays.
+                *highest = highest.filter(|&newer| newer > older).or(Some(older));
             }
-        };
-        let entry = entries(row.as_deref().unwrap_or_default()).find(|(own, _)| *own == family);
-        decode(rows, (place, family, id), entry.map(|(_, value)| value))
+        }
+        Ok(())
+    }
+
+    /// Writes it as a head, unless it would change nothing.
+    pub fn write(self, head: RowKey, sink: &mut Sink) -> Result<()> {
+        match self {
+            Number::Sum(Count(0)) | Number::Highest(None) => Ok(()),
+            Number::Sum(sum) => sink(
+                head,
+                Cell::Inline(postcard::to_slice(&sum, &mut [0; 19]).expect("128 bits fit in 19 bytes")),
+            ),
+            Number::Highest(Some(highest)) => sink(head, Cell::Inline(&highest.to_le_bytes())),
+        }
     }
 }
 
-/// Folds an id's deltas, which are in order of family and then of stamp.
+/// Reads a register, a counter or a max.
+pub fn load(reader: &Reader, head: RowKey) -> Result<Value> {
+    if head.family.kind() == Kind::Register {
+        let json = reader.get(head)?.map(|json| text(&json).map(Into::into));
+        return json.transpose().map(Value::Register);
+    }
+    let mut number = Number::new(head.family.kind());
+    reader.each(head, |row| number.add_older(row.cell()?).map(|()| true))?;
+    Ok(match number {
+        Number::Sum(sum) => Value::Counter(sum),
+        Number::Highest(highest) => Value::Max(highest),
+    })
+}
+
+/// Writes the row for a key's deltas, which are in order of stamp.
 pub fn fold<'a>(
-    rows: &dyn Rows,
-    (place, id): (Place, &str),
-    families: impl Iterator<Item = (Family, impl Iterator<Item = Delta<'a>>)>,
-    batch: &mut Batch,
+    head: RowKey,
+    deltas: impl DoubleEndedIterator<Item = Delta<'a>>,
+    sink: &mut Sink,
 ) -> Result<()> {
-    let mut families = families.peekable();
-    if families.peek().is_none() {
-        return Ok(());
-    }
-    let shared = Prefix::new(place, SHARED, id);
-    let old = rows.get(&shared.0)?;
-    let mut old = entries(old.as_deref().unwrap_or_default()).peekable();
-    let mut row = Vec::with_capacity(SHARED_VALUE_BYTES);
-    let mut put = |(family, value): (Family, &[u8])| {
-        put_number(&mut row, 8 + value.len() as u64);
-        row.extend_from_slice(&family.0.to_le_bytes());
-        row.extend_from_slice(value);
-    };
-
-    for (family, deltas) in families {
-        std::iter::from_fn(|| old.next_if(|(own, _)| *own < family)).for_each(&mut put);
-        let before = old.next_if(|(own, _)| *own == family).map(|(_, value)| value);
-        let mut value =
-            decode(rows, (place, family, id), before.filter(|_| family.kind() != Kind::Register))?;
-        deltas.for_each(|delta| value.apply(delta.op, delta.origin));
-
-        let bytes =
-            postcard::to_extend(&value, Vec::with_capacity(24 + value.weight())).expect("a value serializes");
-        let apart = bytes.len() > SHARED_VALUE_BYTES;
-        if value != Value::empty(family.kind()) {
-            put((family, if apart { &[] } else { &bytes }));
-        }
-        if apart || before == Some(&[]) {
-            batch.push((Prefix::new(place, family, id).part(&[])[..].into(), apart.then(|| bytes.into())));
+    let mut number = Number::new(head.family.kind());
+    for delta in deltas.rev() {
+        match (delta.op, &mut number) {
+            (Op::Assign(Some(json)), _) => return sink(head, Cell::Inline(json.as_bytes())),
+            (Op::Assign(None), _) => return sink(head, Cell::Tombstone),
+            (Op::Add(amount), Number::Sum(sum)) => *sum += *amount,
+            (Op::Raise(older), _) => number.add_older(Cell::Inline(&older.to_le_bytes()))?,
+            _ => {}
         }
     }
-    old.for_each(put);
-    batch.push((shared.head(), (!row.is_empty()).then(|| row.into())));
-    Ok(())
+    number.write(head, sink)
 }

@@ -1,21 +1,25 @@
-//! Getting a range from another store.
+//! Getting a range, or the damaged spans of one, from another store.
 //!
 //! The store already follows the range in the ledgers. It asks a peer for the rows at its own
-//! frontier, writes them as they come, and meanwhile keeps the records above that. The next fold
-//! applies those, and from that fold on the range is whole.
+//! frontier, writes them to new tables as they come, and meanwhile keeps the records above that. The
+//! next fold commits those tables together with those records, and from then on the spans are whole.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use causal::Time;
-use lattice::{Place, Record, Span};
+use lattice::{Place, Record};
 use wire::map::{Map, NodeId, Role};
+use wire::message::read::Unable;
 use wire::message::survey::{Content, Purpose, Survey};
 use wire::{Io, Moment, Peer};
 
-use crate::engine::{Bytes, Row};
+use crate::engine::{Engine, FORMAT, Fault, Result, Slice};
+use crate::export::Ingest;
 use crate::history::weigh;
-use crate::layout;
+use crate::spans::Spans;
+use crate::workers::{Done, Lane, Workers};
 
 const RETRY: Duration = Duration::from_millis(30);
 /// A source that sends no page for this long is given up. It grows with the pages that are at stake.
@@ -28,17 +32,11 @@ const REFUSALS: u32 = 6;
 /// The source that placement chose is asked this many times before any other, as it may be a tick behind.
 const PLANNED_TRIES: u32 = 2;
 
-/// All the rows that there are to be in `from..to`.
-pub struct Stretch {
-    pub from: Bytes,
-    pub to: Bytes,
-    pub rows: Vec<Row>,
-}
-
+/// A copy of some spans of one range, from its first question to the fold that commits it.
 pub struct Copy {
-    pub span: Span,
+    pub spans: Spans,
     pub snapshot: Time,
-    /// Those above the snapshot that touch the span.
+    /// Those above the snapshot that touch the spans.
     pub records: Vec<Arc<Record>>,
     pub weight: usize,
     begun: Moment,
@@ -54,18 +52,38 @@ struct Transfer {
     patience: Duration,
     asked: bool,
     ended: bool,
-    /// Rows that have not been handed over for writing, their size, and where their stretch begins.
-    rows: Vec<Row>,
+    /// The pages that have not been handed over for writing, and their size.
+    pages: Vec<Bytes>,
     bytes: usize,
-    from: Option<Bytes>,
-    /// The start of a value that is spread over pages.
-    partial: Vec<u8>,
+    /// `None` before the first page, and while a worker has them.
+    tables: Option<Tables>,
+    is_writing: bool,
+}
+
+/// What a transfer has written.
+enum Tables {
+    Open(Box<Ingest>),
+    Finished(Vec<Slice>),
+}
+
+/// What came of writing some pages of a transfer.
+pub struct Ingested {
+    id: u64,
+    tables: Result<Tables>,
+}
+
+impl Ingested {
+    /// Whether they did not fit on the disk.
+    pub fn is_full(&self) -> bool {
+        matches!(self.tables, Err(Fault::Full(_)))
+    }
 }
 
 impl Copy {
-    pub fn new(span: Span, frontier: Time, now: Moment) -> Copy {
+    /// Plans a copy at the store's frontier.
+    pub fn new(spans: Spans, frontier: Time, now: Moment) -> Copy {
         Copy {
-            span,
+            spans,
             snapshot: frontier,
             records: Vec::new(),
             weight: 0,
@@ -76,18 +94,28 @@ impl Copy {
         }
     }
 
+    /// Keeps those of an advance's records that it will need.
     pub fn follow(&mut self, records: &[Arc<Record>]) {
         for record in records {
-            if record.writes.iter().flat_map(|write| &write.ids).any(|id| self.span.contains(Place::of(id))) {
+            if record.writes.iter().flat_map(|write| &write.ids).any(|id| self.spans.contains(Place::of(id)))
+            {
                 self.weight += weigh(record);
                 self.records.push(record.clone());
             }
         }
     }
 
-    /// Every row has been handed over for writing.
-    pub fn is_complete(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|transfer| transfer.from.is_none())
+    /// The tables that hold all its rows, once they are synced.
+    pub fn slices(&self) -> Option<&[Slice]> {
+        match &self.transfer.as_ref()?.tables {
+            Some(Tables::Finished(slices)) => Some(slices),
+            _ => None,
+        }
+    }
+
+    /// Whether its source has sent anything.
+    pub fn has_pages(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|it| !it.pages.is_empty() || it.is_writing || it.tables.is_some())
     }
 
     /// It has no source, and is better begun again.
@@ -101,21 +129,18 @@ impl Copy {
         let expected =
             |transfer: &&mut Transfer| transfer.asked && (transfer.source, transfer.id) == (from, *id);
         let Some(transfer) = self.transfer.as_mut().filter(expected) else { return false };
-        let Survey::Page {
-            content: Content::Rows { format: layout::FORMAT, rows, unfinished }, last, ..
-        } = message
-        else {
+        let Survey::Page { content: Content::Rows { format: FORMAT, frame }, last, .. } = message else {
             (self.transfer, self.due) = (None, now + RETRY);
+            // Other replicas may be damaged too, each in some of these spans.
+            if matches!(message, Survey::Refused { why: Unable::NotHere, .. }) && self.asked > PLANNED_TRIES {
+                let spans = Vec::from_iter(self.spans.iter());
+                let halves = Vec::from_iter(spans.chunks(spans.len().div_ceil(2)));
+                self.spans = halves[*id as usize % halves.len()].iter().copied().collect();
+            }
             return false;
         };
-        for (index, (key, value)) in rows.iter().enumerate() {
-            transfer.partial.extend_from_slice(value);
-            if !unfinished || index + 1 < rows.len() {
-                let value = std::mem::take(&mut transfer.partial);
-                transfer.bytes += key.len() + value.len();
-                transfer.rows.push((key[..].into(), value.into()));
-            }
-        }
+        transfer.bytes += frame.len();
+        transfer.pages.push(Bytes::copy_from_slice(frame));
         (transfer.asked, transfer.ended) = (false, *last);
         transfer.patience = LONGEST_SILENCE.min(transfer.patience + Duration::from_millis(50));
         true
@@ -127,15 +152,49 @@ impl Copy {
         }
     }
 
-    /// The next rows to write, once there are `enough` bytes of them or no more will come.
-    pub fn take_stretch(&mut self, enough: usize) -> Option<Stretch> {
-        let transfer =
-            self.transfer.as_mut().filter(|transfer| transfer.ended || transfer.bytes >= enough)?;
-        let next = transfer.rows.last().filter(|_| !transfer.ended).map(|(key, _)| layout::successor(key));
-        let from = std::mem::replace(&mut transfer.from, next.clone())?;
+    /// Has a worker write the pages that have come, unless one is at it already.
+    pub fn write(&mut self, engine: &Arc<Engine>, workers: &mut Workers) {
+        let Some(transfer) = self.transfer.as_mut().filter(|it| !it.is_writing && !it.pages.is_empty())
+        else {
+            return;
+        };
+        let mut ingest = match transfer.tables.take() {
+            Some(Tables::Open(ingest)) => ingest,
+            _ => Box::new(Ingest::new(engine, self.spans.clone())),
+        };
+        let (id, ended, pages) = (transfer.id, transfer.ended, std::mem::take(&mut transfer.pages));
+        transfer.is_writing = true;
         transfer.bytes = 0;
-        let to = next.unwrap_or_else(|| layout::bounds(self.span).1);
-        Some(Stretch { from, to, rows: std::mem::take(&mut transfer.rows) })
+        let write = move || {
+            pages.into_iter().try_for_each(|page| ingest.add(page))?;
+            if ended { ingest.finish().map(Tables::Finished) } else { Ok(Tables::Open(ingest)) }
+        };
+        workers.run(Lane::Bulk, move || match write() {
+            Err(fault @ Fault::Failed(_)) => Err(fault),
+            tables => Ok(Done::Ingested(Ingested { id, tables })),
+        });
+    }
+
+    /// Whether a worker's outcome is for this copy.
+    pub fn awaits(&self, ingested: &Ingested) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.is_writing && transfer.id == ingested.id)
+    }
+
+    /// Takes an outcome that it [awaits](Copy::awaits).
+    pub fn ingested(&mut self, ingested: Ingested, now: Moment) {
+        match (&mut self.transfer, ingested.tables) {
+            (Some(transfer), Ok(tables)) => {
+                transfer.tables = Some(tables);
+                transfer.is_writing = false;
+            }
+            (_, outcome) => {
+                tracing::warn!(
+                    why = outcome.err().map(display),
+                    "a copy cannot be written, and begins again"
+                );
+                (self.transfer, self.due) = (None, now + RETRY);
+            }
+        }
     }
 
     /// Keeps pages coming while it holds less than `enough` bytes.
@@ -163,7 +222,7 @@ impl Copy {
 
     fn ask(&mut self, map: &Map, own: NodeId, shunned: impl Fn(NodeId) -> bool, io: &mut dyn Io) {
         self.asked += 1;
-        let range = map.range_of(self.span.first);
+        let range = self.spans.iter().next().and_then(|span| map.range_of(span.first));
         let holders: Vec<NodeId> = if self.asked > REFUSALS && self.asked % 2 == 1 {
             map.with_role(Role::Store).map(|(node, _)| node).collect()
         } else {
@@ -182,19 +241,24 @@ impl Copy {
         let (source, id) = (Peer::At(address), io.random());
         io.send(
             source,
-            Survey::Begin { id, span: self.span, snapshot: self.snapshot, purpose: Purpose::Copy }.into(),
+            Survey::Begin {
+                id,
+                spans: self.spans.iter().collect(),
+                snapshot: self.snapshot,
+                purpose: Purpose::Copy,
+            }
+            .into(),
         );
-        let from = Some(layout::bounds(self.span).0);
         self.transfer = Some(Transfer {
             source,
             id,
             patience: SILENCE,
             asked: true,
             ended: false,
-            rows: Vec::new(),
+            pages: Vec::new(),
             bytes: 0,
-            from,
-            partial: Vec::new(),
+            tables: None,
+            is_writing: false,
         });
         self.due = io.now() + SILENCE;
     }

@@ -5,6 +5,8 @@
 //! three ways: the manifest says so; the disk is new and the ledgers still have everything; or it is
 //! copied. An old disk needs no detecting: either the ledgers can bring it up to date, or they say
 //! that they have trimmed what it needs, and then nothing on it is whole.
+//!
+//! Damage makes its spans stop being whole, and they are then copied like any others that are lacking.
 
 mod copy;
 mod load;
@@ -15,8 +17,9 @@ use std::time::Duration;
 
 use causal::Time;
 use copy::Copy;
+pub use copy::Ingested;
 use follow::{Advance, Follower};
-use lattice::Place;
+use lattice::{Place, Span};
 use load::Load;
 use wire::map::{Map, NodeId, Range};
 use wire::message::control::{Detail, Pulse, RangeReport, Report};
@@ -26,15 +29,22 @@ use wire::{Io, Moment, Peer};
 use write::Writer;
 pub use write::Written;
 
-use crate::engine::{Engine, Fault, NoRows, Result};
+use crate::engine::{Damage, Engine, Fault, Result, Rows};
 use crate::history::History;
-use crate::layout::Manifest;
 use crate::spans::Spans;
 use crate::workers::Workers;
 
 const MOST_COPIES: usize = 4;
 /// A frontier that has stood for this long is worth telling an operator about.
 const STALLED: Duration = Duration::from_secs(2);
+
+/// What holds a store's writes back.
+pub struct Pressure {
+    /// The disk is full, so nothing is copied.
+    pub is_full: bool,
+    /// Compaction is behind, so folds wait.
+    pub is_crowded: bool,
+}
 
 pub struct Replica {
     node: NodeId,
@@ -53,7 +63,9 @@ pub struct Replica {
     history: Option<History>,
     copies: Vec<Copy>,
     writer: Writer,
-    least_batch_bytes: usize,
+    engine: Arc<Engine>,
+    /// The spans that were lost to damage, and have not been copied since.
+    damaged: Spans,
     load: Load,
     /// When the frontier last moved. Until it has, the rows may be too old to catch up.
     advanced: Option<Moment>,
@@ -63,17 +75,16 @@ pub struct Replica {
 
 impl Replica {
     /// `None` if the map is too old to act on, or has no ranges yet.
-    pub fn open(node: NodeId, map: &Arc<Map>, engine: Arc<dyn Engine>) -> Result<Option<Replica>> {
-        let rows = engine.rows();
+    pub fn open(node: NodeId, map: &Arc<Map>, engine: Arc<Engine>) -> Result<Option<Replica>> {
+        let version = engine.version();
         let cluster =
             u64::from_le_bytes(blake3::derive_key("hence store disk", &map.secret).as_chunks().0[0]);
-        let manifest = Manifest::load(&*rows)?;
-        let (base, whole) = match &manifest {
-            Some(manifest) if manifest.cluster != cluster => {
+        let (base, whole) = match &version.checkpoint {
+            Some(saved) if saved.cluster != cluster => {
                 return Err(Fault::Failed("it is another cluster's: give this node an empty folder".into()));
             }
-            Some(manifest) if manifest.map_version > map.version => return Ok(None),
-            Some(manifest) => (manifest.base, manifest.whole.clone()),
+            Some(saved) if saved.map_version > map.version => return Ok(None),
+            Some(saved) => (saved.base, saved.whole.clone()),
             None if map.ranges.is_empty() => return Ok(None),
             None => (Time::ZERO, spans(map, |range| range.replicas.contains(&node))),
         };
@@ -87,10 +98,11 @@ impl Replica {
             strays: strays.clone(),
             strays_found: base,
             follower: None,
-            history: Some(History::new(rows, base, whole)),
+            history: Some(History::new(version.rows(), base, whole)),
             copies: Vec::new(),
-            least_batch_bytes: engine.least_batch_bytes(),
-            writer: Writer::new(engine, cluster, manifest),
+            writer: Writer::new(engine.clone(), cluster),
+            engine,
+            damaged: version.damaged(),
             load: Load::default(),
             advanced: None,
             stranded: None,
@@ -104,18 +116,23 @@ impl Replica {
         self.history.as_ref()
     }
 
+    /// The engine that it was opened on.
+    pub fn engine(&self) -> &Arc<Engine> {
+        &self.engine
+    }
+
     pub fn serving(&mut self) -> Option<(&mut History, &mut Load)> {
         Some((self.history.as_mut()?, &mut self.load))
     }
 
-    /// The bytes that the store may use. A quarter is the engine's cache, and half is history.
+    /// The bytes that the store may use. A quarter is the engine's index, and half is history.
     fn memory(&self) -> usize {
         self.map.settings.store_memory_bytes as usize
     }
 
     /// How much of a survey or a copy is held at a time.
     pub fn copy_bytes(&self) -> usize {
-        (self.memory() / 128).max(self.least_batch_bytes)
+        (self.memory() / 128).max(self.engine.sizes.table as usize / 32)
     }
 
     pub fn adopt(&mut self, map: Arc<Map>) {
@@ -129,7 +146,7 @@ impl Replica {
         let held = given.union(&self.strays);
         self.needed = spans(&map, |range| range.needs(self.node));
         self.load.track(map.ranges.iter().filter(|range| range.involves(self.node)).map(|range| range.span));
-        self.copies.retain(|copy| self.needed.covers(copy.span));
+        self.copies.retain(|copy| copy.spans.iter().all(|span| self.needed.covers(span)));
         let left = map.ranges.iter().filter(|range| !range.leaving.is_empty() && range.needs(self.node));
         self.writer.awaited = left.map(|range| range.handover + map.settings.request_limit).collect();
         self.map = map;
@@ -167,9 +184,36 @@ impl Replica {
     }
 
     pub fn copied(&mut self, from: Peer, message: &Survey, now: Moment) {
-        if self.copies.iter_mut().any(|copy| copy.receive(from, message, now)) {
-            self.stranded = None;
+        for copy in &mut self.copies {
+            let is_first = !copy.has_pages();
+            if copy.receive(from, message, now) && is_first {
+                self.stranded = None;
+                self.writer.supersede(&copy.spans);
+            }
         }
+    }
+
+    /// Takes the outcome of writing some copied pages.
+    pub fn ingested(&mut self, ingested: Ingested, now: Moment) {
+        if ingested.is_full() {
+            self.writer.block(now);
+        }
+        if let Some(copy) = self.copies.iter_mut().find(|copy| copy.awaits(&ingested)) {
+            copy.ingested(ingested, now);
+        }
+    }
+
+    /// Stops answering for spans that cannot be read, and has them set aside and copied afresh.
+    pub fn damaged(&mut self, Damage { spans, what }: &Damage) {
+        let (count, share) = (spans.iter().count(), spans.iter().map(Span::fraction).sum::<f64>());
+        tracing::error!(
+            spans = count,
+            share,
+            "{what}; its keys are set aside, and will be copied from other replicas"
+        );
+        self.history.iter_mut().for_each(|history| history.restrict(&spans.complement()));
+        self.writer.set_aside(spans);
+        self.damaged = self.damaged.union(spans);
     }
 
     pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
@@ -206,8 +250,8 @@ impl Replica {
             }
         }
         let history =
-            self.history.get_or_insert_with(|| History::new(Arc::new(NoRows), after, Spans::default()));
-        assert_eq!(history.frontier(), after, "an advance begins where the last one ended");
+            self.history.get_or_insert_with(|| History::new(Rows::default(), after, Spans::default()));
+        assert_eq!(history.frontier(), after, "rule 9: an advance begins where the last one ended");
         history.newest.extend(records, frontier);
         self.advanced = Some(now);
     }
@@ -225,7 +269,11 @@ impl Replica {
 
     /// The bytes of its rows, and of the records that it has yet to fold.
     pub fn used_bytes(&self) -> u64 {
-        self.history.as_ref().map_or(0, |history| history.newest.rows.bytes() + history.newest.weight as u64)
+        let newest = self.history.as_ref().map(|history| &history.newest);
+        // Rows that are too old to bring up to date make way for copies.
+        let files =
+            newest.and_then(|newest| newest.rows.fold).map_or(0, |_| self.engine.version().file_bytes);
+        files + newest.map_or(0, |newest| newest.weight as u64)
     }
 
     /// Whether the disk has been found full, and no fold has fitted since.
@@ -235,9 +283,24 @@ impl Replica {
 
     pub fn written(&mut self, written: Written, now: Moment) {
         self.writer.written(written, self.history.as_mut(), now);
+        self.damaged = self.damaged.intersection(&self.held).difference(&self.whole());
+        self.committed();
     }
 
-    pub fn poll(&mut self, pulse: &Pulse, is_full: bool, workers: &mut Workers, io: &mut dyn Io) -> Moment {
+    /// Moves on to the engine's latest version.
+    pub fn committed(&mut self) {
+        let version = self.engine.version();
+        self.history.iter_mut().for_each(|history| history.rebase(&version));
+        self.writer.review(&version);
+    }
+
+    pub fn poll(
+        &mut self,
+        pulse: &Pulse,
+        Pressure { is_full, is_crowded }: Pressure,
+        workers: &mut Workers,
+        io: &mut dyn Io,
+    ) -> Moment {
         if !self.strays.is_empty() && pulse.synced > self.strays_found {
             self.strays = Spans::default();
             self.adopt(self.map.clone());
@@ -253,22 +316,22 @@ impl Replica {
             .needed
             .iter()
             .any(|span| !self.history.as_ref().is_some_and(|history| history.newest.whole.covers(span)));
-        let stretch_bytes = self.copy_bytes();
+        let copy_bytes = self.copy_bytes();
         let mut next = self.writer.poll(
             write::Chores {
                 map: &self.map,
                 history: self.history.as_mut(),
                 copies: &mut self.copies,
                 may_sweep: !missing,
-                is_full,
-                stretch_bytes,
+                is_crowded,
             },
             workers,
             io,
         );
         for copy in &mut self.copies {
             let shunned = |node| node == self.node || pulse.down.contains(&node);
-            next = next.min(copy.poll(&self.map, self.node, shunned, stretch_bytes, io));
+            copy.write(&self.engine, workers);
+            next = next.min(copy.poll(&self.map, self.node, shunned, copy_bytes, io));
         }
         if let Some(history) = &mut self.history {
             let kept = self.map.settings.history;
@@ -294,25 +357,23 @@ impl Replica {
         {
             return;
         }
-        let begun = self.whole().iter().chain(self.copies.iter().map(|copy| copy.span)).collect::<Spans>();
-        let lacking = begun.complement();
-        let mut ranges: Vec<&Range> = self
-            .map
-            .ranges
-            .iter()
-            .filter(|range| range.needs(self.node) && lacking.covers(range.span))
-            .collect();
+        let copying = self.copies.iter().flat_map(|copy| copy.spans.iter());
+        let lacking = self.whole().iter().chain(copying).collect::<Spans>().complement();
+        let ranges = self.map.ranges.iter().filter(|range| range.needs(self.node));
+        let mut wanted = Vec::from_iter(ranges.map(|range| Spans::from_iter(lacking.within(range.span))));
+        wanted.retain(|spans| !spans.is_empty());
         // In turn, so that ranges with no source left do not keep the others waiting.
-        let turn = now.0 as usize / 1000 % ranges.len().max(1);
-        ranges.rotate_left(turn);
-        for range in ranges.into_iter().take(MOST_COPIES - self.copies.len()) {
-            self.copies.push(Copy::new(range.span, history.frontier(), now));
+        let turn = now.0 as usize / 1000 % wanted.len().max(1);
+        wanted.rotate_left(turn);
+        for spans in wanted.into_iter().take(MOST_COPIES - self.copies.len()) {
+            self.copies.push(Copy::new(spans, history.frontier(), now));
         }
     }
 
     pub fn report(&mut self, now: Moment) -> Report {
         let newest = self.history.as_ref().map(|history| &history.newest);
-        let disk_bytes = newest.map_or(0, |newest| newest.rows.bytes()) as f64;
+        let version = self.engine.version();
+        let disk_bytes = version.file_bytes as f64;
         let whole: f64 =
             newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
         let released = newest.filter(|_| self.advanced.is_some()).map(|newest| newest.base);
@@ -340,10 +401,19 @@ impl Replica {
             waiting_for.push(format!("copies of {lacking} ranges from their other replicas"));
         }
         let history_bytes = self.history.as_ref().map_or(0, History::weight) as f64;
-        let gauges =
-            [("disk_bytes", disk_bytes), ("history_bytes", history_bytes), ("ranges", ranges.len() as f64)];
+        let gauges = [
+            ("disk_bytes", disk_bytes),
+            ("history_bytes", history_bytes),
+            ("index_bytes", self.engine.index_bytes() as f64),
+            ("ranges", ranges.len() as f64),
+            ("runs", version.runs.len() as f64),
+        ];
         let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
-        Report { waiting_for, gauges, detail: Detail::Store(self.with_strays(ranges)), ..Report::default() }
+        let damaged = self.damaged.iter().count();
+        let warning = (damaged > 0)
+            .then(|| format!("{damaged} spans of keys are damaged here, and wait for a sound copy"));
+        let detail = Detail::Store(self.with_strays(ranges));
+        Report { waiting_for, warnings: Vec::from_iter(warning), gauges, detail, ..Report::default() }
     }
 
     /// Adds the whole spans that `reports` leave out: strays, and parts of ranges that are wider in the map than
@@ -352,7 +422,9 @@ impl Replica {
         let Some(History { newest, .. }) = self.history.as_ref().filter(|_| self.advanced.is_some()) else {
             return reports;
         };
-        let listed: Spans = reports.iter().filter(|it| it.durable.is_some()).map(|it| it.span).collect();
+        // A range that lacks only what is damaged is no stray: it is being repaired where it is.
+        let ours = newest.whole.union(&self.damaged);
+        let listed: Spans = reports.iter().map(|it| it.span).filter(|&span| ours.covers(span)).collect();
         let unlisted = newest.whole.intersection(&listed.complement());
         let elsewhere = unlisted.complement();
         reports.retain(|report| elsewhere.covers(report.span));

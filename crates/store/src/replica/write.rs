@@ -1,20 +1,19 @@
-//! Everything that changes the rows: folds, copied rows, and sweeping out ranges that have left.
+//! Everything that changes what the rows hold: folds, which also commit finished copies, setting
+//! damage aside, and sweeping out what is no longer wanted.
 //!
-//! One job runs at a time, and each commits the manifest that is true of its result. So at any crash
+//! One job runs at a time, and each commits the checkpoint that is true of its result. So at any crash
 //! the disk says exactly what it holds.
 
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::Span;
+use causal::{Time, assert_rule};
 use wire::map::Map;
 use wire::{Io, Moment};
 
-use super::copy::{Copy, Stretch};
-use crate::engine::{Batch, Bytes, Engine, Fault, Result, Rows};
+use super::copy::Copy;
+use crate::engine::{Checkpoint, Engine, Fault, Result, Slice, Version};
 use crate::fold::{Backlog, Contested, fold};
 use crate::history::History;
-use crate::layout::{self, Manifest};
 use crate::space::RETRY_WHEN_FULL;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
@@ -25,15 +24,17 @@ const FOLDS_A_HISTORY: u32 = 2;
 /// A fold stops short of the frontier by this part of that time. History is lost in a restart, and
 /// this keeps the snapshots that executors were using readable after one.
 const SHORT_OF_FRONTIER: u32 = 80;
-const SWEPT_ROWS: usize = 100_000;
 
+/// What came of a job.
 pub enum Written {
-    Folded(Arc<dyn Rows>, Option<Contested>),
-    Copied,
-    /// Where to go on in the span, unless it is clean.
-    Swept(Span, Option<Bytes>),
-    /// The disk was full. These are the rows as they are now, and the manifest from before the job.
-    NoRoom(Arc<dyn Rows>, Option<Manifest>),
+    /// It holds the number of the fold.
+    Folded(u64, Option<Contested>),
+    SetAside(Spans),
+    Swept,
+    /// Nothing was written, since the disk was full.
+    NoRoom,
+    /// Nothing was written, since damage was found. The engine has been told.
+    Damaged,
 }
 
 /// What there may be to write.
@@ -42,16 +43,14 @@ pub struct Chores<'a> {
     pub history: Option<&'a mut History>,
     pub copies: &'a mut Vec<Copy>,
     pub may_sweep: bool,
-    /// Sweeping comes first, as it makes room for the rest.
-    pub is_full: bool,
-    pub stretch_bytes: usize,
+    /// Whether folds must wait for compaction.
+    pub is_crowded: bool,
 }
 
+/// Decides what to write, and runs one job at a time.
 pub struct Writer {
-    engine: Arc<dyn Engine>,
+    engine: Arc<Engine>,
     cluster: u64,
-    /// What the disk says once the job under way is done.
-    saved: Option<Manifest>,
     busy: bool,
     /// When to write again, if the disk has been found full and no fold has fitted since.
     retry: Option<Moment>,
@@ -61,32 +60,36 @@ pub struct Writer {
     /// The part of the usual weight that calls for the next fold. It is drawn at random, as stores that
     /// share the load equally would otherwise all fold at the same moment.
     heavy_at: f64,
-    /// Folds and copies take turns when both are pressing.
-    folded_last: bool,
     /// A former replica is let go once the rows pass one of these times, so each calls for a fold.
     pub awaited: Vec<Time>,
     /// They are forgotten in a restart or a move, and then shrink when they are next written.
     contested: Vec<Contested>,
-    /// Spans that may have rows and are not held, each with how far it has been swept.
-    dirty: Vec<(Span, Option<Bytes>)>,
+    held: Spans,
+    /// Where the disk has rows, or has set some aside, that are not held.
+    unheld: Spans,
+    /// Rows that a peer is sending better ones for. They go now, to make room for those.
+    superseded: Spans,
+    /// Damage that has yet to be set aside on the disk.
+    damaged: Spans,
 }
 
 impl Writer {
-    pub fn new(engine: Arc<dyn Engine>, cluster: u64, saved: Option<Manifest>) -> Writer {
-        let dirty = Vec::new();
+    /// Begins with nothing held.
+    pub fn new(engine: Arc<Engine>, cluster: u64) -> Writer {
         Writer {
             engine,
             cluster,
-            saved,
             busy: false,
             retry: None,
             folding: None,
             next_fold: None,
             heavy_at: 1.0,
-            folded_last: false,
             awaited: Vec::new(),
             contested: Vec::new(),
-            dirty,
+            held: Spans::default(),
+            unheld: Spans::default(),
+            superseded: Spans::default(),
+            damaged: Spans::default(),
         }
     }
 
@@ -108,67 +111,85 @@ impl Writer {
         self.folding = None;
     }
 
+    /// From now on only these spans are held.
     pub fn restrict(&mut self, held: &Spans) {
         if let Some((_, whole)) = &mut self.folding {
             *whole = whole.intersection(held);
         }
-        self.dirty = held.complement().iter().map(|span| (span, None)).collect();
+        self.held = held.clone();
+        self.review(&self.engine.version());
     }
 
+    /// Looks for what to sweep, after a commit.
+    pub fn review(&mut self, version: &Version) {
+        self.unheld = version.occupied().union(&version.damaged()).difference(&self.held);
+    }
+
+    /// Has these spans set aside before anything else is written.
+    pub fn set_aside(&mut self, spans: &Spans) {
+        if let Some((_, whole)) = &mut self.folding {
+            *whole = whole.difference(spans);
+        }
+        self.damaged = self.damaged.union(spans);
+    }
+
+    /// Has any old rows of these spans swept, as a copy of them has begun to arrive.
+    pub fn supersede(&mut self, spans: &Spans) {
+        self.superseded = self.superseded.union(&self.engine.version().occupied().intersection(spans));
+    }
+
+    /// Writes nothing for a while, as the disk has been found full.
+    pub fn block(&mut self, now: Moment) {
+        self.retry = Some(now + RETRY_WHEN_FULL);
+        self.next_fold = self.retry;
+    }
+
+    /// Takes the outcome of the job under way.
     pub fn written(&mut self, written: Written, history: Option<&mut History>, now: Moment) {
         self.busy = false;
+        let folding = self.folding.take();
         match written {
-            Written::Folded(rows, contested) => {
+            Written::Folded(number, contested) => {
                 self.retry = None;
                 self.contested.extend(contested);
-                if let Some(((base, whole), history)) = self.folding.take().zip(history) {
-                    history.succeed(rows, base, whole, now);
+                if let Some(((base, whole), history)) = folding.zip(history) {
+                    history.succeed(self.engine.version().rows_after(number), base, whole, now);
                 }
             }
-            Written::NoRoom(rows, saved) => {
-                // They are the same rows wherever a span is whole, and hold on to no replaced table.
-                history.into_iter().for_each(|history| history.newest.rows = rows.clone());
-                self.saved = saved;
-                self.folding = None;
-                self.retry = Some(now + RETRY_WHEN_FULL);
-                self.next_fold = self.retry;
-            }
-            Written::Copied => {}
-            Written::Swept(span, None) => self.dirty.retain(|(dirty, _)| *dirty != span),
-            Written::Swept(span, next) => {
-                self.dirty
-                    .iter_mut()
-                    .filter(|(dirty, _)| *dirty == span)
-                    .for_each(|(_, from)| from.clone_from(&next));
-            }
+            Written::SetAside(spans) => self.damaged = self.damaged.difference(&spans),
+            Written::Swept => {}
+            Written::NoRoom => self.block(now),
+            Written::Damaged => self.next_fold = Some(now),
         }
     }
 
+    /// Starts the most pressing job, unless one is under way. Returns when a fold is next due.
     pub fn poll(&mut self, mut chores: Chores, workers: &mut Workers, io: &mut dyn Io) -> Moment {
         let interval = chores.map.settings.history / FOLDS_A_HISTORY;
         let now = io.now();
         if let Some(retry) = self.retry.filter(|&retry| now < retry) {
             return retry;
         }
-        if !self.busy && chores.may_sweep && chores.is_full {
-            self.sweep(&chores, workers);
+        if !self.busy && !self.damaged.is_empty() {
+            let spans = self.damaged.clone();
+            self.run(workers, move |engine| {
+                engine.commit(|version| version.set_aside(&spans)).map(|()| Written::SetAside(spans))
+            });
+        }
+        // A sweep costs little, and makes room for the rest.
+        if !self.busy {
+            self.sweep(chores.may_sweep, workers);
         }
         // At random, so that the replicas of a range are not all busy at once.
         let mut later = || now + interval.mul_f64(0.75 + (io.random() % 1000) as f64 / 2000.0);
         let due = now >= *self.next_fold.get_or_insert_with(&mut later);
-        if !self.busy && self.folded_last {
-            self.store_copied(&mut chores, workers);
+        if self.busy || chores.is_crowded {
+            return Moment::NEVER;
         }
-        if !self.busy && (self.fold(due, &mut chores, workers, now) || due) {
+        if self.fold(due, &mut chores, workers, now) || due {
             self.retry = self.retry.filter(|_| self.busy);
             self.next_fold = Some(later());
             self.heavy_at = 0.5 + (io.random() % 1000) as f64 / 1000.0;
-        }
-        if !self.busy {
-            self.store_copied(&mut chores, workers);
-        }
-        if !self.busy && chores.may_sweep {
-            self.sweep(&chores, workers);
         }
         self.next_fold.filter(|_| !self.busy).unwrap_or(Moment::NEVER)
     }
@@ -178,7 +199,7 @@ impl Writer {
         let Some(history) = &mut chores.history else { return false };
         let (newest, settings) = (&history.newest, &chores.map.settings);
         let heavy = newest.weight as f64 > (settings.store_memory_bytes / 16) as f64 * self.heavy_at;
-        let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.is_complete()).collect();
+        let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.slices().is_some()).collect();
         let wanted = if heavy { newest.end } else { newest.end - settings.history / SHORT_OF_FRONTIER };
         let base = complete.iter().map(|copy| copy.snapshot).fold(wanted.max(newest.base), Time::max);
         let horizon = base - settings.history;
@@ -194,9 +215,11 @@ impl Writer {
             .map(|contested| contested.record);
         let records = newest.records(newest.base, base).iter().cloned().chain(visits).collect();
         let mut backlogs = vec![Backlog { spans: newest.whole.clone(), records }];
-        for Copy { span, mut records, .. } in complete {
-            records.retain(|record| record.stamp().time() <= base);
-            backlogs.push(Backlog { spans: span.into(), records });
+        let mut copied = Vec::new();
+        for mut copy in complete {
+            copied.push((copy.spans.clone(), copy.slices().unwrap_or_default().to_vec()));
+            copy.records.retain(|record| record.stamp().time() <= base);
+            backlogs.push(Backlog { spans: copy.spans, records: copy.records });
         }
         let whole: Spans = backlogs.iter().flat_map(|backlog| backlog.spans.iter()).collect();
         if whole.is_empty() {
@@ -204,81 +227,65 @@ impl Writer {
             history.succeed(newest.rows.clone(), base, whole, now);
             return true;
         }
-        (self.folding, self.folded_last) = (Some((base, whole.clone())), true);
-        self.run(chores.map, (base, whole), workers, move |engine, mut batch| {
-            let contested = fold(&*engine.rows(), &backlogs, horizon, &mut batch)?;
-            engine.commit(batch)?;
-            Ok(Written::Folded(engine.rows(), contested))
-        });
+        self.folding = Some((base, whole.clone()));
+        let checkpoint = Checkpoint { cluster: self.cluster, map_version: chores.map.version, base, whole };
+        let job = Fold { after: newest.base, backlogs, copied, horizon, checkpoint };
+        self.run(workers, move |engine| job.run(engine));
         true
     }
 
-    fn store_copied(&mut self, chores: &mut Chores, workers: &mut Workers) {
-        let stretches = chores.copies.iter_mut().filter_map(|copy| copy.take_stretch(chores.stretch_bytes));
-        let stretches: Vec<Stretch> = stretches.collect();
-        if stretches.is_empty() {
+    fn sweep(&mut self, may_sweep: bool, workers: &mut Workers) {
+        if self.superseded.is_empty() && (self.unheld.is_empty() || !may_sweep) {
             return;
         }
-        self.folded_last = false;
-        self.run(chores.map, chores.standing(), workers, move |engine, mut batch| {
-            let existing = engine.rows();
-            for Stretch { from, to, rows } in stretches {
-                for row in existing.scan(&from, &to) {
-                    let (key, _) = row?;
-                    if rows.binary_search_by(|(copied, _)| copied.cmp(&key)).is_err() {
-                        batch.push((key, None));
-                    }
-                }
-                batch.extend(rows.into_iter().map(|(key, value)| (key, Some(value))));
-            }
-            batch.sort_by(|(a, _), (b, _)| a.cmp(b));
-            engine.commit(batch).map(|()| Written::Copied)
+        let superseded = std::mem::take(&mut self.superseded);
+        let spans = if may_sweep { superseded.union(&self.unheld) } else { superseded };
+        self.run(workers, move |engine| {
+            engine.commit(|version| version.remove(&spans)).map(|()| Written::Swept)
         });
     }
 
-    fn sweep(&mut self, chores: &Chores, workers: &mut Workers) {
-        // A disk that was never written has nothing to sweep, and must stay known for a new one.
-        let Some((span, resume)) = self.dirty.first().filter(|_| self.saved.is_some()).cloned() else {
-            return;
-        };
-        self.run(chores.map, chores.standing(), workers, move |engine, manifest| {
-            engine.commit(manifest)?;
-            let (start, to) = layout::bounds(span);
-            if resume.is_none() {
-                engine.shed(&start, &to)?;
-            }
-            let existing = engine.rows();
-            let rows = existing.scan(&resume.unwrap_or(start), &to).take(SWEPT_ROWS);
-            let batch = rows.map(|row| Ok((row?.0, None))).collect::<Result<Batch>>()?;
-            let next = batch.get(SWEPT_ROWS - 1).map(|(key, _)| layout::successor(key));
-            engine.commit(batch).map(|()| Written::Swept(span, next))
-        });
-    }
-
-    /// Starts a job, giving it a batch with the new manifest if that has changed.
-    fn run(
-        &mut self,
-        map: &Map,
-        (base, whole): (Time, Spans),
-        workers: &mut Workers,
-        job: impl FnOnce(&dyn Engine, Batch) -> Result<Written> + Send + 'static,
-    ) {
-        let manifest = Manifest { cluster: self.cluster, map_version: map.version, base, whole };
-        let batch = Batch::from_iter((self.saved.as_ref() != Some(&manifest)).then(|| manifest.row()));
-        let before = self.saved.replace(manifest);
+    fn run(&mut self, workers: &mut Workers, job: impl FnOnce(&Engine) -> Result<Written> + Send + 'static) {
         self.busy = true;
         let engine = self.engine.clone();
-        workers.run(Lane::Write, move || match job(&*engine, batch) {
-            Err(Fault::Full(_)) => Ok(Done::Written(Written::NoRoom(engine.rows(), before))),
-            outcome => outcome.map(Done::Written),
+        workers.run(Lane::Write, move || match job(&engine) {
+            Err(Fault::Full(_)) => Ok(Done::Written(Written::NoRoom)),
+            outcome => Ok(Done::Written(engine.unless_damaged(outcome)?.unwrap_or(Written::Damaged))),
         });
     }
 }
 
-impl Chores<'_> {
-    /// The base of the rows, and what is whole in them.
-    fn standing(&self) -> (Time, Spans) {
-        let newest = self.history.as_ref().map(|history| &history.newest);
-        newest.map_or_else(Default::default, |newest| (newest.base, newest.whole.clone()))
+/// A fold, and the copies that it commits.
+struct Fold {
+    /// The first backlog is of the spans that were whole already, and has their records after this time.
+    after: Time,
+    backlogs: Vec<Backlog>,
+    copied: Vec<(Spans, Vec<Slice>)>,
+    horizon: Time,
+    checkpoint: Checkpoint,
+}
+
+impl Fold {
+    fn run(self, engine: &Engine) -> Result<Written> {
+        let Fold { after, backlogs, copied, horizon, checkpoint } = self;
+        let mut below = Version::clone(&engine.version());
+        let continues = match &below.checkpoint {
+            Some(old) => old.base == after && backlogs[0].spans.difference(&old.whole).is_empty(),
+            None => after == Time::ZERO,
+        };
+        assert_rule!(9, continues || backlogs[0].spans.is_empty(), "a fold begins where the rows end");
+
+        let ingest = |version: &mut Version| {
+            copied.iter().for_each(|(spans, slices)| version.ingest(spans, slices.clone()))
+        };
+        ingest(&mut below);
+        let mut writer = engine.writer();
+        let contested = fold(below.rows(), &backlogs, horizon, &mut |key, cell| writer.push(key, cell))?;
+        let slices = writer.finish(&checkpoint.whole)?;
+        engine.commit(|version| {
+            ingest(version);
+            version.add_fold(slices, checkpoint);
+        })?;
+        Ok(Written::Folded(below.folds + 1, contested))
     }
 }

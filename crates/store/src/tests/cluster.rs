@@ -26,6 +26,8 @@ pub struct Ledger {
     pub closed: Time,
     pub trimmed: Time,
     pub stalled: bool,
+    /// It closes times, but makes up no records.
+    pub is_idle: bool,
     /// Each is published in a record of its own, which has seen no other. The model does not know of them.
     pub extra_writes: Vec<Write>,
     records: VecDeque<Arc<Record>>,
@@ -52,7 +54,8 @@ impl Machine for Ledger {
         if io.now() >= self.next_tick {
             self.next_tick = io.now() + TICK;
             if !self.stalled {
-                self.records.push_back(self.model.record(Time(self.closed.0 + 1 + io.random() % 9999)));
+                let time = Time(self.closed.0 + 1 + io.random() % 9999);
+                self.records.extend((!self.is_idle).then(|| self.model.record(time)));
                 self.closed = self.closed + TICK;
                 self.records.extend(self.extra_writes.pop().map(|write| {
                     let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
@@ -123,6 +126,9 @@ impl Cluster {
             request_limit: Duration::from_millis(700),
             history: Duration::from_secs(1),
             repair_after: Duration::from_secs(3),
+            // A flipped bit lies hidden until something reads it.
+            scrub_rest: Duration::from_secs(2),
+            purge_after: Duration::from_secs(10),
             store_memory_bytes: world.random().pick(&[200 << 10, 1 << 20, 1 << 30]),
             ..Settings::default()
         };
@@ -149,6 +155,7 @@ impl Cluster {
             closed: world::GENESIS,
             trimmed: Time::ZERO,
             stalled: false,
+            is_idle: false,
             extra_writes: Vec::new(),
             records: VecDeque::new(),
             streams: BTreeMap::new(),

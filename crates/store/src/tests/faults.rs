@@ -1,17 +1,19 @@
 //! Every read in these is checked against the model: see `Cluster::run`.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use lattice::{Family, Key, Kind, Op, Selector, Span, Write};
+use lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
 use wire::Message;
 use wire::message::read::Want;
-use wire::message::survey::Survey;
+use wire::message::survey::{Content, Survey};
 use world::Fate;
 
 use super::cluster::Cluster;
 use super::model::family;
-use crate::engine::Disk;
-use crate::{List, Lookup, layout};
+use super::rows::open;
+use crate::engine::{Cell, RowKey};
+use crate::{List, Lookup};
 
 const NONE: [String; 0] = [];
 
@@ -47,8 +49,11 @@ fn verify_finds_a_replica_that_differs_or_is_down() {
     cluster.world.kill(cluster.stores[0].0);
     assert!(cluster.problems()[0].contains("node1"));
 
-    let row = layout::successor(&layout::bounds(Span::ALL).0);
-    cluster.stores[0].1.open(0).unwrap().commit(vec![(row.clone(), Some(row))]).unwrap();
+    let engine = open(&cluster.stores[0].1);
+    let (mut writer, checkpoint) = (engine.writer(), engine.version().checkpoint.clone().unwrap());
+    writer.push(RowKey::head(Place::of("odd"), Family(0), "odd"), Cell::Inline(b"1")).unwrap();
+    let slices = writer.finish(&Span::ALL.into()).unwrap();
+    engine.commit(|version| version.add_fold(slices, checkpoint)).unwrap();
     cluster.start(0);
     cluster.run(seconds(1));
     assert!(matches!(&cluster.problems()[..], [problem] if problem.contains("differ")));
@@ -126,6 +131,82 @@ fn ledgers_trim_past_a_copy_that_never_ends_but_wait_for_a_store_that_is_down() 
     assert_eq!(cluster.problems(), NONE);
 }
 
+/// Writes `"value of ID"` to each of some registers that the model does not know.
+fn put_extra(cluster: &mut Cluster, ids: &[&str]) -> Family {
+    let family = Family::new("test", "extra", Kind::Register);
+    let put = |id: &&str| {
+        let value = format!("\"value of {id}{}\"", " ".repeat(700));
+        Write { family, op: Op::Assign(Some(value.as_str().into())), ids: [(*id).into()].into() }
+    };
+    cluster.with_ledger(|ledger| ledger.extra_writes = ids.iter().map(put).collect());
+    family
+}
+
+#[test]
+fn a_flipped_bit_on_each_of_three_stores_costs_only_its_block() {
+    let mut cluster = Cluster::new(9, 3, 3);
+    let ids = ["first", "second", "third"];
+    let family = put_extra(&mut cluster, &ids);
+    cluster.run(seconds(4));
+    let copied = Rc::new(std::cell::Cell::new(0));
+    let counter = copied.clone();
+    cluster.world.set_filter(move |envelope| {
+        if let Message::Survey(Survey::Page { content: Content::Rows { frame, .. }, .. }) = envelope.message {
+            counter.set(counter.get() + frame.len() as u64);
+        }
+        Fate::Deliver
+    });
+    for (store, id) in ids.iter().enumerate() {
+        cluster.world.kill(cluster.stores[store].0);
+        assert!(cluster.stores[store].1.corrupt_text(format!("value of {id}").as_bytes()) > 0);
+    }
+    (0..3).for_each(|store| cluster.start(store));
+    cluster.run(seconds(1));
+    assert_eq!(cluster.run(seconds(3)), 0);
+    assert_eq!(cluster.problems(), NONE);
+    assert!((1..cluster.stores[0].1.bytes() / 4).contains(&copied.get()), "{} bytes", copied.get());
+    for id in ids {
+        let want = Want { key: Key { family, id: id.into() }, selector: Selector::Whole };
+        let lookup = Lookup::new(&cluster.status(), want);
+        assert!(matches!(cluster.operate(lookup, Lookup::outcome), Ok(Value::Register(Some(_)))));
+    }
+}
+
+#[test]
+fn a_key_that_is_damaged_everywhere_is_reported_and_never_taken_for_absent() {
+    let mut cluster = Cluster::new(10, 3, 3);
+    let family = put_extra(&mut cluster, &["lost"]);
+    cluster.run(seconds(4));
+    for store in 0..3 {
+        assert!(cluster.stores[store].1.corrupt_text(b"value of lost") > 0);
+    }
+    for _restart in 0..2 {
+        for store in 0..3 {
+            cluster.world.kill(cluster.stores[store].0);
+            cluster.start(store);
+        }
+        cluster.run(seconds(4));
+        let want = Want { key: Key { family, id: "lost".into() }, selector: Selector::Whole };
+        let status = cluster.status();
+        assert_eq!(status.roles.iter().filter(|role| !role.report.warnings.is_empty()).count(), 3);
+        assert!(cluster.operate(Lookup::new(&status, want), Lookup::outcome).is_err());
+        assert_eq!(cluster.problems().len(), 1);
+        assert!(cluster.stores.iter().all(|(_, disk)| disk.holds(b"alue of lost")), "it is kept");
+    }
+}
+
+#[test]
+fn deleted_data_leaves_the_disks_in_the_time_that_is_set() {
+    let mut cluster = Cluster::new(11, 3, 3);
+    let family = put_extra(&mut cluster, &["secret"]);
+    cluster.run(seconds(5));
+    assert!(cluster.stores.iter().all(|(_, disk)| disk.holds(b"value of secret")));
+    let delete = Write { family, op: Op::Assign(None), ids: ["secret".into()].into() };
+    cluster.with_ledger(|ledger| (ledger.extra_writes, ledger.is_idle) = (vec![delete], true));
+    cluster.run(cluster.map().settings.purge_after);
+    assert!(cluster.stores.iter().all(|(_, disk)| !disk.holds(b"secret")));
+}
+
 #[test]
 fn six_stores_become_twenty_four_and_six_again_and_every_read_is_answered() {
     let mut cluster = Cluster::new(5, 6, 24);
@@ -186,7 +267,7 @@ fn random_faults_lose_nothing() {
                     0 => cluster.drain(store, random.one_in(2)),
                     1 => cluster.world.isolate(&[host]),
                     2 => cluster.world.heal(),
-                    3 if harmed.contains(&store) => disk.corrupt(),
+                    3 if harmed.contains(&store) => disk.corrupt(random.bits()),
                     _ => {
                         cluster.world.kill(host);
                         match random.below(3) {

@@ -6,3 +6,4 @@ mod faults;
 mod model;
 mod reads;
 mod restore;
+mod rows;

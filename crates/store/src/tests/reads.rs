@@ -1,6 +1,7 @@
 //! History and folds, on the real engine and the simulated one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{Stamp, Time, View};
 use lattice::{Kind, Op, Origin, Place, Record, Span, Write};
@@ -8,66 +9,77 @@ use wire::Moment;
 use world::Random;
 
 use super::model::{Model, family};
-use crate::engine::{Batch, Disk, Engine, Folder, MemoryDisk, Row};
-use crate::fold::{Backlog, Contested, fold};
-use crate::history::History;
-use crate::layout;
-
-pub fn fold_into(engine: &dyn Engine, records: &[Arc<Record>]) -> Option<Contested> {
-    let mut batch = Batch::new();
-    // No view of the model's is older than this.
-    let horizon = records.last().map_or(Time::ZERO, |last| Time(last.stamp().time().0.saturating_sub(130)));
-    let contested = fold(
-        &*engine.rows(),
-        &[Backlog { spans: Span::ALL.into(), records: records.to_vec() }],
-        horizon,
-        &mut batch,
-    )
-    .unwrap();
-    engine.commit(batch).unwrap();
-    contested
-}
-
-pub fn all_rows(engine: &dyn Engine) -> crate::engine::Result<Vec<Row>> {
-    let (from, to) = layout::bounds(Span::ALL);
-    engine.rows().scan(&from, &to).collect()
-}
+use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open};
+use crate::compaction::{self, Limits};
+use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk};
+use crate::export::{Export, Ingest};
+use crate::fold::Backlog;
+use crate::history::{History, Unread};
+use crate::spans::Spans;
 
 fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let mut random = Random::new(seed);
     let mut model = Model::new(random.fork(), random.pick(&[2, 20]));
-    let records_a_fold = random.pick(&[30, 100, 1500]);
-    let engine = disk.open(1 << 20).unwrap();
-    let mut history = History::new(engine.rows(), Time::ZERO, Span::ALL.into());
+    let records_a_fold = random.pick(&[8, 30, 100, 1500]);
+    let kept = Duration::from_micros(random.pick(&[300, 3000, 30_000]));
+    let purge_after = random.pick(&[NEVER, Duration::from_millis(5)]);
+    let engine = open(disk);
+    let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
     let mut records = Vec::new();
     for time in (10..25_000).step_by(10).map(Time) {
         records.push(model.record(time));
         history.newest.extend(records.last().cloned(), Time(time.0 + 5));
         if random.one_in(records_a_fold) {
             let base = Time(time.0.saturating_sub(random.within(0..200))).max(history.newest.base);
-            fold_into(&*engine, history.newest.records(history.newest.base, base));
-            history.succeed(engine.rows(), base, Span::ALL.into(), Moment(0));
+            fold_into(&engine, history.newest.records(history.newest.base, base));
+            history.succeed(engine.version().rows(), base, Span::ALL.into(), Moment(time.0));
+        }
+        while history.expire(kept, Moment(time.0)).is_some() {}
+        // Steps are few, so that reads and folds find merges half done.
+        if random.one_in(2) {
+            let limits = Limits { fold: history.oldest_fold().unwrap(), purge_after, is_full: false };
+            compaction::step(&engine, limits, random.one_in(20)).unwrap();
+            history.rebase(&engine.version());
         }
         if random.one_in(3) {
-            let reach = random.pick(&[50, 50, time.0]);
+            let reach = random.pick(&[50, 50, time.0.min(kept.as_micros() as u64)]);
             let (want, snapshot) = (model.want(), Time(time.0.saturating_sub(random.within(0..reach))));
-            let place = Place::of(&want.key.id);
             let generation = history.at(snapshot, Span::ALL).unwrap();
+            let mut reader = Reader::new(generation.rows.clone(), Mode::Cached);
             let mut excerpt = generation.excerpt([&want.key, &want.key].into_iter());
-            let reader = if random.one_in(4) { &mut excerpt } else { generation };
-            model.check(&want, snapshot, &reader.read(&want, place, snapshot, &mut (1 << 30)).unwrap());
+            let generation = if random.one_in(4) { &mut excerpt } else { generation };
+            let fill = loop {
+                match generation.read(&reader, &want, Place::of(&want.key.id), snapshot, &mut (1 << 30)) {
+                    Err(Unread::Fault(Fault::Cold)) => assert!(reader.fetch().unwrap()),
+                    fill => break fill.unwrap(),
+                }
+            };
+            model.check(&want, snapshot, &fill);
         }
     }
 
-    // Copying and comparing rely on this: the rows are the same however the folds fell.
-    fold_into(&*engine, history.newest.records(history.newest.base, Time::MAX));
-    let at_once = MemoryDisk::default().open(0).unwrap();
-    fold_into(&*at_once, &records);
-    let hashes = |engine: &dyn Engine| Vec::from_iter(all_rows(engine).unwrap().iter().map(layout::hash));
-    let expected = hashes(&*at_once);
-    assert!(hashes(&*engine) == expected, "seed {seed}");
-    drop((history, engine));
-    assert!(hashes(&*disk.open(1 << 20).unwrap()) == expected, "seed {seed}, reopened");
+    // Copying and comparing rely on this: the rows are the same however the folds and merges fell.
+    let unfolded = history.newest.records(history.newest.base, Time::MAX).to_vec();
+    let (at_once, copied, all) =
+        (open(&MemoryDisk::default()), open(&MemoryDisk::default()), Spans::from(Span::ALL));
+    fold_into(&at_once, &records);
+    let expected = hashes(&at_once);
+
+    let backlog = Backlog { spans: all.clone(), records: unfolded.clone() };
+    let mut export = Export::new(&engine, engine.version().rows(), backlog).unwrap();
+    let (mut ingest, mut is_last) = (Ingest::new(&copied, all.clone()), false);
+    while !is_last {
+        let page;
+        (page, is_last) = export.page(random.pick(&[5, 5000])).unwrap();
+        ingest.add(page.into()).unwrap();
+    }
+    copied.commit(|version| version.ingest(&all, ingest.finish().unwrap())).unwrap();
+    assert!(hashes(&copied) == expected, "seed {seed}, copied");
+
+    fold_into(&engine, &unfolded);
+    assert!(hashes(&engine) == expected, "seed {seed}");
+    drop((history, export, engine));
+    assert!(hashes(&open(disk)) == expected, "seed {seed}, reopened");
 }
 
 #[test]
@@ -79,7 +91,7 @@ fn on_the_simulated_disk() {
 fn on_the_real_engine() {
     for seed in 100..106 {
         let folder = tempfile::tempdir().unwrap();
-        reads_match_the_model(seed, &Folder(folder.path().into()));
+        reads_match_the_model(seed, &RealDisk(folder.path().into()));
     }
 }
 
@@ -91,13 +103,10 @@ fn concurrent_inserts_shrink_to_the_size_of_one() {
         let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
         Arc::new(Record { origin, writes: vec![write] })
     };
-    let [crowded, alone] = [(); 2].map(|()| MemoryDisk::default().open(0).unwrap());
-    let contested = fold_into(&*crowded, &Vec::from_iter((1..=9).map(insert))).unwrap();
-    assert!(fold_into(&*alone, &[insert(9)]).is_none());
+    let [crowded, alone] = [(); 2].map(|()| open(&MemoryDisk::default()));
+    let contested = fold_into(&crowded, &Vec::from_iter((1..=9).map(insert))).unwrap();
+    assert!(fold_into(&alone, &[insert(9)]).is_none());
 
-    let (backlog, mut batch) =
-        (Backlog { spans: Span::ALL.into(), records: vec![contested.record] }, Batch::new());
-    assert!(fold(&*crowded.rows(), &[backlog], contested.due, &mut batch).unwrap().is_none());
-    crowded.commit(batch).unwrap();
-    assert_eq!(all_rows(&*crowded).unwrap(), all_rows(&*alone).unwrap());
+    assert!(fold_with_horizon(&crowded, &[contested.record], Time(9), contested.due).is_none());
+    assert_eq!(exported(&crowded, Span::ALL.into()).unwrap(), exported(&alone, Span::ALL.into()).unwrap());
 }

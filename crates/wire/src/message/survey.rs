@@ -1,4 +1,4 @@
-//! Going through all that a store holds in a span, at one snapshot, a page at a time.
+//! Going through all that a store holds in some spans, at one snapshot, a page at a time.
 
 use causal::Time;
 use lattice::{Family, Span, Text};
@@ -12,7 +12,7 @@ pub enum Survey {
     /// Answered with the first page. The store holds on to the snapshot while the asker goes on.
     Begin {
         id: u64,
-        span: Span,
+        spans: Vec<Span>,
         snapshot: Time,
         purpose: Purpose,
     },
@@ -43,12 +43,10 @@ pub enum Purpose {
 /// A page, as its survey's purpose needs it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Content {
-    /// In order, as they are on disk in the given version of the format.
+    /// Rows in order, in a checksummed frame of the given version of the stores' format.
     Rows {
         format: u8,
-        rows: Vec<(ByteBuf, ByteBuf)>,
-        /// The last row's value did not fit, and goes on in the first row of the next page.
-        unfinished: bool,
+        frame: ByteBuf,
     },
     /// The wrapping sum of the rows' hashes, and how many keys they make up.
     Digest {

@@ -1,0 +1,90 @@
+//! Asking the kernel what it has cached of a file, and telling it what to cache.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
+
+/// How far a writer may run ahead of the disk.
+const WRITE_BEHIND_BYTES: u64 = 4 << 20;
+
+// SAFETY: it takes no pointers.
+static PAGE_BYTES: LazyLock<u64> = LazyLock::new(|| unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64);
+
+/// Tells which pages of a file are cached. It is a mapping that is never touched, so it takes no memory.
+pub struct Residency {
+    address: usize,
+    length: u64,
+}
+
+impl Residency {
+    /// Watches the first `length` bytes of a file, if the kernel allows.
+    pub fn of(file: &File, length: u64) -> Option<Residency> {
+        let (anywhere, descriptor) = (std::ptr::null_mut(), file.as_raw_fd());
+        // SAFETY: the kernel chooses the address, and nothing reads or writes through it.
+        let address = unsafe {
+            libc::mmap(anywhere, length as usize, libc::PROT_NONE, libc::MAP_SHARED, descriptor, 0)
+        };
+        (address != libc::MAP_FAILED).then(|| Residency { address: address as usize, length })
+    }
+
+    /// Whether all of an extent is cached just now.
+    pub fn is_cached(&self, extent: Range<u64>) -> bool {
+        let (page, end, mut states) = (*PAGE_BYTES, extent.end.min(self.length), [0u8; 64]);
+        let stride = page * states.len() as u64;
+        (extent.start / page * page..end).step_by(stride as usize).all(|start| {
+            let (address, length) = (self.address + start as usize, stride.min(end - start));
+            // SAFETY: the pages are within the mapping, and `states` has a byte for each.
+            let failed = unsafe { libc::mincore(address as _, length as usize, states.as_mut_ptr()) != 0 };
+            !failed && states[..length.div_ceil(page) as usize].iter().all(|state| state & 1 == 1)
+        })
+    }
+}
+
+impl Drop for Residency {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is its own, and nothing refers into it.
+        unsafe { libc::munmap(self.address as _, self.length as usize) };
+    }
+}
+
+fn advise(file: &File, extent: Range<u64>, advice: libc::c_int) {
+    // SAFETY: it takes no pointers.
+    unsafe {
+        libc::posix_fadvise(file.as_raw_fd(), extent.start as _, (extent.end - extent.start) as _, advice)
+    };
+}
+
+/// Has the kernel read no more of a file than it is asked for.
+pub fn advise_random(file: &File) {
+    advise(file, 0..0, libc::POSIX_FADV_RANDOM);
+}
+
+/// Starts reading an extent into the cache, and does not wait for it.
+pub fn advise_needed(file: &File, extent: Range<u64>) {
+    if !extent.is_empty() {
+        advise(file, extent, libc::POSIX_FADV_WILLNEED);
+    }
+}
+
+/// Starts writing out an extent that was just appended, and waits for all that is well before it.
+/// This makes nothing durable. An error must be heeded, as a later sync may not report it again.
+pub fn write_behind(file: &File, extent: Range<u64>) -> io::Result<()> {
+    let sync = |extent: Range<u64>, flags| {
+        let (start, length) = (extent.start as _, (extent.end - extent.start) as _);
+        // SAFETY: it takes no pointers.
+        let failed = !extent.is_empty()
+            && unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, flags) } != 0;
+        match failed.then(io::Error::last_os_error) {
+            Some(error) if error.kind() != io::ErrorKind::Unsupported => Err(error),
+            _ => Ok(()),
+        }
+    };
+    sync(0..extent.start.saturating_sub(WRITE_BEHIND_BYTES), libc::SYNC_FILE_RANGE_WAIT_BEFORE)?;
+    // A page that is only partly filled would be written again.
+    sync(
+        extent.start / *PAGE_BYTES * *PAGE_BYTES..extent.end / *PAGE_BYTES * *PAGE_BYTES,
+        libc::SYNC_FILE_RANGE_WRITE,
+    )
+}

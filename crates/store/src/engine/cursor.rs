@@ -1,0 +1,163 @@
+//! Going through the rows of a table, or of a run, in order.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lattice::{Place, Span};
+
+use super::Result;
+use super::index::Segment;
+use super::pack::take_frame;
+use super::reader::Reader;
+use super::row::{BlockDecoder, Cell, RowKey};
+use super::table::Table;
+use super::version::Slice;
+
+/// Stands at a row of a table. It never reads a block that has no row in its span, so damage
+/// elsewhere in the table is not in its way.
+pub struct Cursor {
+    table: Arc<Table>,
+    /// It stops after this place.
+    last: Place,
+    segment: Arc<Segment>,
+    segment_number: usize,
+    /// The blocks that have been read but not begun, and their bytes.
+    ahead: Range<usize>,
+    ahead_bytes: Bytes,
+    block: BlockDecoder,
+}
+
+impl Cursor {
+    /// Stands at the first row from `key` to the end of place `last`, if there is one.
+    pub fn seek(table: &Arc<Table>, key: RowKey, last: Place, reader: &Reader) -> Result<Option<Cursor>> {
+        let segment_number = table.find(key);
+        if !table.begins_by(segment_number, last) {
+            return Ok(None);
+        }
+        let segment = table.segment(segment_number, reader)?;
+        if !segment.overlaps(Span { first: key.place, last }) {
+            return Ok(None);
+        }
+        let block = segment.find(key);
+        let mut cursor = Cursor {
+            table: table.clone(),
+            last,
+            segment,
+            segment_number,
+            ahead: block..block,
+            ahead_bytes: Bytes::new(),
+            block: BlockDecoder::default(),
+        };
+        while cursor.advance(reader)? {
+            if cursor.place() >= key.place && cursor.key() >= key {
+                return Ok(Some(cursor));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves to the next row, and returns whether there is one.
+    #[inline]
+    pub fn advance(&mut self, reader: &Reader) -> Result<bool> {
+        while !self.block.advance().map_err(|_| self.damage())? {
+            if !self.begin_block(reader)? {
+                return Ok(false);
+            }
+        }
+        Ok(self.place() <= self.last)
+    }
+
+    fn begin_block(&mut self, reader: &Reader) -> Result<bool> {
+        if self.ahead.start == self.segment.block_count() {
+            if !self.table.begins_by(self.segment_number + 1, self.last) {
+                return Ok(false);
+            }
+            self.segment = self.table.segment(self.segment_number + 1, reader)?;
+            self.segment_number += 1;
+            self.ahead = 0..0;
+        }
+        let start = self.table.blocks_offset(self.segment_number);
+        if self.ahead.is_empty() {
+            let (segment, first) = (&self.segment, self.ahead.start);
+            let is_wanted = |block: &usize| {
+                let Range { start, end } = segment.extent(first..*block);
+                end - start <= reader.readahead() && segment.begins_by(*block, self.last)
+            };
+            let Some(last) = (first..).take_while(is_wanted).last() else { return Ok(false) };
+            let extent = segment.extent(first..last + 1);
+            self.ahead_bytes = reader.read(&self.table.file, start + extent.start..start + extent.end)?;
+            self.ahead.end = last + 1;
+        }
+        let offset = start + self.segment.extent(self.ahead.clone()).start;
+        self.ahead.start += 1;
+        self.block =
+            BlockDecoder::new(take_frame(&mut self.ahead_bytes, offset).ok_or_else(|| self.damage())?);
+        Ok(true)
+    }
+
+    #[cold]
+    fn damage(&self) -> super::Fault {
+        self.table.damage(self.segment.places_in(self.ahead.start - 1), "a block")
+    }
+
+    /// The place of its row.
+    #[inline]
+    pub fn place(&self) -> Place {
+        self.block.place()
+    }
+
+    /// The key of its row.
+    #[inline]
+    pub fn key(&self) -> RowKey<'_> {
+        self.block.key()
+    }
+
+    /// What its row holds.
+    #[inline]
+    pub fn cell(&self) -> Result<Cell<'_>> {
+        self.block.cell(|number| self.table.blob_file(number))
+    }
+
+    /// The value of its row, wherever that lies, or `None` for a tombstone.
+    pub fn value(&self, reader: &Reader) -> Result<Option<Bytes>> {
+        match self.cell()? {
+            Cell::Tombstone => Ok(None),
+            Cell::Inline(_) => Ok(Some(self.block.shared_value())),
+            Cell::Blob(blob) => reader.read_blob(blob, self.place()).map(Some),
+        }
+    }
+}
+
+/// Goes through the slices of a run, one after another.
+pub struct RunCursor {
+    /// `None` at the end.
+    pub current: Option<Cursor>,
+    upcoming: std::vec::IntoIter<Slice>,
+}
+
+impl RunCursor {
+    /// Stands at the first row of some slices, which are in order.
+    pub fn new(slices: Vec<Slice>, reader: &Reader) -> Result<RunCursor> {
+        let mut cursor = RunCursor { current: None, upcoming: slices.into_iter() };
+        cursor.advance(reader)?;
+        Ok(cursor)
+    }
+
+    /// Moves to the next row.
+    #[inline]
+    pub fn advance(&mut self, reader: &Reader) -> Result<()> {
+        if let Some(cursor) = &mut self.current
+            && cursor.advance(reader)?
+        {
+            return Ok(());
+        }
+        self.current = None;
+        while self.current.is_none()
+            && let Some(Slice { table, span, .. }) = self.upcoming.next()
+        {
+            self.current = Cursor::seek(&table, RowKey::first_at(span.first), span.last, reader)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,139 @@
+//! All that the engine needs of a disk. [`super::RealDisk`] is the real one, and
+//! [`super::MemoryDisk`] the simulator's. Everything above these traits is the same in both.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+
+use super::{Result, Sizes};
+
+/// Where a store keeps its data.
+pub trait Disk: Send {
+    /// The folder that holds the rows, and the sizes that suit it.
+    fn open(&self) -> Result<(Arc<dyn Folder>, Sizes)>;
+
+    /// Makes the next `open` find an empty folder. The old one is kept, and cannot affect it.
+    fn set_aside(&self) -> Result<()>;
+}
+
+/// Files by name. Any of these may wait for the disk.
+pub trait Folder: Send + Sync {
+    /// The names of all its files.
+    fn list(&self) -> Result<Vec<String>>;
+
+    /// Makes an empty file.
+    fn create(&self, name: &str) -> Result<Box<dyn File>>;
+
+    /// Opens a file, if there is one.
+    fn open(&self, name: &str) -> Result<Option<Box<dyn File>>>;
+
+    /// Removes a file. One that cannot be removed is tried again at the next start.
+    fn remove(&self, name: &str);
+
+    /// Gives a file new contents atomically, and makes them and all names durable. If it returns
+    /// [`super::Fault::Full`], the file is as it was.
+    fn replace(&self, name: &str, contents: &[u8]) -> Result<()>;
+
+    /// Reads what the device holds, whatever is cached. A file that is gone reads as empty.
+    fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes>;
+
+    /// The bytes that are free on its file system.
+    fn free_bytes(&self) -> Result<u64>;
+
+    /// Removes the folders that [`Disk::set_aside`] kept.
+    fn remove_set_aside(&self);
+}
+
+/// A file that is written once, from start to end. A read past its end returns fewer bytes.
+pub trait File: Send + Sync {
+    /// Its length.
+    fn length(&self) -> u64;
+
+    /// Adds to its end.
+    fn append(&mut self, bytes: &[u8]) -> Result<()>;
+
+    /// Makes it durable. Nothing is appended afterwards.
+    fn finish(&mut self) -> Result<()>;
+
+    /// Reads an extent, waiting for the disk if need be.
+    fn read(&self, extent: Range<u64>) -> Result<Bytes>;
+
+    /// Whether reading an extent would not wait for the disk.
+    fn is_cached(&self, extent: Range<u64>) -> bool;
+
+    /// Prepares to read an extent that is not cached. It either starts bringing the extent into the
+    /// cache, or returns a descriptor with which to read it past the cache.
+    fn prepare(&self, _extent: Range<u64>) -> Option<&std::fs::File> {
+        None
+    }
+}
+
+/// Reads extents that are not cached. They all go to the disk before any is waited for.
+pub fn read_together(reads: &[(&DataFile, Range<u64>)]) -> Result<Vec<Bytes>> {
+    let direct =
+        reads.iter().map(|(file, extent)| Some((file.handle.prepare(extent.clone())?, extent.clone())));
+    let results = medium::read_directly(&Vec::from_iter(direct)).into_iter().zip(reads);
+    let finish = |(result, (file, extent)): (Option<medium::Extent>, &(&DataFile, Range<u64>))| match result {
+        Some(bytes) => Ok(Bytes::from_owner(bytes)),
+        None => file.handle.read(extent.clone()),
+    };
+    results.map(finish).collect()
+}
+
+/// A table, or a file of blobs, that is open.
+pub struct DataFile {
+    pub handle: Box<dyn File>,
+    pub claim: Arc<Claim>,
+}
+
+impl DataFile {
+    /// No other file of the engine has it.
+    pub fn number(&self) -> u64 {
+        self.claim.number
+    }
+
+    /// Its name in its folder.
+    pub fn name(&self) -> String {
+        file_name(self.number())
+    }
+}
+
+/// Keeps a file on the disk. Once the last is dropped, the file goes unless the manifest lists it.
+pub struct Claim {
+    pub number: u64,
+    folder: Arc<dyn Folder>,
+    is_listed: AtomicBool,
+}
+
+impl Claim {
+    /// Claims a file that the manifest does not list.
+    pub fn new(folder: &Arc<dyn Folder>, number: u64) -> Arc<Claim> {
+        Arc::new(Claim { number, folder: folder.clone(), is_listed: AtomicBool::new(false) })
+    }
+
+    /// Notes whether the manifest on the disk may list the file.
+    pub fn set_listed(&self, is_listed: bool) {
+        self.is_listed.store(is_listed, Relaxed);
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if !*self.is_listed.get_mut() {
+            self.folder.remove(&file_name(self.number));
+        }
+    }
+}
+
+/// The name of the data file with this number.
+pub fn file_name(number: u64) -> String {
+    format!("{number:08}.data")
+}
+
+/// The number of the data file with this name.
+pub fn file_number(name: &str) -> Option<u64> {
+    name.strip_suffix(".data")?.parse().ok()
+}

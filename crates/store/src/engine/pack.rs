@@ -1,0 +1,119 @@
+//! Numbers and strings of bytes, one after another, and the checksummed frames that hold them.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Fault, Result};
+
+/// Each number is a count or a size. Up to this, sums of them cannot overflow.
+pub const MAX_NUMBER: u64 = 1 << 60;
+const LENGTH_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 8;
+
+/// Appends a number, seven bits to a byte.
+#[inline]
+pub fn put_number(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+/// Appends some bytes after their length.
+#[inline]
+pub fn put_chunk(out: &mut Vec<u8>, chunk: &[u8]) {
+    put_number(out, chunk.len() as u64);
+    out.extend_from_slice(chunk);
+}
+
+/// What has not been read yet. As an iterator it reads chunks.
+#[derive(Clone, Copy)]
+pub struct Packed<'a>(pub &'a [u8]);
+
+impl<'a> Packed<'a> {
+    /// Reads what [`put_number`] wrote.
+    #[inline]
+    pub fn number(&mut self) -> Result<u64> {
+        let number;
+        (number, self.0) = match self.0 {
+            [small @ ..0x80, rest @ ..] => (u64::from(*small), rest),
+            longer => postcard::take_from_bytes(longer).map_err(|_| Fault::Malformed)?,
+        };
+        if number <= MAX_NUMBER { Ok(number) } else { Err(Fault::Malformed) }
+    }
+
+    /// Reads eight little-endian bytes.
+    #[inline]
+    pub fn word(&mut self) -> Result<u64> {
+        let Some((word, rest)) = self.0.split_first_chunk() else { return Err(Fault::Malformed) };
+        self.0 = rest;
+        Ok(u64::from_le_bytes(*word))
+    }
+
+    /// Reads what [`put_chunk`] wrote.
+    #[inline]
+    pub fn chunk(&mut self) -> Result<&'a [u8]> {
+        let length = self.number()? as usize;
+        let Some(chunk) = self.0.split_off(..length) else { return Err(Fault::Malformed) };
+        Ok(chunk)
+    }
+}
+
+impl<'a> Iterator for Packed<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        if self.0.is_empty() { None } else { self.chunk().ok() }
+    }
+}
+
+/// Checks that stored bytes are text.
+pub fn text(chunk: &[u8]) -> Result<&str> {
+    str::from_utf8(chunk).map_err(|_| Fault::Malformed)
+}
+
+/// Begins a frame: a length, a body that the caller appends, and a checksum. Returns where it begins.
+pub fn begin_frame(out: &mut Vec<u8>) -> usize {
+    out.extend_from_slice(&[0; LENGTH_BYTES]);
+    out.len() - LENGTH_BYTES
+}
+
+/// Ends the frame that begins at `start`. The checksum covers the frame's `offset` in its file, so a
+/// sound frame in the wrong place is damage too.
+pub fn end_frame(out: &mut Vec<u8>, start: usize, offset: u64) {
+    let length = u32::try_from(out.len() - start - LENGTH_BYTES).expect("a frame is under 4 GiB");
+    out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    let checksum = xxh3_64_with_seed(&out[start..], offset);
+    out.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Takes the frame at `offset` off the front of `bytes`, and returns its body if it is sound.
+pub fn take_frame(bytes: &mut Bytes, offset: u64) -> Option<Bytes> {
+    let end = LENGTH_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+    let (covered, rest) = bytes.split_at_checked(end)?;
+    if xxh3_64_with_seed(covered, offset).to_le_bytes() != *rest.first_chunk()? {
+        return None;
+    }
+    let body = bytes.slice(LENGTH_BYTES..end);
+    bytes::Buf::advance(bytes, end + CHECKSUM_BYTES);
+    Some(body)
+}
+
+/// Appends two frames that each hold `value`. This is for what cannot be rebuilt from anything else.
+pub fn put_twice(out: &mut Vec<u8>, value: &impl serde::Serialize) {
+    for _ in 0..2 {
+        let start = begin_frame(out);
+        postcard::to_io(value, &mut *out).expect("a Vec takes every write");
+        end_frame(out, start, 0);
+    }
+}
+
+/// Reads what [`put_twice`] wrote in `length` bytes, and says whether both copies were sound.
+pub fn take_either<T: serde::de::DeserializeOwned>(mut bytes: Bytes, length: usize) -> Option<(T, bool)> {
+    let mut second = bytes.split_off(bytes.len().min(length / 2));
+    let (first, second) = (take_frame(&mut bytes, 0), take_frame(&mut second, 0));
+    let both = first.is_some() && second.is_some();
+    Some((postcard::from_bytes(&first.or(second)?).ok()?, both))
+}

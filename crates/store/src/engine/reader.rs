@@ -1,0 +1,237 @@
+//! Looking up rows, with or without waiting for the disk.
+//!
+//! Code that reads is written as if everything were in memory. Under [`Mode::Cached`], a read of what
+//! is not fails with [`Fault::Cold`], and the reader remembers the extent. So one pass over a message's
+//! keys finds all that they need, [`Reader::fetch`] sends those reads to the disk together, and a second
+//! pass finds the bytes waiting.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lattice::Place;
+use smallvec::SmallVec;
+
+use super::cursor::Cursor;
+use super::files::{DataFile, read_together};
+use super::row::{Blob, RowKey};
+use super::table::Table;
+use super::version::Rows;
+use super::{Fault, Result};
+
+/// What a scan reads of a table at a time.
+const READAHEAD_BYTES: u64 = 256 << 10;
+/// The most that a reader keeps of what it has read in passing, and of what it has fetched.
+const MAX_RECENT_BYTES: usize = 256 << 10;
+const MAX_FETCHED_BYTES: u64 = 4 << 20;
+/// To copy and check more than this takes as long as a read from the disk, so it counts as cold.
+const LONG_READ_BYTES: u64 = 64 << 10;
+const MAX_LOCATED: usize = 1024;
+/// A lookup may need a segment, then a block, then a blob.
+pub const FETCH_ROUNDS: usize = 3;
+
+/// How a reader treats what is not in memory.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    /// It fails with [`Fault::Cold`].
+    Cached,
+    /// It waits for the disk.
+    Waiting,
+    /// It waits for the disk, reads ahead, and remembers nothing.
+    Scan,
+}
+
+/// A file's number, and an extent of it.
+type Address = (u64, u64, u64);
+
+/// Reads one snapshot of the rows, for one job.
+pub struct Reader {
+    rows: Rows,
+    pub mode: Mode,
+    /// The tables that have each place, newest first. An id's keys are usually read together.
+    located: RefCell<wire::Table<Place, Arc<[Arc<Table>]>>>,
+    extents: RefCell<Extents>,
+}
+
+#[derive(Default)]
+struct Extents {
+    recent: wire::Table<Address, Bytes>,
+    recent_bytes: usize,
+    missed: BTreeMap<Address, Arc<DataFile>>,
+    fetched: wire::Table<Address, Bytes>,
+    /// The size of those that have been missed or fetched.
+    cold_bytes: u64,
+}
+
+impl Reader {
+    /// Makes a reader that has read nothing yet.
+    pub fn new(rows: Rows, mode: Mode) -> Reader {
+        Reader { rows, mode, located: RefCell::default(), extents: RefCell::default() }
+    }
+
+    pub(super) fn is_scan(&self) -> bool {
+        self.mode == Mode::Scan
+    }
+
+    pub(super) fn readahead(&self) -> u64 {
+        if self.is_scan() { READAHEAD_BYTES } else { 0 }
+    }
+
+    /// Reads an extent of a file. The caller checks it.
+    pub(super) fn read(&self, file: &Arc<DataFile>, extent: Range<u64>) -> Result<Bytes> {
+        let address = (file.number(), extent.start, extent.end);
+        let extents = &mut *self.extents.borrow_mut();
+        if let Some(bytes) = extents.recent.get(&address).or_else(|| extents.fetched.get(&address)) {
+            return Ok(bytes.clone());
+        }
+        if self.mode == Mode::Cached && extents.missed.contains_key(&address) {
+            return Err(Fault::Cold);
+        }
+        let is_long = self.mode == Mode::Cached && extent.end - extent.start > LONG_READ_BYTES;
+        let bytes = if !is_long && file.handle.is_cached(extent.clone()) {
+            file.handle.read(extent)?
+        } else if self.mode == Mode::Cached {
+            if extents.cold_bytes < MAX_FETCHED_BYTES {
+                extents.cold_bytes += extent.end - extent.start;
+                extents.missed.insert(address, file.clone());
+            }
+            return Err(Fault::Cold);
+        } else {
+            read_together(&[(file, extent)])?.swap_remove(0)
+        };
+        if !self.is_scan() && bytes.len() <= MAX_RECENT_BYTES / 4 {
+            if extents.recent_bytes > MAX_RECENT_BYTES {
+                extents.recent.clear();
+                extents.recent_bytes = 0;
+            }
+            extents.recent_bytes += bytes.len();
+            extents.recent.insert(address, bytes.clone());
+        }
+        Ok(bytes)
+    }
+
+    /// Reads and checks the value of a row at `place`.
+    pub fn read_blob(&self, blob: Blob, place: Place) -> Result<Bytes> {
+        blob.check(self.read(blob.file, blob.extent())?, place)
+    }
+
+    /// The size of the extents that it has found cold.
+    pub fn cold_bytes(&self) -> u64 {
+        self.extents.borrow().cold_bytes
+    }
+
+    /// Waits for all the extents that it has missed, and returns whether there were any.
+    pub fn fetch(&mut self) -> Result<bool> {
+        let extents = self.extents.get_mut();
+        let mut missed = std::mem::take(&mut extents.missed);
+        let has_missed = !missed.is_empty();
+        let is_only_long = |&(_, start, end): &Address, file: &mut Arc<DataFile>| {
+            end - start > LONG_READ_BYTES && file.handle.is_cached(start..end)
+        };
+        for (address @ (_, start, end), file) in missed.extract_if(.., is_only_long) {
+            extents.fetched.insert(address, file.handle.read(start..end)?);
+        }
+        let reads = Vec::from_iter(missed.iter().map(|(&(_, start, end), file)| (&**file, start..end)));
+        extents.fetched.extend(missed.keys().copied().zip(read_together(&reads)?));
+        Ok(has_missed)
+    }
+
+    /// Has these rows read from the disk together, in place of any that were fetched before.
+    pub fn prefetch<'a>(&mut self, keys: impl Iterator<Item = RowKey<'a>> + Clone) -> Result<()> {
+        *self.extents.get_mut() = Extents::default();
+        let mode = std::mem::replace(&mut self.mode, Mode::Cached);
+        for _ in 0..FETCH_ROUNDS {
+            // Any fault but a cold read will be met again.
+            keys.clone().for_each(|key| _ = self.find(key));
+            if !self.fetch().inspect_err(|_| self.mode = mode)? {
+                break;
+            }
+        }
+        self.mode = mode;
+        Ok(())
+    }
+
+    fn locate(&self, place: Place) -> Result<Arc<[Arc<Table>]>> {
+        if let Some(tables) = self.located.borrow().get(&place) {
+            return Ok(tables.clone());
+        }
+        let (mut tables, mut outcome) = (SmallVec::<[Arc<Table>; 16]>::new(), Ok(()));
+        for table in self.rows.tables_at(place) {
+            match table.has(place, self) {
+                Ok(has) => tables.extend(has.then(|| table.clone())),
+                Err(Fault::Cold) => outcome = Err(Fault::Cold),
+                Err(fault) => return Err(fault),
+            }
+        }
+        outcome?;
+        let (tables, mut located) = (Arc::from_iter(tables), self.located.borrow_mut());
+        if located.len() == MAX_LOCATED {
+            located.clear();
+        }
+        located.insert(place, tables.clone());
+        Ok(tables)
+    }
+
+    fn find_in(&self, table: &Arc<Table>, key: RowKey) -> Result<Option<Cursor>> {
+        Ok(Cursor::seek(table, key, key.place, self)?.filter(|cursor| cursor.key() == key))
+    }
+
+    /// The newest row with this key, which may be a tombstone.
+    pub fn find(&self, key: RowKey) -> Result<Option<Cursor>> {
+        self.locate(key.place)?.iter().find_map(|table| self.find_in(table, key).transpose()).transpose()
+    }
+
+    /// The value of the newest row with this key.
+    pub fn get(&self, key: RowKey) -> Result<Option<Bytes>> {
+        self.find(key)?.map_or(Ok(None), |cursor| cursor.value(self))
+    }
+
+    /// Shows `visit` each run's row with this key, newest first, until it returns false.
+    pub fn each(&self, key: RowKey, mut visit: impl FnMut(Cursor) -> Result<bool>) -> Result<()> {
+        let mut outcome = Ok(());
+        for table in self.locate(key.place)?.iter() {
+            match self.find_in(table, key) {
+                Ok(Some(cursor)) if outcome.is_ok() => {
+                    if !visit(cursor)? {
+                        break;
+                    }
+                }
+                Ok(_) => {}
+                // The older runs will be needed too, so they are tried now.
+                Err(Fault::Cold) => outcome = Err(Fault::Cold),
+                Err(fault) => return Err(fault),
+            }
+        }
+        outcome
+    }
+
+    /// Shows `visit` the name and newest value of each part of a key, in order from the part that
+    /// `from` names, until it returns false.
+    pub fn parts(&self, from: RowKey, mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>) -> Result<()> {
+        let mut cursors = Vec::new();
+        for table in self.locate(from.place)?.iter() {
+            cursors
+                .extend(Cursor::seek(table, from, from.place, self)?.filter(|it| it.key().is_same_key(from)));
+        }
+        let mut name = Vec::new();
+        while let Some(newest) = cursors.iter().min_by_key(|cursor| cursor.key().part) {
+            newest.key().part.unwrap_or_default().clone_into(&mut name);
+            if let Some(value) = newest.value(self)?
+                && !visit(&name, &value)?
+            {
+                break;
+            }
+            for at in (0..cursors.len()).rev() {
+                let cursor = &mut cursors[at];
+                if cursor.key().part == Some(&name)
+                    && !(cursor.advance(self)? && cursor.key().is_same_key(from))
+                {
+                    cursors.remove(at);
+                }
+            }
+        }
+        Ok(())
+    }
+}

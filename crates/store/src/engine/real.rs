@@ -1,0 +1,274 @@
+//! The engine's files on a real file system.
+//!
+//! The kernel's page cache is the store's cache of blocks, so it uses whatever memory the machine has
+//! to spare. What was written lately is there. A block that is not is read past the cache, which takes
+//! half the CPU and half the bytes, and pushes nothing out. It is read into the cache only if it is
+//! missed again soon after.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use medium::{Ballast, Residency};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::files::{Disk, File, Folder};
+use super::{Fault, Result, Sizes};
+
+/// Enough to write the manifest many times, which must be done before a range can be dropped.
+const BALLAST_BYTES: u64 = 4 << 20;
+/// A miss is remembered for about this many more.
+const REMEMBERED_MISSES: usize = 1 << 17;
+/// A merge needs room for about one table for each of its inputs, so a small disk has small tables.
+const TABLES_A_DISK: u64 = 128;
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Fault {
+        let what = error.to_string().into();
+        if medium::is_full(&error) { Fault::Full(what) } else { Fault::Failed(what) }
+    }
+}
+
+/// A store's folder. The rows are in the `rows-N` with the highest number. Any before it had no
+/// readable manifest, and is kept until every range is whole, in case no other replica is left.
+pub struct RealDisk(pub PathBuf);
+
+impl RealDisk {
+    fn numbered(&self, number: u64) -> PathBuf {
+        self.0.join(format!("rows-{number}"))
+    }
+
+    /// In order.
+    fn numbers(&self) -> io::Result<Vec<u64>> {
+        fs::create_dir_all(&self.0)?;
+        let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix("rows-")?.parse().ok();
+        let numbers = fs::read_dir(&self.0)?.filter_map(|entry| entry.map(number).transpose());
+        let mut numbers = numbers.collect::<io::Result<Vec<u64>>>()?;
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    fn create(&self, number: u64) -> io::Result<PathBuf> {
+        fs::create_dir_all(self.numbered(number))?;
+        fs::File::open(&self.0)?.sync_all()?;
+        Ok(self.numbered(number))
+    }
+}
+
+impl Disk for RealDisk {
+    fn open(&self) -> Result<(Arc<dyn Folder>, Sizes)> {
+        let mut numbers = self.numbers()?;
+        let path = self.create(numbers.pop().unwrap_or(1))?;
+        let ballast = Ballast::open(&self.0, BALLAST_BYTES)?;
+        let capacity = ballast.free_bytes()? + medium::folder_bytes(&path);
+        let table = (capacity / TABLES_A_DISK).clamp(256 << 10, 64 << 20);
+        let folder = RealFolder {
+            directory: fs::File::open(&path)?,
+            path,
+            set_aside: numbers.into_iter().map(|number| self.numbered(number)).collect(),
+            ballast,
+            misses: (0..REMEMBERED_MISSES).map(|_| AtomicU32::new(0)).collect(),
+            remover: Arc::new(Remover::start()?),
+        };
+        Ok((Arc::new(folder), Sizes { block: 1024, id: 16 << 10, segment: 3 << 10, blob: 8 << 10, table }))
+    }
+
+    fn set_aside(&self) -> Result<()> {
+        self.create(self.numbers()?.last().map_or(1, |newest| newest + 1))?;
+        Ok(())
+    }
+}
+
+struct RealFolder {
+    path: PathBuf,
+    directory: fs::File,
+    set_aside: Vec<PathBuf>,
+    ballast: Ballast,
+    /// Hashes of the extents that were missed lately.
+    misses: Arc<[AtomicU32]>,
+    remover: Arc<Remover>,
+}
+
+/// A thread that removes files and closes them. Either may take long, and a file's last user may be
+/// the serving thread.
+struct Remover {
+    queue: Option<Sender<Box<dyn FnOnce() + Send>>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Remover {
+    fn start() -> io::Result<Remover> {
+        let (queue, jobs) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let thread = thread::Builder::new()
+            .name("store-remove".into())
+            .spawn(|| jobs.into_iter().for_each(|job| job()))?;
+        Ok(Remover { queue: Some(queue), thread: Some(thread) })
+    }
+
+    fn run(&self, job: impl FnOnce() + Send + 'static) {
+        _ = self.queue.as_ref().map(|queue| queue.send(Box::new(job)));
+    }
+}
+
+impl Drop for Remover {
+    fn drop(&mut self) {
+        self.queue = None;
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl RealFolder {
+    fn wrap(&self, path: PathBuf, file: fs::File) -> io::Result<RealFile> {
+        medium::advise_random(&file);
+        let length = file.metadata()?.len();
+        Ok(RealFile {
+            path,
+            residency: Residency::of(&file, length),
+            file: Arc::new(file),
+            length,
+            direct: OnceLock::new(),
+            misses: self.misses.clone(),
+            remover: self.remover.clone(),
+        })
+    }
+}
+
+fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+impl Folder for RealFolder {
+    fn list(&self) -> Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    fn create(&self, name: &str) -> Result<Box<dyn File>> {
+        let path = self.path.join(name);
+        let file = OpenOptions::new().read(true).write(true).create_new(true).open(&path)?;
+        Ok(Box::new(self.wrap(path, file)?))
+    }
+
+    fn open(&self, name: &str) -> Result<Option<Box<dyn File>>> {
+        let path = self.path.join(name);
+        let Some(file) = if_found(fs::File::open(&path))? else { return Ok(None) };
+        Ok(Some(Box::new(self.wrap(path, file)?)))
+    }
+
+    fn remove(&self, name: &str) {
+        let path = self.path.join(name);
+        self.remover.run(move || {
+            if let Err(error) = if_found(fs::remove_file(&path)) {
+                tracing::warn!(%error, ?path, "a file that the store no longer needs cannot be removed");
+            }
+        });
+    }
+
+    fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
+        let draft = self.path.join(format!("{name}.new"));
+        self.ballast.spend_on(|| {
+            let mut file = fs::File::create(&draft)?;
+            file.write_all(contents)?;
+            file.sync_data()?;
+            // The new contents may name files that were made since the folder was last synced.
+            self.directory.sync_all()?;
+            fs::rename(&draft, self.path.join(name))
+        })?;
+        self.directory.sync_all().map_err(|error| Fault::Failed(error.to_string().into()))
+    }
+
+    fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
+        let bytes = if_found(medium::read_from_device(&self.path.join(name), extent))?;
+        Ok(bytes.map_or_else(Bytes::new, Bytes::from))
+    }
+
+    fn free_bytes(&self) -> Result<u64> {
+        Ok(self.ballast.free_bytes()?)
+    }
+
+    fn remove_set_aside(&self) {
+        for path in self.set_aside.iter().filter(|path| fs::remove_dir_all(path).is_ok()) {
+            tracing::info!(?path, "every range is whole, so the folder that was set aside is removed");
+        }
+    }
+}
+
+struct RealFile {
+    path: PathBuf,
+    file: Arc<fs::File>,
+    length: u64,
+    /// `None` if the kernel will not say what it has cached.
+    residency: Option<Residency>,
+    /// `None` inside on a file system that has no direct reads.
+    direct: OnceLock<Option<fs::File>>,
+    misses: Arc<[AtomicU32]>,
+    remover: Arc<Remover>,
+}
+
+impl Drop for RealFile {
+    fn drop(&mut self) {
+        let handles = (self.file.clone(), self.direct.take(), self.residency.take());
+        self.remover.run(move || drop(handles));
+    }
+}
+
+impl RealFile {
+    /// Remembers a miss, and returns whether it repeats a recent one.
+    fn is_missed_again(&self, offset: u64) -> bool {
+        let hash = xxh3_64_with_seed(self.path.as_os_str().as_encoded_bytes(), offset);
+        let tag = (hash >> 32) as u32;
+        self.misses[hash as usize % REMEMBERED_MISSES].swap(tag, Relaxed) == tag
+    }
+}
+
+impl File for RealFile {
+    fn length(&self) -> u64 {
+        self.length
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes)?;
+        let start = self.length;
+        self.length += bytes.len() as u64;
+        // A whole table at once would fill the disk's queue, ahead of reads and the ledgers' commits.
+        Ok(medium::write_behind(&self.file, start..self.length)?)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.residency = Residency::of(&self.file, self.length);
+        Ok(self.file.sync_data()?)
+    }
+
+    fn read(&self, extent: Range<u64>) -> Result<Bytes> {
+        let mut bytes = vec![0; extent.end.min(self.length).saturating_sub(extent.start) as usize];
+        match self.file.read_exact_at(&mut bytes, extent.start) {
+            Ok(()) => Ok(bytes.into()),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Bytes::new()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn is_cached(&self, extent: Range<u64>) -> bool {
+        self.residency.as_ref().is_some_and(|residency| residency.is_cached(extent))
+    }
+
+    fn prepare(&self, extent: Range<u64>) -> Option<&fs::File> {
+        let is_direct =
+            self.residency.is_some() && extent.end <= self.length && !self.is_missed_again(extent.start);
+        let direct = is_direct.then(|| self.direct.get_or_init(|| medium::open_direct(&self.path)).as_ref());
+        direct.flatten().or_else(|| {
+            medium::advise_needed(&self.file, extent);
+            None
+        })
+    }
+}

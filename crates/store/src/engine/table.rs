@@ -1,0 +1,207 @@
+//! A table is an immutable file of sorted rows.
+//!
+//! ```text
+//! block block … segment   block block … segment   …   footer footer
+//! ```
+//!
+//! Each of these is a checksummed frame. Only a block's damage loses anything: a segment is rebuilt
+//! from its blocks, and the footer is there twice.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use lattice::{Place, Span};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use super::files::DataFile;
+use super::index::{Segment, SegmentBuilder};
+use super::pack::take_frame;
+use super::reader::Reader;
+use super::row::{BlockDecoder, RowKey, RowKeyBuf};
+use super::{Fault, Result};
+use crate::spans::Spans;
+
+/// Segments, by the number of their table and their number in it.
+pub type IndexCache = quick_cache::sync::Cache<(u64, usize), Arc<Segment>, ByWeight, FxBuildHasher>;
+
+/// Has the cache count bytes.
+#[derive(Clone)]
+pub struct ByWeight;
+
+impl quick_cache::Weighter<(u64, usize), Arc<Segment>> for ByWeight {
+    fn weight(&self, _: &(u64, usize), segment: &Arc<Segment>) -> u64 {
+        segment.weight() as u64
+    }
+}
+
+/// Makes a cache of this size, which behaves alike on every machine.
+pub fn index_cache(bytes: u64) -> IndexCache {
+    let mut options = quick_cache::OptionsBuilder::new();
+    options.weight_capacity(bytes).estimated_items_capacity(1 + bytes as usize / 4096).shards(4);
+    IndexCache::with_options(
+        options.build().expect("they are complete"),
+        ByWeight,
+        FxBuildHasher,
+        Default::default(),
+    )
+}
+
+/// All of a table that is always in memory.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Footer {
+    pub segments: Vec<SegmentHandle>,
+    /// The files of blobs that its rows refer to, in order, each with the bytes that they refer to.
+    pub blobs: Vec<(u64, u64)>,
+}
+
+/// Where a segment and its blocks are.
+#[derive(Serialize, Deserialize)]
+pub struct SegmentHandle {
+    pub places: Span,
+    /// Its last key, if the next segment begins at the same place.
+    pub split: Option<Box<RowKeyBuf>>,
+    /// Its blocks begin where the previous segment ends, and end where this begins.
+    pub extent: Range<u64>,
+}
+
+/// A table that is open.
+pub struct Table {
+    pub file: Arc<DataFile>,
+    pub footer: Footer,
+    /// In the footer's order.
+    pub blob_files: Vec<Arc<DataFile>>,
+    cache: Arc<IndexCache>,
+    is_damaged: AtomicBool,
+}
+
+impl Table {
+    /// Puts together a table that has been opened or written.
+    pub fn new(
+        file: DataFile,
+        footer: Footer,
+        blob_files: Vec<Arc<DataFile>>,
+        cache: Arc<IndexCache>,
+    ) -> Table {
+        Table { file: Arc::new(file), footer, blob_files, cache, is_damaged: AtomicBool::new(false) }
+    }
+
+    /// Where the two copies of its footer begin.
+    pub fn footer_offset(&self) -> u64 {
+        self.blocks_offset(self.footer.segments.len())
+    }
+
+    /// Where the blocks of a segment begin.
+    pub fn blocks_offset(&self, segment: usize) -> u64 {
+        segment.checked_sub(1).map_or(0, |previous| self.footer.segments[previous].extent.end)
+    }
+
+    /// One of the files of blobs that it refers to.
+    pub fn blob_file(&self, number: u64) -> Option<&Arc<DataFile>> {
+        self.footer.blobs.binary_search_by_key(&number, |(own, _)| *own).ok().map(|at| &self.blob_files[at])
+    }
+
+    /// Whether some of its file has been found damaged. What is left is then written afresh.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
+    /// Notes that one of its blobs is damaged.
+    pub fn note_suspect(&self) {
+        self.is_damaged.store(true, Relaxed);
+    }
+
+    /// Notes damage that loses no rows.
+    pub fn note_damage(&self, what: &str) {
+        if !self.is_damaged.swap(true, Relaxed) {
+            tracing::warn!(
+                file = self.file.name(),
+                "{what} is damaged; no row is lost, and the table is rewritten"
+            );
+        }
+    }
+
+    /// Notes damage that loses the rows in `spans`.
+    pub fn damage(&self, spans: Spans, what: &str) -> Fault {
+        self.is_damaged.store(true, Relaxed);
+        Fault::Damaged(Box::new(super::Damage {
+            spans,
+            what: format!("{what} of {} cannot be read", self.file.name()),
+        }))
+    }
+
+    /// The first segment that may have a row at or after `key`.
+    #[inline]
+    pub fn find(&self, key: RowKey) -> usize {
+        self.footer.segments.partition_point(|SegmentHandle { places, split, .. }| {
+            places.last < key.place
+                || places.last == key.place && split.as_ref().is_some_and(|last| last.get() < key)
+        })
+    }
+
+    /// Whether there is such a segment, and it begins at or before `place`.
+    #[inline]
+    pub fn begins_by(&self, segment: usize, place: Place) -> bool {
+        self.footer.segments.get(segment).is_some_and(|handle| handle.places.first <= place)
+    }
+
+    /// Whether it may have rows at `place`. This reads no block.
+    pub fn has(&self, place: Place, reader: &Reader) -> Result<bool> {
+        let number = self.find(RowKey::first_at(place));
+        let span = Span { first: place, last: place };
+        Ok(self.begins_by(number, place) && self.segment(number, reader)?.overlaps(span))
+    }
+
+    /// A segment, from the cache or else from the file.
+    pub fn segment(&self, number: usize, reader: &Reader) -> Result<Arc<Segment>> {
+        if let Some(segment) = self.cache.get(&(self.file.number(), number)) {
+            return Ok(segment);
+        }
+        let segment = Arc::new(self.load_segment(number, |extent| reader.read(&self.file, extent))?);
+        // A scan would push out what lookups are using.
+        if !reader.is_scan() {
+            self.cache.insert((self.file.number(), number), segment.clone());
+        }
+        Ok(segment)
+    }
+
+    /// Decodes a segment from the extents that `read` returns, or rebuilds it.
+    pub fn load_segment(&self, number: usize, read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<Segment> {
+        let SegmentHandle { places, extent, .. } = &self.footer.segments[number];
+        let body = take_frame(&mut read(extent.clone())?, extent.start);
+        if let Some(segment) = body.and_then(|body| postcard::from_bytes(&body).ok()) {
+            return Ok(segment);
+        }
+        let blocks = self.blocks_offset(number)..extent.start;
+        let segment = rebuild(read(blocks.clone())?, blocks)
+            .ok_or_else(|| self.damage((*places).into(), "a segment"))?;
+        self.note_damage("a segment");
+        Ok(segment)
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        (0..self.footer.segments.len())
+            .for_each(|segment| _ = self.cache.remove(&(self.file.number(), segment)));
+    }
+}
+
+/// Indexes again the blocks that lie in `extent`, if all are sound.
+fn rebuild(mut bytes: Bytes, extent: Range<u64>) -> Option<Segment> {
+    let (mut builder, mut last) = (SegmentBuilder::default(), RowKeyBuf::default());
+    let (length, mut done) = (bytes.len(), 0);
+    while extent.start + done < extent.end {
+        let mut block = BlockDecoder::new(take_frame(&mut bytes, extent.start + done)?);
+        while block.advance().ok()? {
+            builder.note(block.place());
+            last.set(block.key());
+        }
+        done = (length - bytes.len()) as u64;
+        builder.end_block(done, &last);
+    }
+    builder.finish().map(|(segment, _)| segment)
+}

@@ -1,0 +1,297 @@
+//! Which tables hold the rows. A version is immutable once it is committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use causal::Time;
+use lattice::{Place, Span};
+use serde::{Deserialize, Serialize};
+
+use super::files::Claim;
+use super::table::Table;
+use crate::spans::Spans;
+
+/// What the rows are. It is in the manifest, so it changes together with them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub cluster: u64,
+    /// An older map might not list ranges that the store has taken since.
+    pub map_version: u64,
+    /// The rows in `whole` are the fold of every record up to `base`. Other rows mean nothing.
+    pub base: Time,
+    pub whole: Spans,
+}
+
+/// The rows that a table has in a span. Its other rows are as good as gone.
+#[derive(Clone)]
+pub struct Slice {
+    pub table: Arc<Table>,
+    pub span: Span,
+    /// An estimate of the part of the table that it holds. Places are hashes, so that is usually close.
+    pub share: f64,
+}
+
+impl Slice {
+    /// An estimate of the bytes of its rows, which is what a merge would rewrite. Blobs are left out.
+    pub fn row_bytes(&self) -> f64 {
+        self.share * self.table.file.handle.length() as f64
+    }
+}
+
+impl PartialEq for Slice {
+    fn eq(&self, other: &Slice) -> bool {
+        Arc::ptr_eq(&self.table, &other.table) && self.span == other.span
+    }
+}
+
+/// Sorted rows, with at most one for each row key.
+#[derive(Clone)]
+pub struct Run {
+    pub id: u64,
+    /// The number of the newest fold that went into it.
+    pub fold: u64,
+    /// The time of its oldest change that may have left deleted data on the disk.
+    pub unpurged: Option<Time>,
+    /// In order, and disjoint.
+    pub slices: Vec<Slice>,
+}
+
+impl Run {
+    /// The sum of its slices' [`Slice::row_bytes`].
+    pub fn row_bytes(&self) -> f64 {
+        self.slices.iter().map(Slice::row_bytes).sum()
+    }
+
+    /// What it has in `spans`.
+    pub fn within(&self, spans: &Spans) -> Vec<Slice> {
+        let parts = self.slices.iter().flat_map(|slice| {
+            spans.within(slice.span).map(|span| Slice {
+                table: slice.table.clone(),
+                span,
+                share: slice.share * (span.fraction() / slice.span.fraction()),
+            })
+        });
+        parts.collect()
+    }
+
+    /// Puts `slices` in place of what it has in `spans`.
+    pub fn replace(&mut self, spans: &Spans, slices: Vec<Slice>) {
+        self.slices = self.within(&spans.complement());
+        self.slices.extend(slices);
+        self.slices.sort_by_key(|slice| slice.span);
+        let is_disjoint = self.slices.is_sorted_by(|a, b| a.span.last < b.span.first);
+        assert!(is_disjoint, "a run has one table for each place");
+    }
+}
+
+/// A merge that is under way. It moves one span after another from its inputs to its output, which
+/// lies just above them. So every step leaves a sound version, and frees the tables that it has passed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Merge {
+    /// Adjacent runs, newest first.
+    pub inputs: Vec<u64>,
+    pub output: u64,
+    /// Whether it is to rid the disk of all that its inputs have deleted.
+    pub purges: bool,
+}
+
+/// Files that have rows of damaged spans. They are kept until the spans have been copied afresh.
+#[derive(Clone)]
+pub struct SetAside {
+    pub spans: Spans,
+    pub files: Vec<Arc<Claim>>,
+}
+
+/// All that the manifest says.
+#[derive(Clone, Default)]
+pub struct Version {
+    /// `None` until the first fold.
+    pub checkpoint: Option<Checkpoint>,
+    /// How many folds there have been.
+    pub folds: u64,
+    /// Newest first.
+    pub runs: Vec<Arc<Run>>,
+    pub merges: Vec<Merge>,
+    /// Files of blobs that hold deleted values, which a purge has yet to remove.
+    pub purging: BTreeSet<u64>,
+    pub set_aside: Vec<SetAside>,
+    /// The size of all the files that its runs use.
+    pub file_bytes: u64,
+}
+
+impl Version {
+    /// The rows as they are now.
+    pub fn rows(&self) -> Rows {
+        self.rows_after(self.folds)
+    }
+
+    /// The rows as an earlier fold left them. No run of it may have been merged with a later one.
+    pub fn rows_after(&self, fold: u64) -> Rows {
+        let runs = self.runs.iter().filter(|run| run.fold <= fold).cloned().collect();
+        Rows { runs, fold: Some(fold) }
+    }
+
+    /// The run with this id.
+    pub fn run(&self, id: u64) -> Option<&Arc<Run>> {
+        self.runs.iter().find(|run| run.id == id)
+    }
+
+    /// The slices of all runs.
+    pub fn slices(&self) -> impl Iterator<Item = &Slice> {
+        self.runs.iter().flat_map(|run| &run.slices)
+    }
+
+    /// Each table by its number, and the part of it that is in use.
+    pub fn tables(&self) -> BTreeMap<u64, (&Arc<Table>, f64)> {
+        let mut tables = BTreeMap::new();
+        for slice in self.slices() {
+            tables.entry(slice.table.file.number()).or_insert((&slice.table, 0.0)).1 += slice.share;
+        }
+        tables
+    }
+
+    /// The places for which it has rows, or claims that there are none.
+    pub fn occupied(&self) -> Spans {
+        let whole = self.checkpoint.iter().flat_map(|checkpoint| checkpoint.whole.iter());
+        self.slices().map(|slice| slice.span).chain(whole).collect()
+    }
+
+    /// The places whose rows have been set aside.
+    pub fn damaged(&self) -> Spans {
+        self.set_aside.iter().flat_map(|kept| kept.spans.iter()).collect()
+    }
+
+    /// Drops all that it has in `spans`, which are then not whole.
+    pub fn remove(&mut self, spans: &Spans) {
+        self.set_aside.iter_mut().for_each(|kept| kept.spans = kept.spans.difference(spans));
+        self.cut(spans);
+    }
+
+    /// Stops using the rows in `spans`, but keeps their files.
+    pub fn set_aside(&mut self, spans: &Spans) {
+        let mut files = BTreeMap::new();
+        for table in self.runs.iter().flat_map(|run| run.within(spans)).map(|slice| slice.table) {
+            files.extend(
+                table.blob_files.iter().chain([&table.file]).map(|file| (file.number(), file.claim.clone())),
+            );
+        }
+        if !files.is_empty() {
+            self.set_aside.push(SetAside { spans: spans.clone(), files: files.into_values().collect() });
+        }
+        self.cut(spans);
+    }
+
+    pub(super) fn cut(&mut self, spans: &Spans) {
+        let mut now = Time::ZERO;
+        if let Some(checkpoint) = &mut self.checkpoint {
+            checkpoint.whole = checkpoint.whole.difference(spans);
+            now = checkpoint.base;
+        }
+        for run in self.runs.iter_mut().filter(|run| !run.within(spans).is_empty()).map(Arc::make_mut) {
+            run.replace(spans, Vec::new());
+            run.unpurged.get_or_insert(now);
+        }
+    }
+
+    /// Makes `slices` all that there is in `spans`. They hold whole values, so they join the oldest run.
+    pub fn ingest(&mut self, spans: &Spans, slices: Vec<Slice>) {
+        self.remove(spans);
+        match self.runs.last_mut() {
+            Some(oldest) => Arc::make_mut(oldest).replace(spans, slices),
+            None => self.push_run(0, None, slices),
+        }
+    }
+
+    /// Adds the run of a fold, and the checkpoint that is true with it.
+    pub fn add_fold(&mut self, slices: Vec<Slice>, checkpoint: Checkpoint) {
+        self.folds += 1;
+        self.push_run(self.folds, Some(checkpoint.base), slices);
+        self.checkpoint = Some(checkpoint);
+    }
+
+    /// Records a step of a merge, which begins the merge if it is the first. `slices` are all that the
+    /// inputs had in `spans`.
+    pub fn advance_merge(&mut self, merge: Merge, spans: &Spans, slices: Vec<Slice>) {
+        let inputs = self.runs.iter_mut().filter(|run| merge.inputs.contains(&run.id)).map(Arc::make_mut);
+        let (mut fold, mut unpurged) = (0, None);
+        for input in inputs {
+            input.replace(spans, Vec::new());
+            fold = fold.max(input.fold);
+            unpurged = input.unpurged.filter(|_| !merge.purges).into_iter().chain(unpurged).min();
+        }
+        let Some(at) = self.runs.iter().position(|run| run.id == merge.output || run.id == merge.inputs[0])
+        else {
+            return;
+        };
+        if self.runs[at].id != merge.output {
+            self.runs.insert(at, Arc::new(Run { id: merge.output, fold, unpurged, slices: Vec::new() }));
+            self.merges.push(merge);
+        }
+        let output = Arc::make_mut(&mut self.runs[at]);
+        output.unpurged = output.unpurged.into_iter().chain(unpurged).min();
+        assert!(output.within(spans).is_empty(), "a merge writes each place once");
+        output.replace(spans, slices);
+    }
+
+    fn push_run(&mut self, fold: u64, unpurged: Option<Time>, slices: Vec<Slice>) {
+        if let Some(id) = slices.first().map(|slice| slice.table.file.number()) {
+            self.runs.insert(0, Arc::new(Run { id, fold, unpurged, slices }));
+        }
+    }
+
+    /// Each file of blobs by its number, with its length and an estimate of how much of it is in use.
+    pub fn blob_usage(&self) -> BTreeMap<u64, (u64, u64)> {
+        let mut usage = BTreeMap::new();
+        for (table, share) in self.tables().into_values() {
+            for (file, &(number, bytes)) in table.blob_files.iter().zip(&table.footer.blobs) {
+                usage.entry(number).or_insert((file.handle.length(), 0)).1 +=
+                    (share * bytes as f64).round() as u64;
+            }
+        }
+        usage
+    }
+
+    /// Forgets the merges that are done, and whatever else has become empty.
+    pub(super) fn tidy(&mut self) {
+        let empty: BTreeSet<u64> =
+            self.runs.iter().filter(|run| run.slices.is_empty()).map(|run| run.id).collect();
+        let done = self.merges.extract_if(.., |merge| merge.inputs.iter().all(|id| empty.contains(id)));
+        let has_purged = done.filter(|merge| merge.purges).count() > 0;
+        let merging = |id| self.merges.iter().any(|merge| merge.output == id || merge.inputs.contains(&id));
+        self.runs.retain(|run| !run.slices.is_empty() || merging(run.id));
+        self.set_aside.retain(|kept| !kept.spans.is_empty());
+
+        let blobs = self.blob_usage();
+        self.purging.retain(|number| blobs.contains_key(number));
+        if has_purged {
+            self.purging
+                .extend(blobs.iter().filter(|(_, (length, used))| used < length).map(|(number, _)| number));
+        }
+        let tables = self.tables().into_values().map(|(table, _)| table.file.handle.length());
+        self.file_bytes = tables.chain(blobs.values().map(|(length, _)| *length)).sum();
+    }
+}
+
+/// A snapshot of the rows. It keeps their files on the disk.
+#[derive(Clone, Default)]
+pub struct Rows {
+    runs: Arc<[Arc<Run>]>,
+    /// The number of the last fold in them. It is `None` for those of a store that has nothing whole.
+    pub fold: Option<u64>,
+}
+
+impl Rows {
+    /// The table that each run has for a place, newest first.
+    #[inline]
+    pub(super) fn tables_at(&self, place: Place) -> impl Iterator<Item = &Arc<Table>> {
+        self.runs.iter().filter_map(move |run| {
+            let slice = run.slices.get(run.slices.partition_point(|slice| slice.span.last < place))?;
+            (slice.span.first <= place).then_some(&slice.table)
+        })
+    }
+
+    /// What each run has in `spans`, newest first.
+    pub fn within(&self, spans: &Spans) -> Vec<Vec<Slice>> {
+        self.runs.iter().map(|run| run.within(spans)).collect()
+    }
+}

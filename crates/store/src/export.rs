@@ -1,0 +1,105 @@
+//! The rows of some spans, out of one store and into another.
+//!
+//! An export merges all the runs, so its rows do not depend on how this store's runs happen to lie.
+//! They can be hashed to compare replicas, or sent as checksummed frames and ingested.
+
+use bytes::Bytes;
+use causal::Time;
+
+use crate::engine::pack::{begin_frame, end_frame, take_frame};
+use crate::engine::{
+    BlockDecoder, BlockEncoder, Cell, Engine, Fault, Mode, Reader, Result, RowKey, Rows, RunWriter, Sink,
+    Slice,
+};
+use crate::fold::{Backlog, fold};
+use crate::layout::Merger;
+use crate::spans::Spans;
+
+/// Goes through the rows that a fold of a backlog would leave in its spans. It holds on to only the
+/// files that those are in.
+pub struct Export {
+    merger: Merger,
+    reader: Reader,
+}
+
+impl Export {
+    /// Lays the backlog over `rows`, in memory.
+    pub fn new(engine: &Engine, rows: Rows, backlog: Backlog) -> Result<Export> {
+        let (spans, mut recent) = (backlog.spans.clone(), engine.scratch_writer());
+        let mut runs = rows.within(&spans);
+        fold(rows, &[backlog], Time::ZERO, &mut |key, cell| recent.push(key, cell))?;
+        runs.insert(0, recent.finish(&spans)?);
+        Ok(Export { merger: Merger::new(runs, true)?, reader: Reader::new(Rows::default(), Mode::Scan) })
+    }
+
+    /// Writes the next few rows, if any, without reading their blobs. Returns false at the end.
+    pub fn step(&mut self, sink: &mut Sink) -> Result<bool> {
+        self.merger.step(sink)
+    }
+
+    /// Like [`Export::step`], but it reads blobs, so that every value is inline.
+    pub fn step_inline(&mut self, sink: &mut Sink) -> Result<bool> {
+        self.merger.step(&mut |key, cell| match cell {
+            Cell::Blob(blob) => sink(key, Cell::Inline(&self.reader.read_blob(blob, key.place)?)),
+            cell => sink(key, cell),
+        })
+    }
+
+    /// A frame of the next rows, and whether they are the last. It is over `bytes` by about one value at most.
+    pub fn page(&mut self, bytes: usize) -> Result<(Vec<u8>, bool)> {
+        let (mut frame, mut encoder, mut has_more) = (Vec::new(), BlockEncoder::default(), true);
+        let start = begin_frame(&mut frame);
+        while has_more && frame.len() < bytes {
+            has_more = self.step_inline(&mut |key, cell| {
+                encoder.push(&mut frame, key, cell);
+                Ok(())
+            })?;
+        }
+        end_frame(&mut frame, start, 0);
+        Ok((frame, !has_more))
+    }
+}
+
+/// Shows `sink` the rows in a frame of an export. A frame that is not sound is [`Fault::Malformed`].
+pub fn read_page(mut frame: Bytes, sink: &mut Sink) -> Result<()> {
+    let mut rows = BlockDecoder::new(take_frame(&mut frame, 0).ok_or(Fault::Malformed)?);
+    while rows.advance()? {
+        sink(rows.key(), rows.cell(|_| None)?)?;
+    }
+    Ok(())
+}
+
+/// The length of each value in a page of a copy, for tools that measure what stores hold.
+pub fn value_lengths(frame: &[u8]) -> Option<Vec<usize>> {
+    let mut lengths = Vec::new();
+    let mut note = |_: RowKey, cell: Cell| {
+        lengths.push(cell.length() as usize);
+        Ok(())
+    };
+    read_page(Bytes::copy_from_slice(frame), &mut note).ok().map(|()| lengths)
+}
+
+/// Writes an export's frames to new tables, which nothing uses until they are committed.
+pub struct Ingest {
+    spans: Spans,
+    writer: RunWriter,
+}
+
+impl Ingest {
+    /// Begins on the rows of `spans`.
+    pub fn new(engine: &Engine, spans: Spans) -> Ingest {
+        Ingest { spans, writer: engine.writer() }
+    }
+
+    /// Adds the next frame. One that is unsound, out of order or outside the spans is [`Fault::Malformed`].
+    pub fn add(&mut self, frame: Bytes) -> Result<()> {
+        read_page(frame, &mut |key, cell| {
+            if self.spans.contains(key.place) { self.writer.push(key, cell) } else { Err(Fault::Malformed) }
+        })
+    }
+
+    /// Makes the tables durable, for [`crate::engine::Version::ingest`].
+    pub fn finish(self) -> Result<Vec<Slice>> {
+        self.writer.finish(&self.spans)
+    }
+}

@@ -1,0 +1,145 @@
+//! Merging runs. The same code compacts a store's own runs and reads out a span for a copy or a
+//! comparison, which is why those agree however each replica's runs happen to lie.
+
+use std::cmp::Ordering;
+
+use lattice::{Kind, Place};
+
+use super::feed::{FragmentWriter, Growth, take_entry};
+use super::scalar::Number;
+use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, Rows, RunCursor, Sink, Slice};
+
+/// Turns the rows of adjacent runs into those of one. It can be put down between any two steps.
+pub struct Merger {
+    /// Newest first.
+    runs: Vec<RunCursor>,
+    reader: Reader,
+    /// Whether there is no older run, so that what only hides older rows can go.
+    is_bottom: bool,
+    /// The place of the last step.
+    place: Option<Place>,
+    /// The runs that have the current key and have not been passed, oldest first.
+    sources: Vec<usize>,
+    /// While a feed is being merged, this is how many more entries it keeps.
+    entries_left: Option<u64>,
+    feed: FragmentWriter,
+    /// The length of all the values that it has passed.
+    pub value_bytes: u64,
+}
+
+impl Merger {
+    /// Begins on the slices of some runs, newest first.
+    pub fn new(runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
+        let reader = Reader::new(Rows::default(), Mode::Scan);
+        let runs = runs.into_iter().map(|slices| RunCursor::new(slices, &reader)).collect::<Result<_>>()?;
+        let (place, sources, entries_left, feed) = Default::default();
+        Ok(Merger { runs, reader, is_bottom, place, sources, entries_left, feed, value_bytes: 0 })
+    }
+
+    /// The place of the next step, if it has done all that is below and nothing else.
+    pub fn boundary(&self) -> Option<Place> {
+        let next = self.runs.iter().filter_map(|run| run.current.as_ref()).map(Cursor::place).min();
+        next.filter(|_| self.entries_left.is_none() && next > self.place)
+    }
+
+    /// Writes the next few rows, if any. Returns false once there is nothing left to do.
+    pub fn step(&mut self, sink: &mut Sink) -> Result<bool> {
+        if self.entries_left.is_none() && !self.find_sources() {
+            return Ok(false);
+        }
+        let outcome =
+            if self.entries_left.is_none() { self.merge_row(sink) } else { self.merge_entries(sink) };
+        outcome.map(|()| true).map_err(|fault| fault.at(self.place.unwrap_or(Place(0))))
+    }
+
+    /// Finds the runs whose row has the lowest key, and returns whether there are any.
+    fn find_sources(&mut self) -> bool {
+        let mut lowest: Option<&Cursor> = None;
+        self.sources.clear();
+        for (index, run) in self.runs.iter().enumerate().rev() {
+            let Some(row) = &run.current else { continue };
+            let compare =
+                |lowest: &Cursor| row.place().cmp(&lowest.place()).then_with(|| row.key().cmp(&lowest.key()));
+            match lowest.map_or(Ordering::Less, compare) {
+                Ordering::Greater => continue,
+                Ordering::Equal => {}
+                Ordering::Less => {
+                    self.sources.clear();
+                    lowest = Some(row);
+                }
+            }
+            self.sources.push(index);
+        }
+        self.place = lowest.map(Cursor::place).or(self.place);
+        lowest.is_some()
+    }
+
+    fn merge_row(&mut self, sink: &mut Sink) -> Result<()> {
+        let mut rows = self.sources.iter().rev().filter_map(|&index| self.runs[index].current.as_ref());
+        let newest = rows.clone().next().expect("there is a source");
+        let key = newest.key();
+        match key.family.kind() {
+            Kind::Feed if key.part.is_some() => return Err(Fault::Malformed),
+            Kind::Feed => {
+                let older = |growth: Growth, row: &Cursor| Ok(growth.after(Growth::of_head(row.cell()?)?.0));
+                let growth: Result<Growth> = rows.try_fold(Growth::NONE, older);
+                let growth = if self.is_bottom { growth?.settled() } else { growth? };
+                self.feed.begin(key, growth);
+                self.entries_left = Some(growth.count);
+                if self.is_bottom && growth.count == 0 {
+                    self.feed.abandon();
+                }
+                return self.merge_entries(sink);
+            }
+            kind @ (Kind::Counter | Kind::Max) => {
+                let mut number = Number::new(kind);
+                rows.try_for_each(|row| number.add_older(row.cell()?))?;
+                number.write(key, sink)?;
+            }
+            _ => match newest.cell()? {
+                Cell::Tombstone if self.is_bottom => {}
+                cell => sink(key, cell)?,
+            },
+        }
+        for &index in &self.sources {
+            let run = &mut self.runs[index];
+            self.value_bytes += run.current.as_ref().map_or(Ok(0), |row| row.cell().map(Cell::length))?;
+            run.advance(&self.reader)?;
+        }
+        Ok(())
+    }
+
+    /// Goes on through a feed's fragments, and stops after one part or at the end.
+    fn merge_entries(&mut self, sink: &mut Sink) -> Result<()> {
+        let left = self.entries_left.as_mut().expect("a feed is being merged");
+        while let Some(run) = self.sources.last().map(|&index| &mut self.runs[index]) {
+            let is_here =
+                |row: &&Cursor| Some(row.place()) == self.place && row.key().is_same_key(self.feed.head());
+            let Some(row) = run.current.as_ref().filter(is_here) else {
+                self.sources.pop();
+                continue;
+            };
+            let (cell, is_part) = (row.cell()?, row.key().part.is_some());
+            self.value_bytes += cell.length();
+            let mut entries = match cell {
+                _ if !is_part => Growth::of_head(cell)?.1,
+                Cell::Inline(entries) => entries,
+                Cell::Blob(_) if *left > 0 => {
+                    *left -= 1;
+                    self.feed.push_alone(cell, sink)?;
+                    &[]
+                }
+                _ => &[],
+            };
+            while *left > 0 && !entries.is_empty() {
+                *left -= 1;
+                self.feed.push(take_entry(&mut entries)?.0, sink)?;
+            }
+            run.advance(&self.reader)?;
+            if is_part {
+                return Ok(());
+            }
+        }
+        if self.entries_left.take() == Some(0) { self.feed.flush(sink) } else { Err(Fault::Malformed) }
+    }
+}

@@ -1,0 +1,96 @@
+//! An engine, driven the way that a store drives it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
+use wire::message::read::Want;
+
+use crate::compaction::{self, Limits};
+use crate::engine::{Checkpoint, Disk, Engine, Mode, Reader, Result, Rows};
+use crate::export::Export;
+use crate::fold::{Backlog, Contested, fold};
+use crate::history::{History, Unread};
+use crate::layout;
+use crate::spans::Spans;
+
+pub const NEVER: Duration = Duration::from_secs(1 << 30);
+
+pub fn open(disk: &dyn Disk) -> Engine {
+    Engine::open(disk, 1 << 20).unwrap()
+}
+
+/// Folds records that are above all earlier ones.
+pub fn fold_into(engine: &Engine, records: &[Arc<Record>]) -> Option<Contested> {
+    let base = records.last().map_or(Time::ZERO, |last| last.stamp().time());
+    // No view of the model's is older than this.
+    fold_with_horizon(engine, records, base, Time(base.0.saturating_sub(130)))
+}
+
+pub fn fold_with_horizon(
+    engine: &Engine,
+    records: &[Arc<Record>],
+    base: Time,
+    horizon: Time,
+) -> Option<Contested> {
+    let (whole, mut writer) = (Spans::from(Span::ALL), engine.writer());
+    let backlog = Backlog { spans: whole.clone(), records: records.to_vec() };
+    let contested =
+        fold(engine.version().rows(), &[backlog], horizon, &mut |key, cell| writer.push(key, cell));
+    let slices = writer.finish(&whole).unwrap();
+    let checkpoint = Checkpoint { cluster: 0, map_version: 0, base, whole };
+    engine.commit(|version| version.add_fold(slices, checkpoint)).unwrap();
+    contested.unwrap()
+}
+
+/// Folds one op on each of some ids, a second after the last fold.
+pub fn write(engine: &Engine, kind: Kind, ops: impl IntoIterator<Item = (String, Op)>) {
+    let time =
+        engine.version().checkpoint.as_ref().map_or(Time::ZERO, |saved| saved.base) + Duration::from_secs(1);
+    let write = |(id, op): (String, Op)| Write { family: Family(kind as u64), op, ids: [id.into()].into() };
+    let origin = Origin { stamp: Stamp::new(time, 0), view: View::at(Time(time.0 - 1)) };
+    fold_into(engine, &[Arc::new(Record { origin, writes: ops.into_iter().map(write).collect() })]);
+}
+
+/// Puts `text`, padded to `bytes`, in a register.
+pub fn put(id: impl ToString, text: &str, bytes: usize) -> (String, Op) {
+    (id.to_string(), Op::Assign(Some(format!("\"{text}{}\"", " ".repeat(bytes)).as_str().into())))
+}
+
+/// Reads a register.
+pub fn get(rows: Rows, id: impl ToString) -> Result<Option<String>> {
+    let want = Want { key: Key { family: Family(0), id: id.to_string().into() }, selector: Selector::Whole };
+    let mut history = History::new(rows.clone(), Time::ZERO, Span::ALL.into());
+    let reader = Reader::new(rows, Mode::Waiting);
+    match history.newest.read(&reader, &want, Place::of(&want.key.id), Time::ZERO, &mut (1 << 30)) {
+        Ok(fill) => {
+            let Value::Register(json) = fill.value else { panic!("{fill:?}") };
+            Ok(json.map(|json| json.trim_matches(['"', ' ']).into()))
+        }
+        Err(Unread::Fault(fault)) => Err(fault),
+        Err(Unread::TooLarge) => panic!("too large"),
+    }
+}
+
+/// Takes every step of compaction that is due.
+pub fn compact(engine: &Engine, purge_after: Duration) {
+    let limits = Limits { fold: u64::MAX, purge_after, is_full: false };
+    while compaction::step(engine, limits, true).unwrap() {}
+}
+
+/// The place, hash and length of each row that an export of `spans` has.
+pub fn exported(engine: &Engine, spans: Spans) -> Result<Vec<(Place, u128, u64)>> {
+    let mut export = Export::new(engine, engine.version().rows(), Backlog { spans, records: Vec::new() })?;
+    let mut rows = Vec::new();
+    while export.step_inline(&mut |key, cell| {
+        rows.push((key.place, layout::hash(key, cell), cell.length()));
+        Ok(())
+    })? {}
+    Ok(rows)
+}
+
+/// The hashes of all its rows.
+pub fn hashes(engine: &Engine) -> Vec<u128> {
+    exported(engine, Span::ALL.into()).unwrap().into_iter().map(|(_, hash, _)| hash).collect()
+}
