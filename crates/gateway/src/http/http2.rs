@@ -65,6 +65,9 @@ struct Upload {
     source: RecvStream,
     responder: SendResponse<Bytes>,
     since: Moment,
+    /// It has been answered, and the rest of it is read and dropped. Resetting the stream would be quicker,
+    /// but some clients then never show why the request was refused.
+    is_refused: bool,
 }
 
 struct Waiter {
@@ -77,7 +80,6 @@ struct Download {
     /// The crate shares this until it has written the last of it.
     body: Bytes,
     sink: SendStream<Bytes>,
-    is_refusal: bool,
     since: Moment,
 }
 
@@ -103,7 +105,6 @@ impl Wake for StreamWaker {
 enum Arrival {
     Partial,
     Whole,
-    Refused(Problem),
     Reset,
 }
 
@@ -119,25 +120,25 @@ impl Upload {
         Manner { has_origin, head_only: self.head.method == "HEAD", ..Manner::default() }
     }
 
+    /// Returns the limit that it has broken, if any.
+    fn excess(&self) -> Option<Problem> {
+        let headers = &self.head.headers;
+        let declared = headers.get(CONTENT_LENGTH).and_then(|length| number(length.as_bytes()));
+        if headers.len() > MAX_HEADERS {
+            return Some(Problem::HeadTooLarge);
+        }
+        (declared.unwrap_or(self.body.len()) > MAX_BODY).then_some(Problem::BodyTooLarge)
+    }
+
     /// Takes what has come of the body. `waker` is woken when there is more.
     fn receive(&mut self, waker: &Waker) -> Arrival {
-        let headers = &self.head.headers;
-        if headers.len() > MAX_HEADERS {
-            return Arrival::Refused(Problem::HeadTooLarge);
-        }
-        if headers.get(CONTENT_LENGTH).and_then(|length| number(length.as_bytes())) > Some(MAX_BODY) {
-            return Arrival::Refused(Problem::BodyTooLarge);
-        }
         let context = &mut Context::from_waker(waker);
         loop {
             match self.source.poll_data(context) {
                 Poll::Pending => return Arrival::Partial,
                 Poll::Ready(Some(Ok(data))) => {
                     let _ = self.source.flow_control().release_capacity(data.len());
-                    if self.body.len() + data.len() > MAX_BODY {
-                        return Arrival::Refused(Problem::BodyTooLarge);
-                    }
-                    self.body.extend_from_slice(&data);
+                    self.body.extend_from_slice(if self.is_refused { &[] } else { &data });
                 }
                 // The crate also ends the body of a stream that was reset without an error.
                 Poll::Ready(None) if self.responder.poll_reset(context).is_pending() => {
@@ -207,7 +208,14 @@ impl Http2 {
                     let (request, responder) =
                         next.ok_or(ErrorKind::UnexpectedEof)?.map_err(io::Error::other)?;
                     let (head, source) = request.into_parts();
-                    return Ok(Some(Upload { head, body: Vec::new(), source, responder, since: now }));
+                    return Ok(Some(Upload {
+                        head,
+                        body: Vec::new(),
+                        source,
+                        responder,
+                        since: now,
+                        is_refused: false,
+                    }));
                 }
             }
         }
@@ -257,6 +265,12 @@ impl Http2 {
             Arrival::Partial => upload.receive(&self.waker(Woken::Upload(upload.source.stream_id()))),
             arrival => arrival,
         };
+        let manner = upload.manner();
+        if let Some(problem) = upload.excess().filter(|_| !upload.is_refused) {
+            upload.is_refused = true;
+            upload.body = Vec::new();
+            self.send(&mut upload.responder, &Reply::problem(&problem), manner, calls.now);
+        }
         let handled = match arrival {
             Arrival::Partial => {
                 self.transfer_bytes += upload.size();
@@ -264,15 +278,14 @@ impl Http2 {
                 return;
             }
             Arrival::Reset => return,
-            Arrival::Refused(problem) => Handled::Answered(Reply::problem(&problem)),
+            Arrival::Whole if upload.is_refused => return,
             Arrival::Whole if self.waiters.len() >= MAX_CALLS => {
                 return upload.responder.send_reset(Reason::REFUSED_STREAM);
             }
             Arrival::Whole => calls.handle(upload.request()),
         };
-        let manner = upload.manner();
         match handled {
-            Handled::Answered(reply) => self.send(upload.responder, &reply, manner, calls.now),
+            Handled::Answered(reply) => self.send(&mut upload.responder, &reply, manner, calls.now),
             Handled::Started(ticket) => {
                 self.waiters.insert(ticket, Waiter { responder: Some(upload.responder), manner });
                 self.watch_for_reset(ticket, calls);
@@ -291,8 +304,8 @@ impl Http2 {
         }
     }
 
-    /// Queues a response. It does nothing if the stream has been reset.
-    fn send(&mut self, mut responder: SendResponse<Bytes>, reply: &Reply, manner: Manner, now: Moment) {
+    /// Queues a response. It does nothing if the stream has been reset, or already answered.
+    fn send(&mut self, responder: &mut SendResponse<Bytes>, reply: &Reply, manner: Manner, now: Moment) {
         self.since = now;
         self.can_resume = true;
         let mut headers = HeaderMap::with_capacity(6);
@@ -307,7 +320,7 @@ impl Http2 {
         if has_body {
             let body = Bytes::copy_from_slice(reply.body.as_bytes());
             let _ = sink.send_data(body.clone(), true);
-            let download = Download { body, sink, is_refusal: reply.status != 200, since: now };
+            let download = Download { body, sink, since: now };
             self.transfer_bytes += download.size();
             self.downloads.push_back(download);
         }
@@ -344,8 +357,8 @@ impl Protocol for Http2 {
     }
 
     fn respond(&mut self, ticket: Ticket, reply: &Reply, now: Moment) -> io::Result<()> {
-        if let Some(Waiter { responder: Some(responder), manner }) = self.waiters.remove(&ticket) {
-            self.send(responder, reply, manner, now);
+        if let Some(Waiter { responder: Some(mut responder), manner }) = self.waiters.remove(&ticket) {
+            self.send(&mut responder, reply, manner, now);
         }
         Ok(())
     }
@@ -360,8 +373,6 @@ impl Protocol for Http2 {
         self.downloads.retain(|download| {
             let is_done = download.body.is_unique();
             self.transfer_bytes -= if is_done { download.size() } else { 0 };
-            // Letting go of a stream whose request is not whole queues a reset, to stop the rest of it.
-            self.can_resume |= is_done && download.is_refusal;
             !is_done
         });
         // Even after an error this is worth doing, as the crate's last frame tells the client why.
@@ -382,10 +393,10 @@ impl Protocol for Http2 {
             _ => {}
         }
         let late = self.uploads.extract_if(|_, upload| is_late(upload.since));
-        for (_, upload) in late.collect::<Vec<_>>() {
+        for (_, mut upload) in late.collect::<Vec<_>>() {
             self.transfer_bytes -= upload.size();
             let manner = upload.manner();
-            self.send(upload.responder, &Reply::problem(&Problem::TooSlow), manner, now);
+            self.send(&mut upload.responder, &Reply::problem(&Problem::TooSlow), manner, now);
         }
         while self.downloads.front().is_some_and(|download| is_late(download.since)) {
             self.cancel_download(0);
