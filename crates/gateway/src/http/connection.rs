@@ -9,7 +9,6 @@ use wire::Moment;
 use super::calls::Calls;
 use super::http1::Http1;
 use super::http2::Http2;
-use super::hyper1::Hyper1;
 use super::response::Reply;
 use crate::Ticket;
 
@@ -54,7 +53,6 @@ pub trait Protocol: Send {
 
 enum Version {
     Http1(Http1),
-    Hyper1(Box<Hyper1>),
     Http2(Box<Http2>),
 }
 
@@ -66,12 +64,6 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(stream: Stream, now: Moment) -> Connection {
-        if std::env::var_os("HENCE_HYPER").is_some() {
-            return Connection {
-                version: Version::Hyper1(Box::new(Hyper1::new(stream, now))),
-                is_proven: false,
-            };
-        }
         Connection { version: Version::Http1(Http1::new(stream, now)), is_proven: false }
     }
 
@@ -79,7 +71,6 @@ impl Connection {
         match &self.version {
             Version::Http1(http1) => http1,
             Version::Http2(http2) => &**http2,
-            Version::Hyper1(hyper) => &**hyper,
         }
     }
 
@@ -87,7 +78,6 @@ impl Connection {
         match &mut self.version {
             Version::Http1(http1) => http1,
             Version::Http2(http2) => &mut **http2,
-            Version::Hyper1(hyper) => &mut **hyper,
         }
     }
 

@@ -8,7 +8,6 @@ mod connection;
 mod handshakes;
 mod http1;
 mod http2;
-mod hyper1;
 mod pipe;
 pub(crate) mod request;
 mod response;
