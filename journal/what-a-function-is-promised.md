@@ -49,6 +49,6 @@ judgement and was not tuned. Looking for more of the kind, we found:
 - **Not fixed.** Four values of 18 MB on the same three stores, read at once, are never all fetched, nor found too
   large: each store is asked once, and has room for one. Asking a store again after it made progress did not help,
   and was taken out. We suspect that hedges spend each store's budget for large answers on the same first value.
-  `reads_that_can_never_fit_are_not_retryable` shows it, and is ignored until stores report what they left out.
+  `reads_that_can_never_fit_are_not_retryable` shows it, and was ignored until stores [reported what they left out](pushing-new-rows.md#reads-that-can-never-fit).
 - The `after` of a page that missed was not billed, so one step's misses could outgrow a frame. We first sent misses
   in parts, then saw that billing them is enough.

@@ -73,7 +73,7 @@ impl Visit<'_> {
         let response = self.send(action, json!({"user": self.session.name})).await?;
         let items = page::timeline(response.body())?;
         if self.lane.window(due).is_some() {
-            self.count_page(&items, is_first);
+            self.count_page(&items, is_first, response.stats.misses > 0);
         }
         if let Some(own) = own {
             self.find_own(own, &items, TIMELINE_LENGTH)?;
@@ -95,10 +95,11 @@ impl Visit<'_> {
         Ok(())
     }
 
-    fn count_page(&self, items: &[Shown], is_first: bool) {
+    fn count_page(&self, items: &[Shown], is_first: bool, waited: bool) {
         let totals = &mut self.lane.report.borrow_mut().totals;
         totals.pages += 1;
         totals.first_pages += u64::from(is_first);
+        totals.later_pages_that_waited += u64::from(waited && !is_first);
         totals.cold_pages += u64::from(self.cold);
         totals.first_cold_pages += u64::from(self.cold && is_first);
         totals.posts_shown += items.len() as u64;

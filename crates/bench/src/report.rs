@@ -100,6 +100,8 @@ pub struct Totals {
     /// Posts on those timelines, and those of them that were made in this run.
     pub posts_shown: u64,
     pub new_posts_shown: u64,
+    /// Timelines that missed the cache, although their user had loaded one before.
+    pub later_pages_that_waited: u64,
 }
 
 impl std::ops::AddAssign for Totals {
@@ -117,6 +119,7 @@ impl std::ops::AddAssign for Totals {
         self.first_pages += other.first_pages;
         self.cold_pages += other.cold_pages;
         self.first_cold_pages += other.first_cold_pages;
+        self.later_pages_that_waited += other.later_pages_that_waited;
         self.posts_shown += other.posts_shown;
         self.new_posts_shown += other.new_posts_shown;
     }

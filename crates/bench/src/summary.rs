@@ -169,6 +169,8 @@ impl Summary {
         )?;
         let new = percent(totals.new_posts_shown, totals.posts_shown);
         writeln!(out, "{new:.0}% of the posts on pages were made in this run")?;
+        let waited = percent(totals.later_pages_that_waited, totals.pages - totals.first_pages);
+        writeln!(out, "{waited:.1}% of returning users' pages waited for a miss")?;
         writeln!(out, "--traffic-seed {} draws this traffic again", self.run.traffic_seed)?;
         self.too_short.iter().try_for_each(|reason| writeln!(out, "Warning: {reason}"))
     }

@@ -2,14 +2,17 @@
 //!
 //! Any replica will do, so a want that one store is slow or unable to answer goes to the next. It
 //! fails only when every candidate has had its turn.
+//!
+//! A want that is already on its way to a store, for the same snapshot or an earlier one, is not sent
+//! again. It joins that *flight*, and goes to a store itself only if the answer does not hold for it.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::Cache;
-use causal::Time;
-use lattice::Place;
+use causal::{Time, rules};
+use lattice::{Place, Tag};
 use wire::map::{Map, NodeId, Role};
 use wire::message::read::{Fill, Read, Unable, Want};
 use wire::{Address, Io, Moment, Peer, Table, codec};
@@ -27,51 +30,65 @@ const ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
 
 /// What is left of one answer's room.
 #[derive(Clone, Copy)]
-pub struct Room(Option<usize>);
+struct Room(Option<usize>);
 
 impl Room {
-    pub const WHOLE: Room = Room(Some(ANSWER_BYTES));
+    const WHOLE: Room = Room(Some(ANSWER_BYTES));
 
-    pub fn take(&mut self, fill: &Fill) {
+    fn take(&mut self, fill: &Fill) {
         self.0 = self.0.and_then(|left| left.checked_sub(codec::size(fill)));
     }
 
-    /// What a shared cache has for a want, while there is room for it.
-    pub fn share(&mut self, want: &Want, snapshot: Time, cache: &Cache) -> Option<Fill> {
-        let known = if self.is_overfull() { None } else { cache.share(want, snapshot) };
-        known.inspect(|fill| self.take(fill))
-    }
-
-    pub fn is_overfull(self) -> bool {
+    fn is_overfull(self) -> bool {
         self.0.is_none()
     }
 }
 
-/// Whom a read is for.
-#[derive(Clone, Copy)]
-pub struct Reader {
-    pub peer: Peer,
-    pub id: u64,
-    pub watched_after: Option<Time>,
-    /// The same for the relay's own cache, if that expects the fills.
-    pub shared_after: Option<Time>,
-}
-
-pub struct Pending {
-    pub reader: Reader,
+/// One read, with what its owner wants it for.
+pub struct Pending<T> {
+    pub purpose: T,
     pub wants: Arc<[Want]>,
-    pub slots: Vec<Slot>,
+    slots: Vec<Slot>,
     room: Room,
     snapshot: Time,
     begun: Moment,
+    /// Whether a store has left some of it for later. A hedge would only fetch a large value twice.
+    is_large: bool,
 }
 
 /// How one want is getting on.
-pub struct Slot {
-    pub result: Result<Fill, Unable>,
-    /// A bit for each of the range's candidates. Zero if the relay's own cache answered.
-    pub asked: u32,
+struct Slot {
+    result: Result<Fill, Unable>,
+    part: Part,
+    /// A bit for each of the range's candidates.
+    asked: u32,
     unanswered: u8,
+}
+
+/// Where a want's result comes from.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    /// The owner knew it.
+    Known,
+    /// It asks stores.
+    Alone,
+    /// It asks stores, and others may wait for it in the flight under this tag.
+    Leader(Tag),
+    /// It waits in another's flight.
+    Follower,
+}
+
+/// One want of one read.
+#[derive(Clone, Copy)]
+struct SlotId {
+    read: u64,
+    index: usize,
+}
+
+/// A want that stores are being asked for, and the equal wants that wait for it.
+struct Flight {
+    leader: SlotId,
+    followers: Vec<SlotId>,
 }
 
 /// One message to one store.
@@ -83,15 +100,40 @@ struct Get {
     sent: Moment,
 }
 
-#[derive(Default)]
-pub struct Reads {
-    pending: Table<u64, Pending>,
+/// The reads under way.
+pub struct Reads<T> {
+    pending: Table<u64, Pending<T>>,
+    flights: Table<Tag, Flight>,
+    /// The followers of flights that have ended, with what their leaders got.
+    landed: Vec<(SlotId, Option<Fill>)>,
+    /// When to ask again for what every store has deferred.
+    deferred: VecDeque<(Moment, u64)>,
     gets: Table<u64, Get>,
     /// When to look at each get again, soonest first, near enough.
     hedges: VecDeque<(Moment, u64)>,
     stores: Stores,
     next_id: u64,
-    pub finished: Vec<Pending>,
+    /// The reads that are over, for the owner to take.
+    pub finished: Vec<Pending<T>>,
+    /// How many wants have been answered by another's flight.
+    pub joined: u64,
+}
+
+impl<T> Default for Reads<T> {
+    fn default() -> Self {
+        Reads {
+            pending: Table::default(),
+            flights: Table::default(),
+            landed: Vec::new(),
+            deferred: VecDeque::new(),
+            gets: Table::default(),
+            hedges: VecDeque::new(),
+            stores: Stores::default(),
+            next_id: 0,
+            finished: Vec::new(),
+            joined: 0,
+        }
+    }
 }
 
 /// Where the relay stands.
@@ -101,33 +143,135 @@ pub struct Site<'a> {
     pub node: NodeId,
 }
 
-impl Slot {
-    pub fn new(known: Option<Fill>) -> Slot {
-        Slot { result: known.ok_or(Unable::NotHere), asked: 0, unanswered: 0 }
-    }
-
-    fn settled(&self) -> bool {
-        matches!(self.result, Ok(_) | Err(Unable::TooLarge))
+/// Orders what different stores say of one want, by how much it tells the reader.
+fn worth(result: &Result<Fill, Unable>) -> u8 {
+    match result {
+        Err(Unable::Behind | Unable::NotHere) => 0,
+        Err(Unable::Expired) => 1,
+        Err(Unable::Deferred) => 2,
+        Ok(_) | Err(Unable::TooLarge) => 3,
     }
 }
 
-impl Reads {
+impl Slot {
+    fn settled(&self) -> bool {
+        matches!(self.result, Ok(_) | Err(Unable::TooLarge))
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.settled() && (self.unanswered > 0 || self.part == Part::Follower)
+    }
+
+    fn is_deferred(&self) -> bool {
+        matches!(self.result, Err(Unable::Deferred))
+    }
+
+    /// Ends the flight that it leads, if any.
+    fn land(&mut self, flights: &mut Table<Tag, Flight>, landed: &mut Vec<(SlotId, Option<Fill>)>) {
+        let Part::Leader(tag) = self.part else { return };
+        self.part = Part::Alone;
+        let followers = flights.remove(&tag).into_iter().flat_map(|flight| flight.followers);
+        landed.extend(followers.map(|follower| (follower, self.result.clone().ok())));
+    }
+}
+
+impl<T> Pending<T> {
+    /// A read of which stores will be asked for all that `known` does not answer.
+    pub fn new(
+        purpose: T,
+        snapshot: Time,
+        wants: Arc<[Want]>,
+        known: impl Fn(&Want) -> Option<Fill>,
+        now: Moment,
+    ) -> Pending<T> {
+        let mut room = Room::WHOLE;
+        let slot = |want| {
+            let known = if room.is_overfull() { None } else { known(want) };
+            known.iter().for_each(|fill| room.take(fill));
+            let part = if known.is_some() { Part::Known } else { Part::Alone };
+            Slot { result: known.ok_or(Unable::NotHere), part, asked: 0, unanswered: 0 }
+        };
+        let slots = wants.iter().map(slot).collect();
+        Pending { purpose, wants, slots, room, snapshot, begun: now, is_large: false }
+    }
+
+    /// The wants that were not known at the start, with their results so far.
+    pub fn fetched(&self) -> impl Iterator<Item = (&Want, &Result<Fill, Unable>)> {
+        let all = self.wants.iter().zip(&self.slots);
+        all.filter(|(_, slot)| slot.part != Part::Known).map(|(want, slot)| (want, &slot.result))
+    }
+
+    /// Its purpose, its wants, and one result for each.
+    pub fn into_parts(self) -> (T, Arc<[Want]>, Vec<Result<Fill, Unable>>) {
+        (self.purpose, self.wants, self.slots.into_iter().map(|slot| slot.result).collect())
+    }
+}
+
+impl<T> Reads<T> {
+    /// How many reads are under way.
     pub fn len(&self) -> usize {
         self.pending.len()
     }
 
-    pub fn begin(
-        &mut self,
-        (reader, snapshot): (Reader, Time),
-        wants: Arc<[Want]>,
-        (slots, room): (Vec<Slot>, Room),
-        site: Site,
-        io: &mut dyn Io,
-    ) {
+    /// Starts a read. It comes back in [`Reads::finished`], however it ends.
+    pub fn begin(&mut self, mut pending: Pending<T>, site: Site, io: &mut dyn Io) {
         self.next_id += 1;
-        let (read, all) = (self.next_id, 0..wants.len());
-        self.pending.insert(read, Pending { reader, wants, slots, room, snapshot, begun: io.now() });
+        let (read, all) = (self.next_id, 0..pending.wants.len());
+        for (index, (want, slot)) in pending.wants.iter().zip(&mut pending.slots).enumerate() {
+            if slot.part == Part::Known {
+                continue;
+            }
+            let id = SlotId { read, index };
+            match self.flights.entry(want.key.tag()) {
+                Entry::Vacant(entry) => {
+                    slot.part = Part::Leader(*entry.key());
+                    entry.insert(Flight { leader: id, followers: Vec::new() });
+                }
+                Entry::Occupied(mut entry) => {
+                    let Flight { leader, followers } = entry.get_mut();
+                    // A store may have to wait for a later snapshot, and this read should not.
+                    let is_alike = |other: &Pending<T>| {
+                        other.snapshot <= pending.snapshot && other.wants[leader.index] == *want
+                    };
+                    if self.pending.get(&leader.read).is_some_and(is_alike) {
+                        slot.part = Part::Follower;
+                        followers.push(id);
+                    }
+                }
+            }
+        }
+        self.pending.insert(read, pending);
         self.ask(read, all, true, site, io);
+    }
+
+    fn finish(&mut self, read: u64) {
+        let Some(mut pending) = self.pending.remove(&read) else { return };
+        pending.slots.iter_mut().for_each(|slot| slot.land(&mut self.flights, &mut self.landed));
+        self.finished.push(pending);
+    }
+
+    /// Gives followers what their leaders got, or else sends them to the stores.
+    fn resume_followers(&mut self, site: Site, io: &mut dyn Io) {
+        while !self.landed.is_empty() {
+            let mut landed = std::mem::take(&mut self.landed);
+            landed.sort_by_key(|(id, _)| id.read);
+            for same_read in landed.chunk_by_mut(|a, b| a.0.read == b.0.read) {
+                let read = same_read[0].0.read;
+                let Some(pending) = self.pending.get_mut(&read) else { continue };
+                for (id, fill) in same_read.iter_mut() {
+                    let slot = &mut pending.slots[id.index];
+                    slot.part = Part::Alone;
+                    // Rule 43: the leader's snapshot may be another, and the key may have changed in between.
+                    let holds = |fill: &Fill| (fill.since..=fill.through).contains(&pending.snapshot);
+                    if let Some(fill) = fill.take().filter(|fill| !rules::holds(43) || holds(fill)) {
+                        pending.room.take(&fill);
+                        slot.result = Ok(fill);
+                        self.joined += 1;
+                    }
+                }
+                self.ask(read, same_read.iter().map(|(id, _)| id.index), true, site, io);
+            }
+        }
     }
 
     /// Sends each unsettled slot to its next candidate, and finishes the read if nothing is left
@@ -136,7 +280,7 @@ impl Reads {
         let Some(pending) = self.pending.get_mut(&read) else { return };
         if pending.room.is_overfull() {
             pending.slots.iter_mut().for_each(|slot| slot.result = Err(Unable::TooLarge));
-            return self.finished.extend(self.pending.remove(&read));
+            return self.finish(read);
         }
         let now = io.now();
         let mut groups: Vec<(NodeId, Address, Vec<usize>)> = Vec::new();
@@ -144,8 +288,10 @@ impl Reads {
         let mut last_choice = None;
         for index in slots {
             let slot = &mut pending.slots[index];
-            let range = site.map.range_of(Place::of(&pending.wants[index].key.id));
-            let Some(range) = range.filter(|_| !slot.settled()) else { continue };
+            if slot.settled() || slot.part == Part::Follower {
+                continue;
+            }
+            let Some(range) = site.map.range_of(Place::of(&pending.wants[index].key.id)) else { continue };
             let choose = || {
                 let untried =
                     (0..32).zip(Stores::candidates(range)).filter(|(bit, _)| slot.asked >> bit & 1 == 0);
@@ -180,8 +326,14 @@ impl Reads {
             self.gets.insert(id, Get { read, store, address, slots, sent: now });
             self.hedges.push_back((now + self.stores.hedge_after(), id));
         }
-        if pending.slots.iter().all(|slot| slot.settled() || slot.unanswered == 0) {
-            self.finished.extend(self.pending.remove(&read));
+        if pending.slots.iter().any(Slot::is_waiting) {
+            return;
+        }
+        // Failing would throw away the large values that have come, and a retry would fetch those again.
+        if pending.slots.iter().any(Slot::is_deferred) && now.since(pending.begun) < GIVE_UP {
+            self.deferred.push_back((now + LAST_RESORT, read));
+        } else {
+            self.finish(read);
         }
     }
 
@@ -210,11 +362,10 @@ impl Reads {
         for &index in &get.slots {
             let (slot, result) = (&mut pending.slots[index], results.next().unwrap_or(Err(Unable::Behind)));
             slot.unanswered -= 1;
-            // `Expired` outranks the other failures: it tells the executor that waiting is no use.
-            if !slot.settled() && (result.is_ok() || !matches!(slot.result, Err(Unable::Expired))) {
+            if !slot.settled() && worth(&result) >= worth(&slot.result) {
                 if let Ok(fill) = &result {
                     assert!(
-                        !causal::rules::holds(10) || (fill.since..=fill.through).contains(&pending.snapshot),
+                        !rules::holds(10) || (fill.since..=fill.through).contains(&pending.snapshot),
                         "rule 10: store {} answered a read at {:?} with a value of another snapshot",
                         get.store,
                         pending.snapshot
@@ -222,18 +373,36 @@ impl Reads {
                     pending.room.take(fill);
                 }
                 slot.result = result;
+                pending.is_large |= slot.is_deferred();
+            }
+            if slot.settled() {
+                slot.land(&mut self.flights, &mut self.landed);
             }
         }
         self.ask(get.read, get.slots.into_iter(), true, site, io);
     }
 
-    /// Hedges the gets that are overdue.
-    pub fn poll(&mut self, site: Site, io: &mut dyn Io) -> Moment {
+    /// Hedges the gets that are overdue, and goes on with the reads that were waiting.
+    pub fn poll(&mut self, site: Site, io: &mut dyn Io) {
         let now = io.now();
+        while let Some((_, read)) = self.deferred.pop_front_if(|(due, _)| *due <= now) {
+            let Some(pending) = self.pending.get_mut(&read) else { continue };
+            for slot in pending.slots.iter_mut().filter(|slot| slot.is_deferred()) {
+                slot.asked = 0;
+                slot.result = Err(Unable::Behind);
+            }
+            let all = 0..pending.slots.len();
+            self.ask(read, all, true, site, io);
+        }
         while let Some((_, id)) =
             self.hedges.pop_front_if(|(due, id)| *due <= now || !self.gets.contains_key(id))
         {
             let Some(get) = self.gets.get(&id) else { continue };
+            let is_large = self.pending.get(&get.read).is_some_and(|pending| pending.is_large);
+            if is_large && now.since(get.sent) < GIVE_UP / 4 {
+                self.hedges.push_back((now + self.stores.hedge_after(), id));
+                continue;
+            }
             self.stores.avoid(get.store, now + AVOID_SILENT);
             let waited = self.pending.get(&get.read).map(|pending| now.since(pending.begun));
             match waited {
@@ -245,7 +414,7 @@ impl Reads {
                     }
                 }
                 Some(_) => {
-                    self.finished.extend(self.pending.remove(&get.read));
+                    self.finish(get.read);
                     self.gets.remove(&id);
                 }
                 // Another store answered. A late word from this one still tells how slow it was.
@@ -255,6 +424,12 @@ impl Reads {
                 None => drop(self.gets.remove(&id)),
             }
         }
-        self.hedges.front().map_or(Moment::NEVER, |&(due, _)| due)
+        self.resume_followers(site, io);
+    }
+
+    /// When it must next be polled.
+    pub fn deadline(&self) -> Moment {
+        let dues = self.hedges.front().into_iter().chain(self.deferred.front()).map(|&(due, _)| due);
+        dues.chain((!self.landed.is_empty()).then_some(Moment(0))).min().unwrap_or(Moment::NEVER)
     }
 }

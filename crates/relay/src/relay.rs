@@ -1,39 +1,68 @@
+//! The relay's state machine: subscriptions, reads, and each tick's changes and pushes.
+
 use std::sync::Arc;
 
-use cache::{Cache, Limits};
 use causal::{Time, rules};
-use follow::{Identity, Uplink};
-use lattice::Tag;
+use follow::{Advance, Identity, Uplink};
+use lattice::{Selector, Tag};
 use wire::map::{Map, Role};
 use wire::message::control::Report;
-use wire::message::read::{Read, Unable, Want};
-use wire::message::watch::{Directory, Watch};
+use wire::message::read::{Fill, Read, Unable, Want};
+use wire::message::watch::{Directory, Row, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
-use crate::reads::{Pending, Reader, Reads, Room, Site, Slot};
-use crate::recent::changes;
+use crate::changes::Changes;
+use crate::companions::Companions;
+use crate::hot::{self, Hot, SMALL_BYTES};
+use crate::reads::{Pending, Reads, Site};
 use crate::source::Source;
-use crate::watchers::Watchers;
+use crate::watchers::{Audience, OWN, Watchers};
 
 const MAX_READS: usize = 1 << 16;
-/// With fewer executors than this, a cache in the relay would only repeat theirs.
-const WORTH_SHARING: usize = 3;
+/// A record that puts more registers than this is loading data, and its rows are not pushed.
+const MAX_PUSHED_PUTS: usize = 8;
 
+/// Whom a read from the stores is for.
+enum Reader {
+    /// A cache that asked. If it is subscribed, it gets every change to the keys after `watched_after`.
+    Cache { peer: Peer, id: u64, watched_after: Option<Time> },
+    /// The caches that each want is to be pushed to.
+    Push(Vec<Audience>),
+}
+
+/// What to do with a read's results.
+struct Purpose {
+    reader: Reader,
+    /// If the relay's own cache expects what the stores say, the time after which it watches those keys.
+    kept_after: Option<Time>,
+}
+
+/// Totals for operators, in keys.
+#[derive(Default)]
+struct Totals {
+    read: u64,
+    shared: u64,
+    pushed: u64,
+}
+
+/// The relay role. The [crate's documentation](crate) says what it does.
 pub struct Relay {
     uplink: Uplink,
     source: Source,
     directory: Arc<Directory>,
     watchers: Watchers,
-    reads: Reads,
-    /// What one executor has missed, for the others.
-    shared: Cache,
-    /// When to tell executors that the relay is alive, if the frontier has not moved by then.
+    reads: Reads<Purpose>,
+    hot: Hot,
+    companions: Companions,
+    /// The rows to fetch and push at the end of this turn.
+    to_push: Vec<(Want, Audience)>,
+    /// When to tell caches that the relay is alive, if the frontier has not moved by then.
     next_sign_of_life: Moment,
-    wants_asked: u64,
-    wants_shared: u64,
+    totals: Totals,
 }
 
 impl Relay {
+    /// A relay with no subscribers. `seed` keeps its tables' layout from being guessed.
     pub fn new(identity: Identity, seed: u64) -> Relay {
         Relay {
             uplink: Uplink::new(identity, Role::Relay),
@@ -41,17 +70,16 @@ impl Relay {
             directory: Arc::default(),
             watchers: Watchers::new(seed),
             reads: Reads::default(),
-            shared: Cache::new(seed),
+            hot: Hot::new(seed),
+            companions: Companions::default(),
+            to_push: Vec::new(),
             next_sign_of_life: Moment(0),
-            wants_asked: 0,
-            wants_shared: 0,
+            totals: Totals::default(),
         }
     }
 
     fn learn_map(&mut self, io: &mut dyn Io) {
         let Some(map) = self.uplink.map() else { return };
-        let (bytes, unread_changes) = (map.settings.relay_cache_bytes as usize, map.settings.push_limit);
-        self.shared.limits = Limits { bytes, unread_changes, probation: true };
         let directory = directory(map);
         if directory != *self.directory {
             self.directory = Arc::new(directory);
@@ -63,7 +91,7 @@ impl Relay {
 
     fn subscribe(&mut self, peer: Peer, after: Option<Time>, tags: Vec<Tag>, io: &mut dyn Io) {
         if let Some(start) = self.source.wake(after.is_some(), self.uplink.pulse().trim) {
-            self.shared.reset(start);
+            self.hot.reset(start, &mut self.watchers);
         }
         let Some((frontier, recent)) = self.source.frontier.zip(self.source.recent.as_ref()) else {
             return io.send(peer, Watch::NotReady.into());
@@ -74,84 +102,159 @@ impl Relay {
             return io.send(peer, Watch::Subscribed { after: frontier, replayed: false }.into());
         };
         let frontier = recent.frontier();
-        self.watchers.add(peer, frontier.max(after));
-        self.watchers.watch(peer, &tags);
-        // Rule 11: the executor's entries become valid past `after` only with the gap replayed.
-        let changes =
-            changes(gap, &self.watchers, |tag| rules::holds(11) && self.watchers.watches(peer, tag));
+        let slot = self.watchers.add(peer, frontier.max(after));
+        tags.into_iter().for_each(|tag| self.watchers.watch(slot, tag));
+        // Rule 11: the cache's entries become valid past `after` only with the gap replayed.
+        let mut changes = Changes::only_for(slot);
+        gap.filter(|_| rules::holds(11)).for_each(|record| _ = changes.add(record, &self.watchers));
+        let changes = changes.finish().into_iter().map(|(change, _)| change).collect();
         io.send(peer, Watch::Subscribed { after, replayed: true }.into());
         io.send(peer, Watch::Changes { frontier, changes }.into());
     }
 
     fn read(&mut self, peer: Peer, id: u64, snapshot: Time, wants: Arc<[Want]>, io: &mut dyn Io) {
-        let Some(map) = self.uplink.map().filter(|_| self.reads.len() < MAX_READS) else {
+        if self.uplink.map().is_none() || self.reads.len() >= MAX_READS {
             let results = vec![Err(Unable::Behind); wants.len()];
             return io.send(peer, Watch::Filled { id, watched_after: None, results }.into());
-        };
-        let tags: Vec<Tag> = wants.iter().map(|want| want.key.tag()).collect();
-        let watched_after = self.watchers.watch(peer, &tags);
-        let sharing = self.watchers.peers().len() >= WORTH_SHARING;
-        let (mut slots, mut room) = (Vec::with_capacity(wants.len()), Room::WHOLE);
-        for want in wants.iter() {
-            let known = room.share(want, snapshot, &self.shared);
-            self.wants_asked += 1;
-            self.wants_shared += u64::from(known.is_some());
-            if sharing {
-                self.shared.expect(&want.key);
-            }
-            slots.push(Slot::new(known));
         }
-        let reader =
-            Reader { peer, id, watched_after, shared_after: sharing.then(|| self.shared.frontier()) };
-        self.reads.begin(
-            (reader, snapshot),
-            wants,
-            (slots, room),
-            Site { map, node: self.uplink.node() },
-            io,
-        );
+        let watcher = self.watchers.find(peer);
+        if let Some((slot, _)) = watcher {
+            let tags: Vec<Tag> = wants.iter().map(|want| want.key.tag()).collect();
+            self.watchers.prefetch(&tags[..tags.len().min(64)]);
+            self.companions.observe(&wants, &tags);
+            tags.into_iter().for_each(|tag| self.watchers.watch(slot, tag));
+        }
+        self.totals.read += wants.len() as u64;
+        let reader = Reader::Cache { peer, id, watched_after: watcher.map(|(_, frontier)| frontier) };
+        // What the only cache misses, it will hold itself.
+        let keeps = self.watchers.peers().len() > 1;
+        self.totals.shared += self.fetch(reader, keeps, snapshot, wants, io) as u64;
     }
 
-    fn answer(&mut self, Pending { reader, wants, slots, .. }: Pending, io: &mut dyn Io) {
-        if let Some(after) = reader.shared_after {
-            for (want, slot) in wants.iter().zip(&slots) {
-                let fresh = slot.result.as_ref().ok().filter(|_| slot.asked != 0);
-                self.shared.fill(&want.key, fresh.map(|fill| (fill.clone(), after.max(self.source.start()))));
-            }
+    /// Begins a read, and returns how many of its wants the relay's own cache answered.
+    fn fetch(
+        &mut self,
+        reader: Reader,
+        keeps: bool,
+        snapshot: Time,
+        wants: Arc<[Want]>,
+        io: &mut dyn Io,
+    ) -> usize {
+        let Some(map) = self.uplink.map() else { return 0 };
+        let purpose = Purpose { reader, kept_after: keeps.then(|| self.hot.frontier()) };
+        let pending = Pending::new(purpose, snapshot, wants, |want| self.hot.get(want, snapshot), io.now());
+        if keeps {
+            pending.fetched().for_each(|(want, _)| self.hot.expect(&want.key, &mut self.watchers));
         }
-        let results = slots.into_iter().map(|slot| slot.result).collect();
-        io.send(
-            reader.peer,
-            Watch::Filled { id: reader.id, watched_after: reader.watched_after, results }.into(),
-        );
+        let known = pending.wants.len() - pending.fetched().count();
+        self.reads.begin(pending, Site { map, node: self.uplink.node() }, io);
+        known
     }
 
-    /// Passes on what the ledgers have closed. Returns when executors must next hear something.
+    fn finish(&mut self, pending: Pending<Purpose>, io: &mut dyn Io) {
+        if let Some(after) = pending.purpose.kept_after.map(|after| after.max(self.source.start())) {
+            for (want, result) in pending.fetched() {
+                self.hot.fill(&want.key, result.as_ref().ok().map(|fill| (fill.clone(), after)));
+            }
+        }
+        let (Purpose { reader, .. }, wants, results) = pending.into_parts();
+        match reader {
+            Reader::Cache { peer, id, watched_after } => {
+                if let Some(((slot, _), after)) = self.watchers.find(peer).zip(watched_after) {
+                    // The cache cannot keep a fill that ends before its watch begins, and for a hot key
+                    // that is every fill. So the key's current row follows.
+                    let is_outdated = |fill: &Fill| fill.through < after && is_small(fill);
+                    let outdated =
+                        wants.iter().zip(&results).filter(|(_, it)| it.as_ref().is_ok_and(is_outdated));
+                    let outdated = outdated.filter(|_| self.directory.settings.push_rows > 0);
+                    self.to_push.extend(outdated.map(|(want, _)| (want.clone(), Audience::of(slot))));
+                }
+                io.send(peer, Watch::Filled { id, watched_after, results }.into());
+            }
+            Reader::Push(audiences) => {
+                // The relay's own cache has added the changes that came while the stores were asked.
+                let rows = wants.iter().zip(audiences).filter_map(|(want, audience)| {
+                    let fill = self.hot.get(want, self.hot.frontier()).filter(is_small)?;
+                    Some((Row { key: want.key.clone(), fill }, audience))
+                });
+                if self.directory.settings.push_rows > 1 {
+                    self.totals.pushed += self.watchers.push(rows, io) as u64;
+                }
+            }
+        }
+    }
+
+    /// Answers the reads that are over, and fetches the rows that are to be pushed.
+    fn settle(&mut self, io: &mut dyn Io) {
+        while !self.reads.finished.is_empty() || !self.to_push.is_empty() {
+            for pending in std::mem::take(&mut self.reads.finished) {
+                self.finish(pending, io);
+            }
+            let (wants, audiences): (Vec<_>, _) = self.to_push.drain(..).unzip();
+            if !wants.is_empty() && self.source.recent.is_some() && self.reads.len() < MAX_READS {
+                self.fetch(Reader::Push(audiences), true, self.hot.frontier(), wants.into(), io);
+            }
+        }
+    }
+
+    /// Passes on what the ledgers have closed. Returns when caches must next hear something.
     fn follow(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
         if self.source.follower.trimmed() {
             self.start_over(io);
         } else if self.source.rest_unless(self.watchers.peers().len() > 0, now) {
-            self.shared.reset(Time::ZERO);
+            self.hot.reset(Time::ZERO, &mut self.watchers);
         }
+        self.hot.resize(&self.directory.settings, self.watchers.peers().len());
         let advance = self.source.follower.advance();
         self.source.frontier = self.source.frontier.max(advance.as_ref().map(|advance| advance.frontier));
-        let Some(recent) = &mut self.source.recent else { return Moment::NEVER };
+        let Some(recent) = &self.source.recent else { return Moment::NEVER };
         match advance {
-            Some(advance) => {
-                let wanted = |tag| self.watchers.any(tag) || self.shared.watches(tag);
-                let changes = changes(advance.records.iter(), &self.watchers, wanted);
-                self.watchers.publish(advance.frontier, &changes, io);
-                io.flush();
-                self.shared.advance(advance.frontier, &changes);
-                self.shared.take_dropped();
-                recent.push(advance);
-            }
+            Some(advance) => self.advance(advance, io),
             None if now >= self.next_sign_of_life => self.watchers.publish(recent.frontier(), &[], io),
             None => return self.next_sign_of_life,
         }
         self.next_sign_of_life = now + self.directory.settings.tick * 2;
         self.next_sign_of_life
+    }
+
+    /// Sends the changes in some records, keeps the rows that they put, and plans which of those to push.
+    fn advance(&mut self, advance: Advance, io: &mut dyn Io) {
+        let (mut changes, mut puts) = (Changes::default(), Vec::new());
+        let keeps = self.directory.settings.push_rows > 0;
+        for record in &advance.records {
+            let first = puts.len();
+            for (key, json) in
+                hot::small_puts(record).filter(|(key, _)| keeps && self.companions.is_read(key.family))
+            {
+                self.hot.expect(&key, &mut self.watchers);
+                puts.push((key, json, record.stamp().time()));
+            }
+            let told = changes.add(record, &self.watchers).without(&Audience::of(OWN));
+            if told.is_empty() || puts.len() - first > MAX_PUSHED_PUTS {
+                continue;
+            }
+            for (key, ..) in &puts[first..] {
+                let register = Want { key: key.clone(), selector: Selector::Whole };
+                for want in self.companions.predict(key).into_iter().chain([register]) {
+                    let lacking = told.without(&self.watchers.audience(want.key.tag()));
+                    self.to_push.extend((!lacking.is_empty()).then_some((want, lacking)));
+                }
+            }
+        }
+        let fills: Vec<_> = (puts.iter())
+            .map(|(key, json, time)| hot::written(key, (json, *time), &changes, advance.frontier))
+            .collect();
+        let changes = changes.finish();
+        self.watchers.publish(advance.frontier, &changes, io);
+        io.flush();
+        self.hot.advance(advance.frontier, &changes, &mut self.watchers);
+        for ((key, ..), fill) in puts.iter().zip(fills) {
+            self.hot.fill(key, fill.map(|fill| (fill, advance.frontier)));
+        }
+        if let Some(recent) = &mut self.source.recent {
+            recent.push(advance);
+        }
     }
 
     /// After a gap in the records nothing that was watched can be vouched for.
@@ -160,9 +263,13 @@ impl Relay {
             io.close(peer);
             self.watchers.remove(peer);
         }
-        self.shared.reset(Time::ZERO);
+        self.hot.reset(Time::ZERO, &mut self.watchers);
         self.source = Source::resting(None);
     }
+}
+
+fn is_small(fill: &Fill) -> bool {
+    fill.value.weight() <= 2 * SMALL_BYTES
 }
 
 impl Machine for Relay {
@@ -201,19 +308,21 @@ impl Machine for Relay {
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let mut next = Moment::NEVER;
         if let Some(map) = self.uplink.map().cloned() {
-            next = self.reads.poll(Site { map: &map, node: self.uplink.node() }, io);
-            for pending in std::mem::take(&mut self.reads.finished) {
-                self.answer(pending, io);
-            }
+            self.reads.poll(Site { map: &map, node: self.uplink.node() }, io);
+            self.settle(io);
             next = next.min(self.follow(io)).min(self.source.follower.poll(&map, io));
+            self.settle(io);
+            next = next.min(self.reads.deadline());
         }
         next.min(self.uplink.poll(io, || {
             let gauges = [
                 ("executors", self.watchers.peers().len() as f64),
                 ("watched_keys", self.watchers.tags() as f64),
-                ("cache_bytes", self.shared.bytes() as f64),
-                ("keys_read_total", self.wants_asked as f64),
-                ("keys_shared_total", self.wants_shared as f64),
+                ("cache_bytes", self.hot.bytes() as f64),
+                ("keys_read_total", self.totals.read as f64),
+                ("keys_shared_total", self.totals.shared as f64),
+                ("keys_joined_total", self.reads.joined as f64),
+                ("keys_pushed_total", self.totals.pushed as f64),
                 ("frontier_ms", self.source.frontier.unwrap_or_default().as_millis() as f64),
                 ("slowest_ledger", self.source.follower.slowest().unwrap_or(0).into()),
             ];

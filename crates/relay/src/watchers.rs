@@ -1,137 +1,282 @@
+//! Which caches watch which keys.
+//!
+//! Each cache has a slot, and a watched tag has a word with a bit for each of 64 slots. So a key costs
+//! the same 17 bytes of table however many caches hold it, and a write costs one lookup.
+
 use std::sync::Arc;
 
 use cache::Shards;
-use causal::Time;
+use causal::{Time, rules};
 use lattice::{Change, Tag};
 use smallvec::SmallVec;
-use wire::message::watch::Watch;
+use wire::message::watch::{Row, Watch};
 use wire::{Io, Peer, Table};
 
-/// An executor with this much unread is frozen or cut off. It will subscribe again if it can.
+/// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
 const MAX_BACKLOG: usize = 32 << 20;
-/// How many tags are cleared of departed executors each tick, for as long as there are any.
+/// How many tags are cleared of departed caches each tick, for as long as there are any.
 const SWEEP: usize = 2048;
+const GROUP: usize = u64::BITS as usize;
 
-/// Never used twice, so a departed executor's can be left in the table and swept up later.
-type WatcherId = u32;
+/// A watcher's number. It is used again once the watcher has left and its bits have been swept up.
+pub type Slot = usize;
+
+/// The slot of the relay's own cache.
+pub const OWN: Slot = 0;
+
+/// A set of slots.
+#[derive(Clone, Debug, Default)]
+pub struct Audience(SmallVec<[u64; 2]>);
+
+impl Audience {
+    /// The set of one slot.
+    pub fn of(slot: Slot) -> Audience {
+        Audience((0..=slot / GROUP).map(|group| u64::from(group == slot / GROUP) << (slot % GROUP)).collect())
+    }
+
+    /// Whether it has no slots.
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
+    /// Whether it has this slot.
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.0.get(slot / GROUP).is_some_and(|word| word >> (slot % GROUP) & 1 == 1)
+    }
+
+    /// Adds the slots of another set.
+    pub fn include(&mut self, other: &Audience) {
+        if self.0.len() < other.0.len() {
+            self.0.resize(other.0.len(), 0);
+        }
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
+    }
+
+    /// The slots that are not in another set.
+    pub fn without(&self, other: &Audience) -> Audience {
+        let others = other.0.iter().chain(std::iter::repeat(&0));
+        Audience(self.0.iter().zip(others).map(|(word, other)| word & !other).collect())
+    }
+
+    fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.iter().enumerate().flat_map(|(group, &word)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests
+                .take_while(|&rest| rest != 0)
+                .map(move |rest| group * GROUP + rest.trailing_zeros() as usize)
+        })
+    }
+}
 
 struct Watcher {
     peer: Peer,
     /// It has every change up to here.
     frontier: Time,
-    outbox: Vec<Arc<Change>>,
+    /// How many `Forget` messages it has sent since it subscribed.
+    forgets: u64,
+    changes: Vec<Arc<Change>>,
+    rows: Vec<Arc<Row>>,
 }
 
-/// Who caches what.
-pub struct Watchers {
-    ids: Table<Peer, WatcherId>,
-    watchers: Table<WatcherId, Watcher>,
-    next_id: WatcherId,
-    /// Ascending.
-    by_tag: Shards<SmallVec<[WatcherId; 4]>>,
+/// The watches of 64 slots.
+struct Group {
+    by_tag: Shards<u64>,
+    /// The slots that have a watcher.
+    live: u64,
+    /// The slots whose watchers have left, and whose bits may still be in the table.
+    departed: u64,
     unswept: usize,
 }
 
+/// The caches that a relay feeds, and the tags that each of them watches.
+pub struct Watchers {
+    slots: Table<Peer, Slot>,
+    watchers: Vec<Option<Watcher>>,
+    groups: Vec<Group>,
+    seed: u64,
+}
+
 impl Watchers {
+    /// No watchers yet, but for the relay's [own](OWN) cache.
     pub fn new(seed: u64) -> Watchers {
-        let by_tag = Shards::new(seed);
-        Watchers { ids: Table::default(), watchers: Table::default(), next_id: 0, by_tag, unswept: 0 }
+        let mut watchers =
+            Watchers { slots: Table::default(), watchers: Vec::new(), groups: Vec::new(), seed };
+        watchers.take_slot();
+        watchers
     }
 
+    /// The connections of all subscribed caches.
     pub fn peers(&self) -> impl ExactSizeIterator<Item = Peer> {
-        self.ids.keys().copied()
+        self.slots.keys().copied()
     }
 
+    /// About how many tags are watched.
     pub fn tags(&self) -> usize {
-        self.by_tag.len()
+        self.groups.iter().map(|group| group.by_tag.len()).sum()
     }
 
-    pub fn add(&mut self, peer: Peer, frontier: Time) {
+    /// A peer's slot and frontier, if it is subscribed.
+    pub fn find(&self, peer: Peer) -> Option<(Slot, Time)> {
+        let slot = *self.slots.get(&peer)?;
+        Some((slot, self.watchers[slot].as_ref()?.frontier))
+    }
+
+    /// Subscribes a peer that has every change up to `frontier`.
+    pub fn add(&mut self, peer: Peer, frontier: Time) -> Slot {
         self.remove(peer);
-        self.next_id += 1;
-        self.ids.insert(peer, self.next_id);
-        self.watchers.insert(self.next_id, Watcher { peer, frontier, outbox: Vec::new() });
+        let slot = self.take_slot();
+        self.slots.insert(peer, slot);
+        self.watchers[slot] =
+            Some(Watcher { peer, frontier, forgets: 0, changes: Vec::new(), rows: Vec::new() });
+        slot
     }
 
+    fn take_slot(&mut self) -> Slot {
+        let has_room = |group: &Group| group.live | group.departed != u64::MAX;
+        let index = self.groups.iter().position(has_room).unwrap_or_else(|| {
+            self.groups.push(Group { by_tag: Shards::new(self.seed), live: 0, departed: 0, unswept: 0 });
+            self.watchers.resize_with(self.groups.len() * GROUP, || None);
+            self.groups.len() - 1
+        });
+        let group = &mut self.groups[index];
+        let bit = (group.live | group.departed).trailing_ones() as usize;
+        group.live |= 1 << bit;
+        index * GROUP + bit
+    }
+
+    /// Unsubscribes a peer, if it is subscribed.
     pub fn remove(&mut self, peer: Peer) {
-        if let Some(id) = self.ids.remove(&peer) {
-            self.watchers.remove(&id);
-            self.unswept = self.by_tag.len();
-        }
+        let Some(slot) = self.slots.remove(&peer) else { return };
+        self.watchers[slot] = None;
+        let group = &mut self.groups[slot / GROUP];
+        group.live &= !(1 << (slot % GROUP));
+        group.departed |= 1 << (slot % GROUP);
+        group.unswept = group.by_tag.len();
     }
 
-    /// Returns the time after which the peer will get every change to these, if it is subscribed.
-    pub fn watch(&mut self, peer: Peer, tags: &[Tag]) -> Option<Time> {
-        let id = *self.ids.get(&peer)?;
-        self.prefetch(&tags[..tags.len().min(64)]);
-        for &tag in tags {
-            let ids = self.by_tag.get_or_insert_with(tag, SmallVec::new);
-            if let Err(at) = ids.binary_search(&id) {
-                ids.insert(at, id);
-            }
-        }
-        Some(self.watchers[&id].frontier)
+    /// From now on the slot gets every change to keys with this tag.
+    pub fn watch(&mut self, slot: Slot, tag: Tag) {
+        *self.groups[slot / GROUP].by_tag.get_or_insert_with(tag, || 0) |= 1 << (slot % GROUP);
     }
 
-    pub fn forget(&mut self, peer: Peer, tags: &[Tag]) {
-        let Some(&id) = self.ids.get(&peer) else { return };
-        for &tag in tags {
-            let Some(ids) = self.by_tag.get_mut(tag) else { continue };
-            if let Ok(at) = ids.binary_search(&id) {
-                ids.remove(at);
-            }
-            if ids.is_empty() {
-                self.by_tag.remove(tag);
-            }
-        }
-    }
-
-    pub fn prefetch(&self, tags: &[Tag]) {
-        self.by_tag.prefetch(tags);
-    }
-
-    pub fn any(&self, tag: Tag) -> bool {
-        self.by_tag.get(tag).is_some()
-    }
-
-    pub fn watches(&self, peer: Peer, tag: Tag) -> bool {
-        self.ids.get(&peer).zip(self.by_tag.get(tag)).is_some_and(|(id, ids)| ids.binary_search(id).is_ok())
-    }
-
-    /// Sends every executor the frontier, and those of the changes that it watches.
-    pub fn publish(&mut self, frontier: Time, changes: &[Arc<Change>], io: &mut dyn Io) {
-        for change in changes {
-            for id in self.by_tag.get(change.key.tag()).into_iter().flatten() {
-                if let Some(watcher) = self.watchers.get_mut(id) {
-                    watcher.outbox.push(change.clone());
+    /// Ends a slot's watches on these tags.
+    pub fn unwatch(&mut self, slot: Slot, tags: &[Tag]) {
+        let by_tag = &mut self.groups[slot / GROUP].by_tag;
+        for tags in tags.chunks(32) {
+            by_tag.prefetch(tags);
+            for &tag in tags {
+                let Some(word) = by_tag.get_mut(tag) else { continue };
+                *word &= !(1 << (slot % GROUP));
+                if *word == 0 {
+                    by_tag.remove(tag);
                 }
             }
         }
+    }
+
+    /// Takes a [`Watch::Forget`].
+    pub fn forget(&mut self, peer: Peer, tags: &[Tag]) {
+        let Some(&slot) = self.slots.get(&peer) else { return };
+        self.watchers[slot].iter_mut().for_each(|watcher| watcher.forgets += 1);
+        self.unwatch(slot, tags);
+    }
+
+    /// Says that these tags are about to be looked up, so that their trips to main memory overlap.
+    pub fn prefetch(&self, tags: &[Tag]) {
+        self.groups.iter().for_each(|group| group.by_tag.prefetch(tags));
+    }
+
+    /// The slots that watch a tag.
+    #[inline]
+    pub fn audience(&self, tag: Tag) -> Audience {
+        let mut words = SmallVec::new();
+        for group in &self.groups {
+            words.push(group.by_tag.get(tag).map_or(0, |word| word & group.live));
+        }
+        Audience(words)
+    }
+
+    /// Sends every cache the frontier, and those of the changes that it watches.
+    pub fn publish(&mut self, frontier: Time, changes: &[(Arc<Change>, Audience)], io: &mut dyn Io) {
+        for (change, audience) in changes {
+            for slot in audience.slots() {
+                self.watchers[slot].iter_mut().for_each(|watcher| watcher.changes.push(change.clone()));
+            }
+        }
         let mut stuck = Vec::new();
-        for watcher in self.watchers.values_mut() {
+        for watcher in self.watchers.iter_mut().flatten() {
             if io.backlog(watcher.peer) > MAX_BACKLOG {
                 stuck.push(watcher.peer);
                 continue;
             }
             watcher.frontier = watcher.frontier.max(frontier);
-            let changes = std::mem::take(&mut watcher.outbox);
+            let changes = std::mem::take(&mut watcher.changes);
             io.send(watcher.peer, Watch::Changes { frontier, changes }.into());
         }
         for peer in stuck {
             io.close(peer);
             self.remove(peer);
         }
-        self.sweep();
+        self.groups.iter_mut().for_each(Group::sweep);
     }
 
+    /// Sends caches rows that they have not asked for.
+    pub fn push(&mut self, rows: impl Iterator<Item = (Row, Audience)>, io: &mut dyn Io) -> usize {
+        let mut pushed = 0;
+        for (row, audience) in rows {
+            let (tag, row) = (row.key.tag(), Arc::new(row));
+            for slot in audience.slots() {
+                let Some(watcher) = &mut self.watchers[slot] else { continue };
+                watcher.rows.push(row.clone());
+                pushed += 1;
+                // Rule 41: a pushed row is watched from the moment that it is sent.
+                if rules::holds(41) {
+                    self.watch(slot, tag);
+                }
+            }
+        }
+        for watcher in self.watchers.iter_mut().flatten().filter(|watcher| !watcher.rows.is_empty()) {
+            let rows = std::mem::take(&mut watcher.rows);
+            let message = Watch::Pushed { watched_after: watcher.frontier, forgets: watcher.forgets, rows };
+            io.send(watcher.peer, message.into());
+        }
+        pushed
+    }
+}
+
+impl Group {
+    /// A table that grows meanwhile may hide a bit from the sweep. The slot's next watcher is then sent
+    /// a change that it does not need, and forgets the tag.
     fn sweep(&mut self) {
         for _ in 0..self.unswept.min(SWEEP) {
             self.unswept -= 1;
-            let Some((tag, ids)) = self.by_tag.sweep() else { continue };
-            ids.retain(|id| self.watchers.contains_key(id));
-            if ids.is_empty() {
+            let Some((tag, word)) = self.by_tag.sweep() else { continue };
+            *word &= self.live;
+            if *word == 0 {
                 self.by_tag.remove(tag);
             }
         }
+        if self.unswept == 0 {
+            self.departed = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_is_used_again_only_once_its_watches_are_swept_up() {
+        let mut watchers = Watchers::new(0);
+        let slots: Vec<_> = (0..100).map(|peer| watchers.add(Peer::Caller(peer), Time::ZERO)).collect();
+        slots.iter().for_each(|&slot| watchers.watch(slot, Tag(7)));
+        assert_eq!(watchers.audience(Tag(7)).slots().collect::<Vec<_>>(), slots);
+
+        watchers.remove(Peer::Caller(3));
+        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Time::ZERO)));
+        watchers.groups.iter_mut().for_each(Group::sweep);
+        assert_eq!(watchers.add(Peer::Caller(101), Time::ZERO), slots[3]);
+        assert!(!watchers.audience(Tag(7)).contains(slots[3]));
     }
 }

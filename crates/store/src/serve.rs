@@ -162,6 +162,7 @@ struct Rest {
 impl Rest {
     /// Reads each want, and puts its result at the given index.
     fn read(&mut self, mut wants: Vec<(usize, Want)>, results: &mut [Result<Fill, Unable>]) -> Result<()> {
+        wants.iter().for_each(|&(at, _)| results[at] = Err(Unable::Deferred));
         for round in 1..=FETCH_ROUNDS {
             self.reader.fetch()?;
             if round == FETCH_ROUNDS {

@@ -4,6 +4,7 @@
 //! cache's [`Reads`] go to the same relay, which thereby learns what to send, unless it seems to have
 //! stopped. Any relay can answer a read, but only the answer of the one that feeds may be cached.
 
+mod forgets;
 mod reads;
 mod subscription;
 

@@ -13,8 +13,10 @@ use std::time::Duration;
 use cache::Cache;
 use causal::Time;
 use lattice::{Change, Tag};
-use wire::message::watch::{Directory, Watch};
+use wire::message::watch::{Directory, Row, Watch};
 use wire::{Address, Io, Moment, Peer, Settings};
+
+use crate::forgets::Forgets;
 
 const RETRY: Duration = Duration::from_millis(10);
 /// A relay has a large cache's tags to take in before it answers.
@@ -68,6 +70,7 @@ pub struct Subscription {
     patience: u32,
     gave_up: Moment,
     settings: Settings,
+    forgets: Forgets,
 }
 
 impl Default for Subscription {
@@ -88,6 +91,7 @@ impl Default for Subscription {
             patience: 1,
             gave_up: Moment(0),
             settings: Settings::default(),
+            forgets: Forgets::default(),
         }
     }
 }
@@ -141,6 +145,15 @@ impl Subscription {
             Watch::Changes { frontier, changes } => {
                 cache.advance(frontier, &changes);
                 Some(Fed::Changes(changes))
+            }
+            Watch::Pushed { watched_after, forgets, rows } => {
+                for Row { key, fill } in rows.into_iter().map(Arc::unwrap_or_clone) {
+                    // Rule 42: a `Forget` that crossed this row on the wire has ended its watch.
+                    let is_watched = !causal::rules::holds(42) || !self.forgets.may_have(key.tag(), forgets);
+                    cache.expect(&key);
+                    cache.fill(&key, is_watched.then_some((fill, watched_after)));
+                }
+                None
             }
             Watch::Subscribed { after, replayed } => {
                 assert!(
@@ -246,6 +259,7 @@ impl Subscription {
             io.send(relay, Watch::Subscribe { after, tags }.into());
             (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
             self.may_be_deaf = false;
+            self.forgets = Forgets::default();
             return None;
         } else {
             (self.patience, self.gave_up) = ((4 * self.patience).min(MOST_PATIENCE), now);
@@ -289,8 +303,9 @@ impl Subscription {
     }
 
     /// Tells the relay of keys that are not needed at this moment. A later read watches them again.
-    pub fn forget(&self, tags: Vec<Tag>, io: &mut dyn Io) {
+    pub fn forget(&mut self, tags: Vec<Tag>, io: &mut dyn Io) {
         if let Some(relay) = self.relay(0).filter(|_| !tags.is_empty()) {
+            self.forgets.note(&tags);
             io.send(relay, Watch::Forget(tags).into());
         }
     }

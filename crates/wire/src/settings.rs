@@ -33,11 +33,13 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// The results of memoized queries that each executor keeps.
     pub memo_bytes: u64,
-    /// The cache that a relay keeps when several machines read through it.
+    /// The most that a relay caches, however many machines it feeds.
     pub relay_cache_bytes: u64,
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
     /// would be plain invalidation.
     pub push_limit: u8,
+    /// What relays do with new rows: nothing (0), keep them for a miss (1), or push them too (2).
+    pub push_rows: u8,
     /// Each store's caches and recent history.
     pub store_memory_bytes: u64,
     /// The most of its disk that a store counts as its own. With zero, only the file system limits it.
@@ -79,6 +81,7 @@ impl Default for Settings {
             memo_bytes: 32 << 20,
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
+            push_rows: 2,
             store_memory_bytes: 1 << 30,
             store_disk_bytes: 0,
             disk_reserve_bytes: 64 << 20,

@@ -73,7 +73,6 @@ export const readAll = query(async (ctx) => (await Promise.all(feeds.map((each) 
 
 /// The four feeds are on the same three stores, and a store's answer has room for one of them.
 #[test]
-#[ignore = "a known bug: this is still answered as retryable (journal/what-a-function-is-promised.md)"]
 fn reads_that_can_never_fit_are_not_retryable() {
     let (cluster, _) = Cluster::serving();
     let mut client = cluster.deploy(&cluster.write_app("large", LARGE));

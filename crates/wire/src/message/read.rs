@@ -38,4 +38,6 @@ pub enum Unable {
     NotHere,
     /// The answer would be larger than a function may hold.
     TooLarge,
+    /// The store had no room for this beside other large values. It will have, if it is asked again.
+    Deferred,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use causal::Time;
-use lattice::{Change, Tag};
+use lattice::{Change, Key, Tag};
 use serde::{Deserialize, Serialize};
 
 use super::read::{Fill, Unable, Want};
@@ -49,6 +49,21 @@ pub enum Watch {
         watched_after: Option<Time>,
         results: Vec<Result<Fill, Unable>>,
     },
+    /// Rows that the cache has not asked for, and will probably want. It gets every change to them after
+    /// `watched_after`, unless it has sent a `Forget` that the relay had not yet taken.
+    Pushed {
+        watched_after: Time,
+        /// How many `Forget` messages the relay had taken since the `Subscribe`.
+        forgets: u64,
+        rows: Vec<Arc<Row>>,
+    },
+}
+
+/// A key with its value at a relay's frontier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub key: Key,
+    pub fill: Fill,
 }
 
 /// The part of the cluster map that executors need.

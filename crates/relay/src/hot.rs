@@ -1,0 +1,99 @@
+//! The relay's own cache: what it has seen written, what it pushes, and what several caches miss.
+
+use std::sync::Arc;
+
+use cache::{Cache, Limits};
+use causal::{Time, rules};
+use lattice::{Change, Json, Key, Kind, Op, Record, Value};
+use wire::Settings;
+use wire::message::read::{Fill, Want};
+
+use crate::changes::Changes;
+use crate::watchers::{Audience, OWN, Watchers};
+
+/// The most that a relay keeps for each cache that it feeds. Those hold their own working sets, so it
+/// needs room only for what is new or is wanted by many.
+const BYTES_A_CACHE: usize = 16 << 20;
+/// A larger value moves only when it is asked for.
+pub const SMALL_BYTES: usize = 8 << 10;
+
+/// A cache that watches its keys like any other, in the slot [`OWN`].
+pub struct Hot {
+    cache: Cache,
+}
+
+/// The small registers that a record puts. Unlike any other op, a put says all that there is to know.
+pub fn small_puts(record: &Record) -> impl Iterator<Item = (Key, &Json)> {
+    let registers = record.writes.iter().filter(|write| write.family.kind() == Kind::Register);
+    let puts = registers.filter_map(|write| match (&write.op, &write.ids[..]) {
+        (Op::Assign(Some(json)), [id]) => Some((Key { family: write.family, id: id.clone() }, json)),
+        _ => None,
+    });
+    puts.filter(|(_, json)| json.len() <= SMALL_BYTES)
+}
+
+/// A register's value, as known from the records alone.
+pub fn written(key: &Key, first: (&Json, Time), changes: &Changes, frontier: Time) -> Option<Fill> {
+    let change = changes.get(key)?;
+    let mut fill = Fill { value: Value::Register(Some(first.0.clone())), since: first.1, through: frontier };
+    // Rule 44: a later put, of this record or of another in the same tick, replaces that one.
+    if rules::holds(44) {
+        change.apply_to(&mut fill.value);
+        fill.since = change.last;
+    }
+    Some(fill).filter(|fill| fill.value.weight() <= 2 * SMALL_BYTES)
+}
+
+impl Hot {
+    /// An empty cache, which has no room until it is [resized](Hot::resize).
+    pub fn new(seed: u64) -> Hot {
+        Hot { cache: Cache::new(seed) }
+    }
+
+    /// Fits it to the number of caches that the relay feeds.
+    pub fn resize(&mut self, settings: &Settings, caches: usize) {
+        let bytes = (settings.relay_cache_bytes as usize).min(BYTES_A_CACHE * caches.max(1));
+        self.cache.limits = Limits { bytes, unread_changes: settings.push_limit, probation: true };
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.cache.bytes()
+    }
+
+    /// It has had every change to its keys up to here.
+    pub fn frontier(&self) -> Time {
+        self.cache.frontier()
+    }
+
+    /// What is wanted in `snapshot`, which may be some ticks behind the frontier.
+    pub fn get(&self, want: &Want, snapshot: Time) -> Option<Fill> {
+        self.cache.share(want, snapshot)
+    }
+
+    /// Watches a key whose value is on its way. Exactly one [`Hot::fill`] must follow.
+    pub fn expect(&mut self, key: &Key, watchers: &mut Watchers) {
+        watchers.watch(OWN, key.tag());
+        self.cache.expect(key);
+    }
+
+    /// Takes an expected key's value, if there is one, with the time after which the key has been watched.
+    pub fn fill(&mut self, key: &Key, answer: Option<(Fill, Time)>) {
+        self.cache.fill(key, answer);
+    }
+
+    /// Moves the frontier, and stops watching the keys that it has dropped.
+    pub fn advance(&mut self, frontier: Time, changes: &[(Arc<Change>, Audience)], watchers: &mut Watchers) {
+        let own = changes.iter().filter(|(_, audience)| audience.contains(OWN));
+        self.cache.advance(frontier, &own.map(|(change, _)| change.clone()).collect::<Vec<_>>());
+        watchers.unwatch(OWN, &self.cache.take_dropped());
+    }
+
+    /// Starts again at `frontier` with no entries.
+    pub fn reset(&mut self, frontier: Time, watchers: &mut Watchers) {
+        let mut tags: Vec<_> = self.cache.tags().collect();
+        self.cache.reset(frontier);
+        tags.retain(|&tag| !self.cache.watches(tag));
+        watchers.unwatch(OWN, &tags);
+    }
+}
