@@ -64,6 +64,7 @@ Begin with the first two.
 |---|---|
 | [baseline](baseline.md) | The first commit that served |
 | [pushes-misses-and-ticks](pushes-misses-and-ticks.md) | Both sides of three trade-offs |
+| [pushing-new-rows](pushing-new-rows.md) | Sending a post with the change that names it, and learning what is read with it |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
 
 | Evidence | |

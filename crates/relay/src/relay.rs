@@ -166,7 +166,6 @@ impl Relay {
                     let is_outdated = |fill: &Fill| fill.through < after && is_small(fill);
                     let outdated =
                         wants.iter().zip(&results).filter(|(_, it)| it.as_ref().is_ok_and(is_outdated));
-                    let outdated = outdated.filter(|_| self.directory.settings.push_rows > 0);
                     self.to_push.extend(outdated.map(|(want, _)| (want.clone(), Audience::of(slot))));
                 }
                 io.send(peer, Watch::Filled { id, watched_after, results }.into());
@@ -177,9 +176,7 @@ impl Relay {
                     let fill = self.hot.get(want, self.hot.frontier()).filter(is_small)?;
                     Some((Row { key: want.key.clone(), fill }, audience))
                 });
-                if self.directory.settings.push_rows > 1 {
-                    self.totals.pushed += self.watchers.push(rows, io) as u64;
-                }
+                self.totals.pushed += self.watchers.push(rows, io) as u64;
             }
         }
     }
@@ -221,11 +218,9 @@ impl Relay {
     /// Sends the changes in some records, keeps the rows that they put, and plans which of those to push.
     fn advance(&mut self, advance: Advance, io: &mut dyn Io) {
         let (mut changes, mut puts) = (Changes::default(), Vec::new());
-        let keeps = self.directory.settings.push_rows > 0;
         for record in &advance.records {
             let first = puts.len();
-            for (key, json) in
-                hot::small_puts(record).filter(|(key, _)| keeps && self.companions.is_read(key.family))
+            for (key, json) in hot::small_puts(record).filter(|(key, _)| self.companions.is_read(key.family))
             {
                 self.hot.expect(&key, &mut self.watchers);
                 puts.push((key, json, record.stamp().time()));

@@ -38,8 +38,6 @@ pub struct Settings {
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
     /// would be plain invalidation.
     pub push_limit: u8,
-    /// What relays do with new rows: nothing (0), keep them for a miss (1), or push them too (2).
-    pub push_rows: u8,
     /// Each store's caches and recent history.
     pub store_memory_bytes: u64,
     /// The most of its disk that a store counts as its own. With zero, only the file system limits it.
@@ -81,7 +79,6 @@ impl Default for Settings {
             memo_bytes: 32 << 20,
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
-            push_rows: 2,
             store_memory_bytes: 1 << 30,
             store_disk_bytes: 0,
             disk_reserve_bytes: 64 << 20,
