@@ -17,12 +17,13 @@ use wire::map::{NodeId, Role};
 
 use crate::client::Crowd;
 use crate::cluster::Cluster;
-use crate::{Options, show_times};
+use crate::{Options, show, show_times};
 
 const SESSIONS: usize = 16;
 const PAUSE: Duration = Duration::from_millis(20);
-/// Longer than the alibi of a suspect, so that each fault meets the usual patience.
 const FAULT_LASTS: Duration = Duration::from_secs(3);
+/// The limit for the slowest 1% of writes.
+const WRITE_LIMIT: Duration = Duration::from_millis(50);
 /// Above the ports of the cluster itself.
 const ETCD_PORTS: [u16; 3] = [990, 992, 994];
 
@@ -32,11 +33,40 @@ enum Fault {
     Freeze,
     /// Each sync takes this many milliseconds more.
     SlowDisk(u32),
+    /// Whichever node has the victim's place loses its core for 50 to 500 ms, again and again.
+    Pauses,
 }
 
 const FAULTS: [Fault; 4] = [Fault::Kill, Fault::Freeze, Fault::SlowDisk(50), Fault::SlowDisk(2000)];
 
-pub async fn run(options: &Options) -> Result<()> {
+/// Each slow disk comes just after false suspicions, and is quicker than a timeout that those have raised.
+const STALLS: [Fault; 6] = [
+    Fault::Pauses,
+    Fault::SlowDisk(100),
+    Fault::Pauses,
+    Fault::SlowDisk(250),
+    Fault::Pauses,
+    Fault::SlowDisk(600),
+];
+
+#[derive(clap::Args)]
+pub struct Failover {
+    /// Pause members again and again instead, and give them slow disks in between
+    #[arg(long)]
+    stalls: bool,
+    /// How often each fault hits the leader, and a backup
+    #[arg(long, default_value_t = 16)]
+    rounds: u32,
+}
+
+impl Failover {
+    pub async fn run(&self, options: &Options) -> Result<()> {
+        run(if self.stalls { &STALLS } else { &FAULTS }, if options.small { 1 } else { self.rounds }, options)
+            .await
+    }
+}
+
+async fn run(faults: &[Fault], rounds: u32, options: &Options) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let (registry, _etcd) = start_etcd(options, folder.path()).await?;
     let cluster = Cluster::start(options, &format!("--ledgers 1 --registry {registry}")).await?;
@@ -44,25 +74,29 @@ pub async fn run(options: &Options) -> Result<()> {
 
     let crowd = Crowd::new(&cluster)?;
     let (longest, writes) = (Rc::new(Cell::new(Duration::ZERO)), Rc::new(Cell::new(0)));
-    let (waited, written) = (longest.clone(), writes.clone());
+    let late_writes = Rc::new(Cell::new(0));
+    let (waited, written, late) = (longest.clone(), writes.clone(), late_writes.clone());
     crowd.start(SESSIONS, PAUSE, async move |session| {
         let (began, affinity) = (Instant::now(), fastrand::u32(..).to_string());
         session.call::<String>("touch", json!({ "id": "all", "amount": 1 }), &affinity).await?;
         waited.update(|longest| longest.max(began.elapsed()));
         written.update(|count| count + 1);
+        late.update(|count| count + u64::from(began.elapsed() > WRITE_LIMIT));
         Ok(())
     });
 
     let (mut waits, mut calm) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let mut replacements = BTreeMap::<_, Vec<_>>::new();
-    for _ in 0..if options.small { 1 } else { 16 } {
-        for (fault, leader) in FAULTS.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
+    for _ in 0..rounds {
+        for (fault, leader) in faults.iter().flat_map(|&fault| [(fault, true), (fault, false)]) {
             await_whole(&cluster).await?;
             longest.take();
             sleep(Duration::from_millis(500)).await;
-            let (victim, pid) = member(&cluster, if leader { 0 } else { fastrand::usize(1..3) }).await?;
+            let place = if leader { 0 } else { fastrand::usize(1..3) };
+            let (victim, pid) = member(&cluster, place).await?;
             calm.push(longest.take());
-            let (_, took) = tokio::try_join!(inflict(fault, pid, &cluster), replacement(victim, &cluster))?;
+            let (_, took) =
+                tokio::try_join!(inflict(fault, place, pid, &cluster), replacement(victim, &cluster))?;
             replacements.entry(fault).or_default().push(took);
             // A write that outlasted the fault is counted once it is answered.
             await_whole(&cluster).await?;
@@ -81,6 +115,8 @@ pub async fn run(options: &Options) -> Result<()> {
     show_times("in any fault", &mut waits.into_values().flatten().collect::<Vec<_>>());
     println!("Until the member was replaced, or the fault was over");
     replacements.iter_mut().for_each(|(fault, times)| show_times(&format!("{fault:?}"), times));
+    show("Writes that took over 50 ms", format!("{} of {}", late_writes.get(), writes.get()));
+    show("Epochs", cluster.status().await?.map.ledgers[0].number);
     crowd.show_failures();
     sleep(Duration::from_secs(1)).await;
     let total: u64 = crowd.session().call("touches", json!({ "id": "all" }), "").await?;
@@ -126,7 +162,7 @@ async fn replacement(victim: NodeId, cluster: &Cluster) -> Result<Duration> {
 }
 
 /// Returns once the fault has been undone.
-async fn inflict(fault: Fault, pid: u32, cluster: &Cluster) -> Result<()> {
+async fn inflict(fault: Fault, place: usize, pid: u32, cluster: &Cluster) -> Result<()> {
     match fault {
         Fault::Kill => {
             signal(pid, libc::SIGKILL);
@@ -137,6 +173,15 @@ async fn inflict(fault: Fault, pid: u32, cluster: &Cluster) -> Result<()> {
             signal(pid, libc::SIGSTOP);
             sleep(FAULT_LASTS).await;
             signal(pid, libc::SIGCONT);
+        }
+        Fault::Pauses => {
+            for millis in [350, 50, 500, 150, 400, 100, 450, 250] {
+                let (_, pid) = member(cluster, place).await?;
+                signal(pid, libc::SIGSTOP);
+                sleep(Duration::from_millis(millis)).await;
+                signal(pid, libc::SIGCONT);
+                sleep(Duration::from_millis(300)).await;
+            }
         }
         Fault::SlowDisk(millis) => {
             let mut strace = Command::new("strace");

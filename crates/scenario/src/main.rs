@@ -65,7 +65,7 @@ enum Scenario {
     /// Storage grows from 6 nodes to 24 and back, under load
     Storage,
     /// A ledger's leader or backup is killed, frozen or given a slow disk, 128 times
-    Failover,
+    Failover(failover::Failover),
     /// New code is deployed again and again, under load
     Rollout,
     /// The first call to an app that has no executor
@@ -84,7 +84,7 @@ fn main() -> Result<()> {
             Scenario::Gaps => gaps::run(&options).await,
             Scenario::Shrink => shrink::run(&options).await,
             Scenario::Storage => storage::run(&options).await,
-            Scenario::Failover => failover::run(&options).await,
+            Scenario::Failover(failover) => failover.run(&options).await,
             Scenario::Rollout => rollout::run(&options).await,
             Scenario::Wake => wake::run(&options).await,
             Scenario::Evening(evening) => evening.run(&options).await,
