@@ -29,6 +29,7 @@ Begin with the first two.
 | [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |
 | [store-engine](store-engine.md) | Choosing the engine |
+| [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
 | [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |
 
 | Functions | |

@@ -1,5 +1,6 @@
 // All that Murmurline stores. Keys with the same id live together, whatever their family, so what
 // belongs to one user, or to one post, comes in one trip when it is not cached.
+// `hence bench load` imports these families directly (crates/bench/src/lines.rs).
 import { counter, feed, max, register, set } from "hence";
 
 export interface Post {

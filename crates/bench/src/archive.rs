@@ -7,7 +7,7 @@ use fastrand::Rng;
 
 use crate::anomaly::{Anomaly, require};
 use crate::page::{Counts, Shown, THREAD_LENGTH, Thread};
-use crate::population::Population;
+use crate::population::{Population, scatter};
 use crate::text::{self, LOADED, Nonce};
 
 /// The share of posts that are replies, as in the evening mix.
@@ -15,13 +15,15 @@ const REPLY_SHARE: f64 = 0.43;
 const MAX_REACTIONS: u32 = 9;
 /// When each user's first post was made, in Unix milliseconds. The others follow a second apart.
 const FIRST_POSTED_MS: u64 = 1_600_000_000_000;
+/// When the first of the users' latest posts was made. The others follow a millisecond apart.
+const LATEST_POSTED_MS: u64 = 1_700_000_000_000;
 
 /// A post of the archive.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct OldPost {
     /// The number of the user who wrote it.
     pub author: u32,
-    posted_ms: u64,
+    pub posted_ms: u64,
     random: u64,
 }
 
@@ -59,13 +61,23 @@ pub fn any_thread(population: &Population, rng: &mut Rng) -> Option<OldThread> {
 }
 
 impl OldPost {
+    /// The post whose text is [`Population::latest_text`], where it is imported and not made by the app.
+    pub fn latest(population: &Population, author: u32) -> OldPost {
+        let posted_ms = LATEST_POSTED_MS + u64::from(scatter(author, population.data.users));
+        OldPost { author, posted_ms, random: population.rng("latest id", author).u64(..) }
+    }
+
     /// The id, in Murmurline's form: nine digits of time and twelve random ones, in base 36.
     pub fn id(&self) -> String {
-        let digits = |number: u64, width: u32| {
-            let digit = move |place| char::from_digit((number / 36u64.pow(place) % 36) as u32, 36);
-            (0..width).rev().filter_map(digit)
-        };
-        digits(self.posted_ms, 9).chain(digits(self.random, 12)).collect()
+        let mut id = [0; 21];
+        let (time, random) = id.split_at_mut(9);
+        for (digits, mut number) in [(time, self.posted_ms), (random, self.random)] {
+            for digit in digits.iter_mut().rev() {
+                *digit = b"0123456789abcdefghijklmnopqrstuvwxyz"[(number % 36) as usize];
+                number /= 36;
+            }
+        }
+        String::from_utf8(id.into()).expect("digits are ASCII")
     }
 
     /// The text. `parent` is the id of the thread's first post, or empty for that post itself.

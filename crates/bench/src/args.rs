@@ -28,6 +28,11 @@ pub struct Args {
 }
 
 impl Args {
+    /// Whether data may have to be imported, which needs [`Target::hence`].
+    pub fn may_import(&self) -> bool {
+        !self.drivers.through_calls && !matches!(self.step, Some(Step::Merge { .. } | Step::Run))
+    }
+
     /// Whether [`Args::target`] must be filled in.
     pub fn needs_cluster(&self) -> bool {
         !matches!(self.step, Some(Step::Merge { .. }))
@@ -65,6 +70,17 @@ pub struct Target {
     /// PEM file of the authority that signed the gateways' certificates, for https
     #[arg(long, global = true)]
     pub ca: Option<PathBuf>,
+    /// Without it, data can be loaded only through calls.
+    #[arg(skip)]
+    pub hence: Option<Hence>,
+}
+
+/// How to run the cluster's commands.
+#[derive(Clone, Debug)]
+pub struct Hence {
+    pub program: PathBuf,
+    /// The cluster's folder.
+    pub dir: PathBuf,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -172,7 +188,10 @@ pub(crate) struct Drivers {
     /// Most connections of each thread
     #[arg(long, global = true, default_value_t = 512)]
     pub connections: usize,
-    /// Requests in flight while loading, for each thread
+    /// Loads the data by calling the app, and not with `hence import`
+    #[arg(long, global = true)]
+    pub through_calls: bool,
+    /// Requests in flight while loading through calls, for each thread
     #[arg(long, global = true, default_value_t = 128)]
     pub loaders: usize,
 }

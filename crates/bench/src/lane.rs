@@ -46,7 +46,10 @@ pub fn run_all(args: &Args) -> Result<Report> {
     let schedule = Schedule::new(traffic);
     let alone = drivers.driver.count == 1;
     ensure!(alone || drivers.start_at.is_some(), "several drivers need a common --start-at");
-    ensure!(load::has_announced(args, "loaded")?, "run `hence bench load` with the same data options first");
+    ensure!(
+        load::has_announced(args, load::ALL_LOADED)?,
+        "run `hence bench load` with the same data options first"
+    );
     let enough = if alone { (schedule.peak_rate() / RATE_OF_A_THREAD).ceil().max(1.0) as u32 } else { 1 };
     let threads = drivers.threads.unwrap_or(enough);
     let start_ms = drivers.start_at.map_or(unix_time().as_millis() as u64 + 500, |seconds| seconds * 1000);

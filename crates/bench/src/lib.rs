@@ -29,6 +29,7 @@ mod client;
 pub mod http;
 mod lane;
 mod latency;
+mod lines;
 mod load;
 mod mix;
 mod pace;
@@ -48,7 +49,7 @@ mod threads;
 use anyhow::Result;
 
 use args::Step;
-pub use args::{Args, Target};
+pub use args::{Args, Hence, Target};
 use report::Report;
 use summary::Summary;
 

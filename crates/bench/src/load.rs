@@ -1,22 +1,27 @@
-//! Puts what [`population`](crate::population) and [`archive`] describe into a cluster, by calling the app:
-//! the archive, then the follows, then a post that followers see.
+//! Puts what [`population`](crate::population) and [`archive`] describe into a cluster.
 //!
-//! Each driver announces a finished stage with a post under a name of its
-//! own, and waits for the others' announcements. So the drivers keep in step through the cluster
-//! itself, and a load that was interrupted resumes at the stage where it stopped.
+//! Each driver pipes its share of the [`lines`](crate::lines) into `hence import`, as one part of one import.
+//!
+//! A driver that has only HTTP calls the app instead, which is far slower: the archive, then the follows, then a
+//! post that followers see. It announces a finished stage with a post under a name of its own, and waits for
+//! the others' announcements. So a load that was interrupted resumes at the stage where it stopped.
 
 use std::cell::Cell;
+use std::io::{self, Write};
+use std::process::{Command, Stdio};
 use std::rc::Rc;
+use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
 use crate::archive::{self, OldPost, OldThread};
-use crate::args::{Args, Part};
+use crate::args::{Args, Hence, Part};
 use crate::client::Client;
+use crate::lines::Lines;
 use crate::page;
 use crate::population::{Population, scatter};
 use crate::text::{self, LOADED, Nonce};
@@ -24,6 +29,10 @@ use crate::threads;
 
 /// A timeline may leave out posts from within a second after a follow.
 pub const FOLLOW_TAKES_EFFECT: Duration = Duration::from_millis(1500);
+/// The name under which a finished load is announced.
+pub const ALL_LOADED: &str = "loaded";
+/// With this exit code, `hence import` asks for the same lines again.
+const TRY_AGAIN: i32 = 75;
 const BATCH_BYTES: u32 = 128 << 10;
 const BATCH_THREADS: u32 = 32;
 const BATCH_FOLLOWS: usize = 250;
@@ -35,11 +44,58 @@ enum Stage {
     Posts,
 }
 
+/// Loads the data, unless it is there already.
 pub fn ensure_loaded(args: &Args) -> Result<()> {
-    let (driver, began) = (args.drivers.driver, Instant::now());
-    if has_announced(args, "loaded")? {
-        return Ok(());
+    match &args.target.hence {
+        _ if has_announced(args, ALL_LOADED)? => Ok(()),
+        Some(hence) if !args.drivers.through_calls => import(args, hence),
+        _ => call(args),
     }
+}
+
+fn import(args: &Args, hence: &Hence) -> Result<()> {
+    let (driver, population) = (args.drivers.driver, Population::new(&args.data));
+    let (name, part) =
+        (format!("bench-{}", population.fingerprint()), format!("{}/{}", driver.index, driver.count));
+    let lines = Lines::new(population, driver);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    loop {
+        let mut command = Command::new(&hence.program);
+        command
+            .args(["import", &args.target.app, "-", "--name", &name, "--part", &part, "--dir"])
+            .arg(&hence.dir);
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(io::stderr()).spawn().context("cannot run hence")?;
+        let mut pipe = child.stdin.take().expect("it is piped");
+        // If the command stops reading, its exit code says why.
+        let _ = write_lines(&lines, threads, &mut pipe);
+        drop(pipe);
+        let status = child.wait()?;
+        if status.code() != Some(TRY_AGAIN) {
+            ensure!(status.success(), "`hence import` failed");
+            return Ok(());
+        }
+    }
+}
+
+/// Threads make the blocks in turn, and they are written in order.
+fn write_lines(lines: &Lines, threads: usize, out: &mut impl Write) -> io::Result<()> {
+    let blocks = &lines.blocks();
+    std::thread::scope(|scope| {
+        let start = |thread| {
+            let (sender, made) = sync_channel(1);
+            let mut own = blocks.iter().skip(thread).step_by(threads);
+            scope.spawn(move || own.try_for_each(|block| sender.send(lines.make(block.clone()))).is_ok());
+            made
+        };
+        let makers: Vec<_> = (0..threads).map(start).collect();
+        let mut turns = makers.iter().cycle().take(blocks.len());
+        turns.try_for_each(|maker| out.write_all(&maker.recv().expect("a panic aborts")))
+    })
+}
+
+fn call(args: &Args) -> Result<()> {
+    let (driver, began) = (args.drivers.driver, Instant::now());
     for stage in [Stage::Archive, Stage::Follows, Stage::Posts] {
         let announcer = |index| format!("{stage:?}-{index}-of-{}", driver.count);
         if !has_announced(args, &announcer(driver.index))? {
@@ -56,8 +112,8 @@ pub fn ensure_loaded(args: &Args) -> Result<()> {
             std::thread::sleep(FOLLOW_TAKES_EFFECT);
         }
     }
-    announce(args, "loaded")?;
-    wait_for(args, "loaded")
+    announce(args, ALL_LOADED)?;
+    wait_for(args, ALL_LOADED)
 }
 
 fn wait_for(args: &Args, announcer: &str) -> Result<()> {

@@ -14,6 +14,8 @@ pub const STARS: u32 = 20;
 /// Accounts that a user does not follow at first, but may come to.
 const PROSPECTS: u32 = 16;
 const MOST_FOLLOWS: u32 = 2000;
+/// Murmurline lets this many of an account's followers subscribe. Later ones pull.
+const MAX_SUBSCRIBERS: f64 = 10_000.0;
 /// Raised whenever the same options come to mean other data, so that an earlier load is not taken for this one.
 const VERSION: u32 = 2;
 
@@ -38,6 +40,11 @@ impl Population {
 
     pub fn name(&self, user: impl std::fmt::Display) -> String {
         format!("{}{user}", self.prefix)
+    }
+
+    /// Differs for other data options.
+    pub fn fingerprint(&self) -> String {
+        format!("{:016x}", self.seed)
     }
 
     pub fn number(&self, name: &str) -> Option<u32> {
@@ -68,11 +75,43 @@ impl Population {
     /// Whatever runs have been made since, the user follows no others.
     pub fn circle(&self, user: u32) -> Circle {
         let mut rng = self.rng("circle", user);
-        let follows = (f64::from(self.data.follows) * (normal(&mut rng) - 0.5).exp()) as u32;
-        let follows = follows.clamp(1, MOST_FOLLOWS);
+        let follows = self.draw_follows(&mut rng);
         let draws = std::iter::repeat_with(|| self.popularity.draw(rng.f64()));
         let accounts = draws.filter(|&other| other != user).take((follows + PROSPECTS) as usize).collect();
         Circle { accounts, follows: follows as usize }
+    }
+
+    /// How many accounts a user draws, some of them twice.
+    fn draw_follows(&self, rng: &mut Rng) -> u32 {
+        ((f64::from(self.data.follows) * (normal(rng) - 0.5).exp()) as u32).clamp(1, MOST_FOLLOWS)
+    }
+}
+
+/// Which follows are subscriptions, as if users had joined in a random order and followed at once.
+///
+/// That depends on how many came before, which no driver can count. So the expected number stands in for it.
+pub struct Subscriptions {
+    /// For each account that has too many followers, the share of all users who joined before it was full.
+    full_at: Vec<f64>,
+}
+
+impl Subscriptions {
+    pub fn new(population: &Population) -> Subscriptions {
+        let mut rng = population.rng("subscriptions", 0);
+        let sample: Vec<f64> = (0..2000).map(|_| population.draw_follows(&mut rng).into()).collect();
+        let followers = |account| {
+            let missed = (1.0 - population.popularity.share(account)).ln();
+            let following: f64 = sample.iter().map(|draws| -(draws * missed).exp_m1()).sum();
+            f64::from(population.data.users) * following / sample.len() as f64
+        };
+        let full_at = (0..population.data.users).map(|account| MAX_SUBSCRIBERS / followers(account));
+        Subscriptions { full_at: full_at.take_while(|&share| share < 1.0).collect() }
+    }
+
+    /// Tells whether `user` subscribes to an account that the user follows.
+    pub fn of(&self, population: &Population, user: u32) -> impl Fn(&u32) -> bool {
+        let joined = population.rng("joined", user).f64();
+        move |&account| self.full_at.get(account as usize).is_none_or(|&full_at| joined < full_at)
     }
 }
 
@@ -107,6 +146,12 @@ impl Zipf {
         // The formula divides by zero at exactly 1.
         let power = if exponent == 1.0 { 1e-6 } else { 1.0 - exponent };
         Zipf { count, power, span: (f64::from(count) + 1.0).powf(power) - 1.0 }
+    }
+
+    /// The share of all draws that give `rank`.
+    fn share(&self, rank: u32) -> f64 {
+        let rank = f64::from(rank);
+        ((rank + 2.0).powf(self.power) - (rank + 1.0).powf(self.power)) / self.span
     }
 
     pub fn draw(&self, uniform: f64) -> u32 {

@@ -81,6 +81,7 @@ impl Controller {
         let reply = match (command, &mut self.office) {
             (_, None) => not_now(format!("waiting for {}", self.keeper.trouble().unwrap_or("the map"))),
             (Command::Status, Some(office)) => Ok(Reply::Status(office.status(io.now()))),
+            (Command::Map { newer_than }, Some(office)) => Ok(office.map_if_newer(newer_than, io.now())),
             (Command::Logs { .. }, _) => Err(Declined::Invalid("agents keep the logs: ask them".into())),
             (Command::Edit(_), Some(office)) if office.desk.is_full() => not_now("too many commands".into()),
             (Command::Edit(edit), Some(office)) => {
@@ -107,6 +108,7 @@ impl Controller {
                     office.desk.draft(&office.map, office.leases.council_may_change(now), registry, io)
                 })
                 .or_else(|| office.raise_version(now))
+                .or_else(|| office.advance_import(now))
                 .or_else(|| office.place_ranges(now))
                 .or_else(|| office.expire_retired(now));
             if let Some(draft) = draft {
@@ -152,7 +154,10 @@ impl Machine for Controller {
                 _ => {}
             },
             (Message::Publish(message), Some(office)) => office.follower.receive(message, io),
-            (Message::Append(message), Some(office)) => office.leases.receive(message),
+            (Message::Append(message), Some(office)) => {
+                office.committer.receive(&message, &office.map);
+                office.leases.receive(message);
+            }
             (Message::Fleet(message), Some(office)) => office.fleet.receive(from, message, io.now()),
             _ => {}
         }

@@ -8,7 +8,7 @@ use wire::map::{App, CodeId, Deploy, Epoch, Map, Node, NodeId, Retired, Role, Sc
 use wire::message::admin::Edit;
 use wire::message::invoke::Bundle;
 
-use crate::deploys;
+use crate::{deploys, imports};
 
 /// etcd refuses a value of over 1.5 MiB. Apps may grow the map to this, and the rest is for failovers.
 const MAX_MAP_BYTES: usize = 1 << 20;
@@ -27,6 +27,7 @@ pub fn found(secret: [u8; 32], settings: Settings, ledgers: usize, nodes: Vec<No
         ledgers: vec![Epoch::default(); ledgers],
         ranges: Vec::new(),
         apps: BTreeMap::new(),
+        import: None,
     }
 }
 
@@ -98,6 +99,7 @@ fn change(edit: &Edit, map: &mut Map) -> Result<(), String> {
             require(scale.min <= MOST_EXECUTORS, format!("--min can be {MOST_EXECUTORS} at most"))
         }
         Edit::Settings(settings) => settle(map, settings),
+        Edit::Import(edit) => imports::apply(edit, map),
         Edit::Join(node) => admit(map, node),
         Edit::Drain { node, draining } => {
             let drained = node_numbered(map, *node)?;

@@ -175,6 +175,11 @@ impl Leases {
         }
     }
 
+    /// What it has cleared, for one that waits as a gateway does for a barrier, but holds no lease.
+    pub fn cleared(&mut self, now: Moment) -> Time {
+        if self.is_granting() { self.clear(now) } else { Time::ZERO }
+    }
+
     fn granted_floor(&self) -> Time {
         if causal::rules::holds(15) { self.floor } else { Time::ZERO }
     }

@@ -14,6 +14,7 @@ mod deploys;
 mod desk;
 mod edits;
 mod fleet;
+mod imports;
 mod keeper;
 mod leases;
 mod library;

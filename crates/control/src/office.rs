@@ -11,7 +11,7 @@ use causal::Time;
 use follow::Follower;
 use registry::Registry;
 use wire::map::{Map, NodeId, Role};
-use wire::message::admin::Status;
+use wire::message::admin::{Reply, Status};
 use wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use wire::message::invoke::Invoke;
 use wire::{Io, Moment, Peer, Room};
@@ -21,6 +21,7 @@ use crate::collector::Collector;
 use crate::deploys::Retirements;
 use crate::desk::Desk;
 use crate::fleet::Fleet;
+use crate::imports::{self, Committer};
 use crate::leases::Leases;
 use crate::library::Library;
 use crate::news::News;
@@ -49,6 +50,7 @@ pub struct Office {
     pub library: Library,
     pub collector: Collector,
     pub desk: Desk,
+    pub committer: Committer,
     retirements: Retirements,
     pub fleet: Fleet,
     chores_due: Moment,
@@ -77,6 +79,7 @@ impl Office {
             library: Library::default(),
             collector: Collector::default(),
             desk: Desk::default(),
+            committer: Committer::default(),
             retirements,
             fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
@@ -219,6 +222,9 @@ impl Office {
             self.fleet.cut_off(now);
         }
         self.library.tidy(map, registry, io);
+        if self.leads(now) {
+            self.committer.submit(map, io);
+        }
 
         let council = self.census.present(Role::Controller, now).map(|attendee| &attendee.heartbeat);
         let others =
@@ -237,9 +243,15 @@ impl Office {
         self.retirements.expire(&self.map, now)
     }
 
+    /// The map with its import a phase further, if this controller leads and that phase has been reached.
+    pub fn advance_import(&self, now: Moment) -> Option<Map> {
+        let is_due = self.placement_due && self.leads(now);
+        is_due.then(|| self.committer.draft(&self.map, &self.census, now))?
+    }
+
     /// The map with ranges better placed, if this controller leads and they can be.
     pub fn place_ranges(&mut self, now: Moment) -> Option<Map> {
-        if !std::mem::take(&mut self.placement_due) || !self.leads(now) {
+        if !std::mem::take(&mut self.placement_due) || !self.leads(now) || imports::pins_ranges(&self.map) {
             return None;
         }
         self.placed = now;
@@ -272,6 +284,16 @@ impl Office {
         }
     }
 
+    /// The answer to [`Command::Map`](wire::message::admin::Command::Map).
+    pub fn map_if_newer(&mut self, version: u64, now: Moment) -> Reply {
+        Reply::Map {
+            newer: Some(self.map.clone()).filter(|map| map.version > version),
+            frontier: self.leases.frontier(),
+            cleared: if self.knows_council { self.leases.cleared(now) } else { Time::ZERO },
+            council: self.map.council(),
+        }
+    }
+
     pub fn status(&self, now: Moment) -> Status {
         Status {
             map: self.map.clone(),
@@ -297,6 +319,7 @@ impl Office {
         if self.leads(now) {
             report.waiting_for.extend(self.fleet.shortfalls());
             report.waiting_for.extend(placement::waiting_for(&self.map, &stores));
+            report.warnings.extend(imports::notice(&self.map));
             report.warnings.extend(placement::disk_warning(&self.map, &stores, self.pulse.room));
         }
         let frontier = self.leases.frontier();

@@ -24,6 +24,13 @@ pub struct Advance {
     pub records: Vec<Arc<Record>>,
 }
 
+impl Advance {
+    /// Whether one of the records is an import's, which may have changed any key (rule 62).
+    pub fn has_import(&self) -> bool {
+        self.records.iter().any(|record| record.import().is_some())
+    }
+}
+
 #[derive(Default)]
 struct Stream {
     /// The leader being followed, its epoch and the stream's id.

@@ -16,6 +16,11 @@ impl Count {
             .then(|| Count(number.trunc() as i128 * UNIT + (number.fract() * UNIT as f64).round() as i128))
     }
 
+    /// Exactly `number`, which a float may not be able to hold.
+    pub fn from_integer(number: i64) -> Count {
+        Count(i128::from(number) * UNIT)
+    }
+
     #[inline]
     pub fn to_number(self) -> f64 {
         // 128-bit division is slow, and most counts are small.

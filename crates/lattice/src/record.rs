@@ -1,4 +1,4 @@
-use causal::{Stamp, View};
+use causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -27,6 +27,8 @@ pub enum Op {
     ReviseSeen(Json, Box<View>),
     /// Set: cancels only the inserts in this part of the writer's view, which its client had seen.
     RemoveSeen(Text, Box<View>),
+    /// The import with this id takes effect. It names no key, and may change any: see [`Record::import`].
+    Import(Time),
 }
 
 impl Op {
@@ -88,6 +90,11 @@ pub struct Write {
 }
 
 impl Write {
+    /// The one write of an import's record.
+    pub fn import(id: Time) -> Write {
+        Write { family: Family(0), op: Op::Import(id), ids: SmallVec::new() }
+    }
+
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
         8 + self.op.weight() + self.ids.iter().map(|id| 1 + id.len()).sum::<usize>()
@@ -130,6 +137,15 @@ impl Record {
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
         24 + self.writes.iter().map(Write::weight).sum::<usize>()
+    }
+
+    /// The id of the import that this record commits, if it is such a record. Every follower of any span
+    /// is sent it. Stores have its writes already, and to all others it is a gap in the changes.
+    pub fn import(&self) -> Option<Time> {
+        match self.writes[..] {
+            [Write { op: Op::Import(id), .. }] => Some(id),
+            _ => None,
+        }
     }
 
     /// The part that touches the wanted keys, if there is any.

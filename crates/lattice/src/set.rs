@@ -9,6 +9,11 @@ use crate::{Op, Origin};
 pub struct Adds(SmallVec<[Stamp; 2]>);
 
 impl Adds {
+    /// Those of a member that one record has inserted.
+    pub fn only(stamp: Stamp) -> Adds {
+        Adds([stamp].into_iter().collect())
+    }
+
     /// Folds in an insert or a remove of this member. A new insert stands in for those it saw:
     /// whoever sees it has seen them too.
     pub fn apply(&mut self, op: &Op, origin: &Origin) {
@@ -30,6 +35,14 @@ impl Adds {
     /// The stamps of the inserts, oldest first.
     pub fn stamps(&self) -> &[Stamp] {
         &self.0
+    }
+
+    /// Gives the oldest insert another stamp, which must still be the lowest.
+    #[inline]
+    pub fn restamp_oldest(&mut self, restamp: impl FnOnce(Stamp) -> Stamp) {
+        if let Some(oldest) = self.0.first_mut() {
+            *oldest = restamp(*oldest);
+        }
     }
 
     /// The member is in the set unless this is so.

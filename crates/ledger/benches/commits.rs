@@ -204,8 +204,16 @@ fn main() -> io::Result<()> {
     }
 
     let (ledgers, ranges, apps) = (vec![Epoch::default()], Vec::new(), BTreeMap::new());
-    let map =
-        Map { version: 1, secret: [0; 32], settings: Settings::default(), nodes, ledgers, ranges, apps };
+    let map = Map {
+        version: 1,
+        secret: [0; 32],
+        settings: Settings::default(),
+        nodes,
+        ledgers,
+        ranges,
+        apps,
+        import: None,
+    };
     let (map, latencies) = (Arc::new(Mutex::new(map)), Arc::<Mutex<Vec<_>>>::default());
     let op = Op::Assign(Some("7".repeat(options.bytes).as_str().into()));
     let load = Load {

@@ -14,7 +14,7 @@ use wire::message::invoke::Bundle;
 
 fn first_map() -> Map {
     let (settings, nodes, ledgers, ranges, apps) = Default::default();
-    Map { version: 1, secret: [0; 32], settings, nodes, ledgers, ranges, apps }
+    Map { version: 1, secret: [0; 32], settings, nodes, ledgers, ranges, apps, import: None }
 }
 
 /// Counts one for `writer` in the map's secret.

@@ -15,6 +15,7 @@ use crate::changes::Changes;
 use crate::companions::Companions;
 use crate::hot::{self, Hot, SMALL_BYTES};
 use crate::reads::{Pending, Reads, Site};
+use crate::recent::Recent;
 use crate::source::Source;
 use crate::watchers::{Audience, OWN, Watchers};
 
@@ -207,6 +208,11 @@ impl Relay {
         self.source.frontier = self.source.frontier.max(advance.as_ref().map(|advance| advance.frontier));
         let Some(recent) = &self.source.recent else { return Moment::NEVER };
         match advance {
+            Some(advance) if advance.has_import() && rules::holds(62) => {
+                // It must not rest, or it would look back on waking and meet the record again.
+                self.drop_watchers(advance.frontier, io);
+                self.source.recent = Some(Recent::new(advance.frontier));
+            }
             Some(advance) => self.advance(advance, io),
             None if now >= self.next_sign_of_life => self.watchers.publish(recent.frontier(), &[], io),
             None => return self.next_sign_of_life,
@@ -254,12 +260,17 @@ impl Relay {
 
     /// After a gap in the records nothing that was watched can be vouched for.
     fn start_over(&mut self, io: &mut dyn Io) {
+        self.drop_watchers(Time::ZERO, io);
+        self.source = Source::resting(None);
+    }
+
+    /// Has every cache subscribe again, and empties its own, which goes on from `frontier`.
+    fn drop_watchers(&mut self, frontier: Time, io: &mut dyn Io) {
         for peer in self.watchers.peers().collect::<Vec<_>>() {
             io.close(peer);
             self.watchers.remove(peer);
         }
-        self.hot.reset(Time::ZERO, &mut self.watchers);
-        self.source = Source::resting(None);
+        self.hot.reset(frontier, &mut self.watchers);
     }
 }
 

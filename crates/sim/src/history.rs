@@ -33,6 +33,8 @@ pub struct History {
     /// By the id of a stream that is of all keys.
     pub stretches: BTreeMap<u64, Stretch>,
     pub inspections: Vec<Inspection>,
+    /// In order.
+    pub imports: Vec<Imported>,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
     marks: lattice::Family,
@@ -85,6 +87,15 @@ pub struct Stretch {
     pub stamps: Vec<Stamp>,
 }
 
+/// An import. To the checkers it is a request that clears some keys and writes them again.
+pub struct Imported {
+    pub run: RunId,
+    /// It is known once the map has shown it.
+    pub id: Option<Time>,
+    /// When a command first said that it was done.
+    pub done: Option<Duration>,
+}
+
 /// What one replica held for a key.
 pub struct Inspection {
     pub store: NodeId,
@@ -120,6 +131,7 @@ impl History {
             placements: Vec::new(),
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
+            imports: Vec::new(),
             complaints: Vec::new(),
             marks: Family::Marks.stored(),
         }
@@ -189,8 +201,22 @@ impl History {
         claimed
     }
 
+    /// An import counts from its first record, and comes after all other records of that time.
+    fn note_import(&mut self, id: Time, time: Time) {
+        let import = self.imports.iter().find(|import| import.id.is_none_or(|own| own == id));
+        let Some(run) = import.map(|import| import.run) else {
+            return self.complaints.push(format!("the import {id:?} has a record, though nobody sent it"));
+        };
+        let earlier = self.records.extract_if(.., |_, other| *other == run).next();
+        let stamp = Stamp::new(time, (Stamp::MAX_LEDGERS - 1) as LedgerId);
+        self.records.insert(earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp)), run);
+    }
+
     /// A part of a record that lacks its mark is passed over: some store gets the part that has it.
     fn note_record(&mut self, record: &Record) {
+        if let Some(id) = record.import() {
+            return self.note_import(id, record.stamp().time());
+        }
         let mark = record.writes.iter().find(|write| write.family == self.marks);
         let Some(Op::Assign(Some(mark))) = mark.map(|write| &write.op) else { return };
         let run = RunId::parse(mark.trim_matches('"')).expect("the app wrote the mark");

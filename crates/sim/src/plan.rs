@@ -38,6 +38,8 @@ pub struct Plan {
     pub disk_bytes: Option<u64>,
     /// Whether the cluster must recover with no operator's help, wherever the documents promise that.
     pub unattended: bool,
+    /// Whether each round has an import.
+    pub imports: bool,
 }
 
 /// Stores with little memory send small pages. Their frames are scaled down to match, so that one
@@ -108,6 +110,7 @@ impl Plan {
             rounds: (0..rounds).map(|_| random.millis(2000..7000) * slow_motion).collect(),
             disk_bytes: random.one_in(4).then(|| random.pick(&[16 << 10, 64 << 10, 256 << 10])),
             unattended: random.one_in(2),
+            imports: random.one_in(3),
         };
         if plan.unattended && random.one_in(2) {
             plan.settings.recover_after = millis(random.pick(&[1, 300, 1500]));

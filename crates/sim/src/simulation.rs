@@ -1,6 +1,7 @@
 //! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
 
 mod full_disks;
+mod imports;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crate::nemesis::{Nemesis, begin_trial, stop_all_but_some};
 use crate::plan::Plan;
 use crate::workload::Workload;
 use crate::{Failure, Summary, check};
+use imports::Importing;
 
 /// From healing until every request is answered and every replica has every write.
 const TO_CONVERGE: Duration = Duration::from_secs(10);
@@ -39,6 +41,7 @@ pub struct Simulation {
     cluster: Cluster,
     workload: Workload,
     nemesis: Option<Nemesis>,
+    importing: Option<Importing>,
     on_trial: bool,
     /// The nodes that a trial has left out of a restart of all the others.
     left_out: Vec<usize>,
@@ -59,6 +62,7 @@ impl Simulation {
             cluster,
             workload,
             nemesis: None,
+            importing: None,
             on_trial: false,
             left_out: Vec::new(),
             faults: 0,
@@ -104,6 +108,9 @@ impl Simulation {
                 .disks()
                 .for_each(|disks| disks.volume.resize(self.random.within(bytes / 2..2 * bytes)));
         }
+        if self.plan.imports {
+            self.importing = Some(Importing::plan(self.random.fork(), &self.plan, length, &self.cluster));
+        }
         self.nemesis = Some(Nemesis::new(self.random.fork(), &self.plan, &self.cluster));
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
@@ -126,6 +133,7 @@ impl Simulation {
 
         self.await_until(healed + TO_CONVERGE, Self::is_answered)?;
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
+        self.await_until(healed + TO_REPAIR, Self::has_imported)?;
         self.await_until(self.now() + TO_CONVERGE, Self::takes_writes)?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
         if nemesis.may_hide_damage() && self.plan.settings.scrub_rest < TO_CONVERGE {
@@ -370,11 +378,16 @@ impl Simulation {
         let end = self.now() + span;
         while self.now() < end {
             self.nemesis.iter_mut().for_each(|nemesis| nemesis.act(&mut self.cluster));
+            self.importing.iter_mut().for_each(|importing| importing.act(&mut self.cluster));
             self.workload.clocks = self.cluster.clocks;
             let calls = self.workload.act(self.now(), &mut self.cluster.history.borrow_mut());
             calls.into_iter().for_each(|call| self.cluster.submit(call));
 
-            let due = [self.workload.next_due(), self.nemesis.as_ref().and_then(Nemesis::next_due)];
+            let due = [
+                self.workload.next_due(),
+                self.nemesis.as_ref().and_then(Nemesis::next_due),
+                self.importing.as_ref().map(Importing::next_due),
+            ];
             let next = due.into_iter().flatten().fold(end, Duration::min);
             match self.cluster.run(next.saturating_sub(self.now())) {
                 Some(Notice::Response { send, response }) => {

@@ -13,6 +13,7 @@ use crate::busy;
 use crate::compaction::{Compactor, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result};
 use crate::history::History;
+use crate::import::{Situation, Stager};
 use crate::replica::{Pressure, Replica};
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
@@ -34,6 +35,7 @@ pub struct Store {
     disk_version: u64,
     server: Server,
     surveys: Surveys,
+    stager: Stager,
     scrub: Scrub,
     compactor: Compactor,
     space: DiskSpace,
@@ -70,6 +72,7 @@ impl Store {
             disk_version: 0,
             server: Server::default(),
             surveys: Surveys::default(),
+            stager: Stager::default(),
             scrub: Scrub::default(),
             compactor: Compactor::default(),
             space: DiskSpace::default(),
@@ -158,6 +161,13 @@ impl Store {
                 }
                 Done::Measured(capacity) => self.space.measured(capacity, now),
                 Done::Paged(paged) => self.surveys.paged(paged, self.frontier(), io),
+                Done::Staged(staged) => {
+                    self.stager.finished(
+                        staged,
+                        self.engine.as_ref().expect("an engine outlives its jobs"),
+                        io,
+                    );
+                }
                 Done::Answered(to, answer) => self.server.answered(to, answer, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");
@@ -190,6 +200,14 @@ impl Store {
         let next = next.min(self.scrub.poll(engine, &mut self.workers, now));
         let pressure = Pressure { is_full, is_crowded: self.compactor.is_behind(engine) };
         let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));
+        let situation = Situation {
+            import: self.uplink.map().and_then(|map| map.import.as_ref()),
+            memory_bytes: settings.store_memory_bytes,
+            needed: replica.needed(),
+            frontier: replica.history().map(History::frontier),
+            is_full,
+        };
+        let next = next.min(self.stager.poll(situation, engine, &mut self.workers, now));
 
         let fold = replica.history().and_then(History::oldest_fold).unwrap_or_else(|| engine.version().folds);
         let limits = Limits { fold, purge_after: settings.purge_after, is_full };
@@ -232,6 +250,9 @@ impl Machine for Store {
             }
             (Message::Publish(message), Some(replica)) => replica.publish(message, io),
             (Message::Survey(message), _) => self.survey(from, message, io),
+            (Message::Stage(message), Some(replica)) => {
+                self.stager.receive(from, message, replica.engine(), io)
+            }
             (Message::Control(message), replica) => {
                 let changed = self.uplink.receive(from, message, io);
                 match (replica, self.uplink.map().filter(|_| changed)) {
@@ -245,6 +266,7 @@ impl Machine for Store {
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.surveys.prune(Some(peer), io.now(), &mut self.workers);
+        self.stager.lost(peer);
         self.replica.iter_mut().for_each(|replica| replica.lost(peer, io));
     }
 
@@ -273,6 +295,7 @@ impl Machine for Store {
             }
             self.space.report(&mut report);
             report.effort = effort;
+            report.prepared = self.engine.as_deref().and_then(Stager::vote);
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("damages".into(), self.damages.into()));
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));

@@ -132,7 +132,8 @@ impl Walk {
         let content = match self.purpose {
             Purpose::Copy => {
                 let (frame, last) = export.page(self.page_bytes)?;
-                return Ok((Content::Rows { format: FORMAT, frame: frame.into() }, last));
+                let imports = if last { self.engine.version().imports.to_vec() } else { Vec::new() };
+                return Ok((Content::Rows { format: FORMAT, frame: frame.into(), imports }, last));
             }
             Purpose::Compare => {
                 while has_more && bytes < self.page_bytes {

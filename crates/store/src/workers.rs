@@ -13,6 +13,7 @@ use wire::{Io, Moment, Peer};
 
 use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
+use crate::import::Staged;
 use crate::leisure;
 use crate::replica::{Ingested, Written};
 use crate::survey::Paged;
@@ -25,6 +26,8 @@ pub enum Lane {
     Write,
     /// Steps of compaction, one at a time.
     Merge,
+    /// Writing and merging what is staged for an import.
+    Import,
     /// Long scans, and freeing memory.
     Bulk,
     /// Reads that a request waits for.
@@ -33,8 +36,14 @@ pub enum Lane {
     LargeRead,
 }
 
-const THREADS: [(&str, usize); 5] =
-    [("store-write", 1), ("store-merge", 1), ("store-bulk", 2), ("store-read", 8), ("store-large", 2)];
+const THREADS: [(&str, usize); 6] = [
+    ("store-write", 1),
+    ("store-merge", 1),
+    ("store-import", 2),
+    ("store-bulk", 2),
+    ("store-read", 8),
+    ("store-large", 2),
+];
 
 pub enum Done {
     Nothing,
@@ -42,6 +51,7 @@ pub enum Done {
     Compacted(Option<Compacted>),
     Ingested(Ingested),
     Paged(Paged),
+    Staged(Staged),
     /// What the engine's files could grow to.
     Measured(u64),
     Answered(Peer, Read),

@@ -7,6 +7,7 @@ pub mod cadence;
 pub mod codec;
 mod dates;
 pub mod flow;
+pub mod import;
 mod machine;
 pub mod map;
 pub mod message;

@@ -7,6 +7,7 @@ use causal::{LedgerId, Time};
 use lattice::{Kind, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 
+use crate::import::Import;
 use crate::{Address, Settings};
 
 pub type NodeId = u32;
@@ -25,6 +26,8 @@ pub struct Map {
     /// In order, covering every place. Empty until the cluster has enough stores.
     pub ranges: Vec<Range>,
     pub apps: BTreeMap<Text, App>,
+    #[serde(default)]
+    pub import: Option<Import>,
 }
 
 impl Map {

@@ -63,6 +63,8 @@ impl Room {
         let ops = || writes.iter().map(|write| &write.op);
         match self {
             Room::Ample => true,
+            // Its data is on the stores' disks already, and ranges cannot move until it is saved.
+            _ if matches!(writes, [Write { op: Op::Import(_), .. }]) => true,
             Room::ForDeletes => {
                 writes.is_empty() || (ops().any(Op::deletes) && ops().all(|op| op.deletes() || is_number(op)))
             }

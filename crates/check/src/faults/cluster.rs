@@ -189,6 +189,7 @@ impl Cluster {
             key: Some(self.hence(&["key", APP])?),
             app: APP.to_owned(),
             ca: Some(self.folder.join("cluster/credentials/authority.pem")),
+            hence: None,
         })
     }
 

@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use wire::import::Phase;
 use wire::map::{Move, NodeId, Range};
 use wire::message::control::Effort;
 use wire::{Space, Table};
@@ -187,7 +188,9 @@ impl<'a> Planner<'a> {
             Reverse(ranges[index].replicas.iter().filter(|&&node| is_unable(node)).count())
         });
         order.into_iter().for_each(|index| self.repair(&mut ranges[index], index));
-        if !ranges.iter().flat_map(|range| &range.replicas).any(|&node| seen.gone(node)) {
+        // Each move would have an import's commands read all their input again.
+        let is_importing = seen.map.import.as_ref().is_some_and(|import| import.phase == Phase::Staging);
+        if !is_importing && !ranges.iter().flat_map(|range| &range.replicas).any(|&node| seen.gone(node)) {
             self.balance(ranges);
         }
     }

@@ -38,6 +38,7 @@ impl Model {
             ledgers: Vec::new(),
             ranges: Vec::new(),
             apps: BTreeMap::new(),
+            import: None,
         };
         let (dead, copies, disks, speeds) = Default::default();
         let now = Time::from_millis(1_000_000);

@@ -50,6 +50,7 @@ pub fn map(controllers: &[Address]) -> Map {
         ledgers: Vec::new(),
         ranges: Vec::new(),
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
+        import: None,
     }
 }
 

@@ -6,21 +6,31 @@ use super::Cluster;
 impl Cluster {
     /// Runs a machine that is a client of the cluster, until it has an outcome.
     pub fn run<M: Machine, T>(&self, machine: M, outcome: fn(&mut M) -> Option<T>) -> Result<T> {
+        self.run_with(|_| machine, outcome)
+    }
+
+    /// The same for a machine that has threads, which call the waker when it needs a turn.
+    pub fn run_with<M: Machine, T>(
+        &self,
+        make: impl FnOnce(net::Waker) -> M,
+        outcome: impl FnMut(&mut M) -> Option<T>,
+    ) -> Result<T> {
         let mut driver = net::Driver::new(None, self.tls.clone())?;
+        let machine = make(driver.waker());
         let mut errand = Errand { machine, outcome, done: None, waker: driver.waker() };
         driver.run(&mut errand)?;
         Ok(errand.done.expect("only an outcome stops the driver"))
     }
 }
 
-struct Errand<M, T> {
+struct Errand<M, F, T> {
     machine: M,
-    outcome: fn(&mut M) -> Option<T>,
+    outcome: F,
     done: Option<T>,
     waker: net::Waker,
 }
 
-impl<M: Machine, T> Machine for Errand<M, T> {
+impl<M: Machine, F: FnMut(&mut M) -> Option<T>, T> Machine for Errand<M, F, T> {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         self.machine.receive(from, message, io);
     }

@@ -22,7 +22,23 @@ impl Bench {
                 target.key = Some(super::keys::usual(&cluster, &status.map, &target.app)?);
             }
         }
+        if self.arguments.may_import() {
+            if serves(dir, &self.arguments.target.urls) {
+                let program = std::env::current_exe()?;
+                self.arguments.target.hence = Some(bench::Hence { program, dir: dir.into() });
+            } else {
+                eprintln!(
+                    "No cluster in --dir has those gateways, so any data is loaded through calls, slowly"
+                );
+            }
+        }
         ensure!(bench::run(self.arguments)?, "the run did not pass; its report says why");
         Ok(())
     }
+}
+
+/// Whether `dir` holds a cluster that this build can command, and one of `urls` is its.
+fn serves(dir: &Path, urls: &[String]) -> bool {
+    let gateways = Cluster::open(dir).and_then(|cluster| super::call::gateways(&cluster.status()?));
+    gateways.is_ok_and(|gateways| gateways.iter().any(|gateway| urls.contains(gateway)))
 }

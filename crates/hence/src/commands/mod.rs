@@ -4,6 +4,7 @@ mod apps;
 mod bench;
 mod call;
 mod develop;
+mod import;
 mod keys;
 mod ledger;
 mod logs;
@@ -46,6 +47,7 @@ enum Command {
     Call(call::Call),
     Logs(logs::Logs),
     State(state::State),
+    Import(import::Import),
     Scale(apps::Scale),
     Bench(Box<bench::Bench>),
 
@@ -87,6 +89,7 @@ impl Hence {
             Command::Call(call) => call.run(&cluster()?),
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
+            Command::Import(import) => import.run(&cluster()?),
             Command::Scale(scale) => scale.run(&cluster()?),
             Command::Bench(bench) => bench.run(&dir),
             Command::Up(up) => up.run(&dir),

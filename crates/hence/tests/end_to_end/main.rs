@@ -15,6 +15,7 @@ mod full_disks;
 mod functions;
 mod harness;
 mod hostile;
+mod imports;
 mod machines;
 mod operating;
 mod restarts;

@@ -125,6 +125,7 @@ impl Cluster {
             ledgers: vec![Epoch::default(); ledgers],
             ranges: Vec::new(),
             apps: BTreeMap::new(),
+            import: None,
         };
         let registry = Rc::new(RefCell::new(Registry {
             map,

@@ -10,6 +10,7 @@ mod convergence;
 mod durability;
 mod exactly_once;
 mod guards;
+mod imports;
 mod model;
 mod records;
 mod sessions;
@@ -23,13 +24,14 @@ type Verdict = Result<(), String>;
 type Checker = fn(&Model) -> Verdict;
 
 /// Causes come before their symptoms, so that a failure is named for the promise that broke first.
-const CHECKERS: [(&str, Checker); 9] = [
+const CHECKERS: [(&str, Checker); 10] = [
     ("exactly once", exactly_once::check),
     ("durability", durability::check),
     ("causality", causality::check),
     ("sessions", sessions::check),
     ("guards", guards::check),
     ("barriers", barriers::check),
+    ("imports", imports::check),
     ("values", values::check),
     ("convergence", convergence::check),
     ("closed times", closed_times::check),

@@ -113,6 +113,8 @@ impl<'a> Model<'a> {
             .filter(|edit| edit.record.is_some_and(|record| seen.contains(record)))
             .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
             .collect();
+        let cleared = edits.iter().rposition(|edit| matches!(edit.change, Change::Clear));
+        let edits = &edits[cleared.map_or(0, |at| at + 1)..];
         let amounts = edits.iter().filter_map(|edit| edit.amount());
         match (family, part) {
             (Family::Marks | Family::Register, _) => json!(edits.last().and_then(|edit| edit.value())),
@@ -127,7 +129,7 @@ impl<'a> Model<'a> {
             }
             (Family::Feed, _) => json!(edits.len().min(FEED_KEEPS)),
             (Family::Set | Family::Map, _) => {
-                let elements = self.elements(&edits);
+                let elements = self.elements(edits);
                 let page = |after: &'_ Option<Text>, limit: &u32| {
                     let later = elements.iter().filter(|(name, _)| Some(**name) > after.as_deref());
                     later.take(*limit as usize).collect::<Vec<_>>()

@@ -82,7 +82,8 @@ impl Cluster {
         self.world.inspect::<Operator>(self.operator)?.edits.front()
     }
 
-    fn edit(&mut self, edit: Edit) -> Option<()> {
+    /// Has the operator make an edit, after those that are waiting.
+    pub fn edit(&mut self, edit: Edit) -> Option<()> {
         self.world.drive(self.operator, |operator: &mut Operator, _| operator.edits.push_back(edit))
     }
 }

@@ -27,9 +27,12 @@ impl Machine for Operator {
         match message {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
                 Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
-                // These two are rightly refused if the node is needed, or is gone already.
+                // These are rightly refused if the node is needed or gone, or the import has been committed.
                 Err(Declined::Invalid(reason))
-                    if !matches!(self.edits[0], Edit::Drain { .. } | Edit::Remove { .. }) =>
+                    if !matches!(
+                        self.edits[0],
+                        Edit::Drain { .. } | Edit::Remove { .. } | Edit::Import(_)
+                    ) =>
                 {
                     io.halt(reason)
                 }

@@ -60,6 +60,17 @@ impl Mix {
             .collect()
     }
 
+    /// A member of a set, or a field of a map.
+    pub fn draw_name(&self, random: &mut Random) -> Text {
+        format!("n{}", random.below(self.names)).into()
+    }
+
+    /// How many dashes a value ends with.
+    pub fn draw_padding(&self, random: &mut Random) -> u32 {
+        let large = self.large_values && random.one_in(4);
+        if large { LARGE_PADDING } else { random.below(self.padding) as u32 }
+    }
+
     pub fn program(&self, request: usize, random: &mut Random) -> Program {
         let function = random.pick(&self.functions);
         let guard = (function == Function::Guarded).then(|| random.within(0..2));
@@ -183,8 +194,7 @@ impl Generator<'_> {
             (Family::Feed, _) => Change::Append,
         };
         self.writes += 1;
-        let large = self.mix.large_values && self.random.one_in(4);
-        let padding = if large { LARGE_PADDING } else { self.random.below(self.mix.padding) as u32 };
+        let padding = self.mix.draw_padding(self.random);
         Step::Write { family, ids, change, tag: 100_000 * self.writes + padding }
     }
 
@@ -199,6 +209,6 @@ impl Generator<'_> {
     }
 
     fn name(&mut self) -> Text {
-        format!("n{}", self.random.below(self.mix.names)).into()
+        self.mix.draw_name(self.random)
     }
 }

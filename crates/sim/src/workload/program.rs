@@ -148,4 +148,6 @@ pub enum Change {
         name: Text,
     },
     Append,
+    /// Forgets all that came before. Only an import does this.
+    Clear,
 }

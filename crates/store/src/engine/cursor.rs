@@ -107,6 +107,12 @@ impl Cursor {
         self.block.place()
     }
 
+    /// Whether its row hides the older rows of its key.
+    #[inline]
+    pub fn resets(&self) -> bool {
+        self.block.resets()
+    }
+
     /// The key of its row.
     #[inline]
     pub fn key(&self) -> RowKey<'_> {

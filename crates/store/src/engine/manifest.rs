@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
+use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Run, SetAside, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared};
+use crate::import::Progress;
 use crate::spans::Spans;
 
 const NAME: &str = "manifest";
@@ -30,6 +32,17 @@ struct Manifest {
     merges: Vec<Merge>,
     purging: Vec<u64>,
     set_aside: Vec<(Spans, Vec<u64>)>,
+    staging: Option<ListedStaging>,
+    imports: Imports,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListedStaging {
+    import: Time,
+    progress: BTreeMap<u32, Progress>,
+    runs: Vec<ListedRun>,
+    prepared: ListedRun,
+    prepared_spans: Spans,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,20 +63,27 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         unpurged: run.unpurged,
         slices: run.slices.iter().map(slice).collect(),
     };
-    let table = |(table, _): (&Arc<Table>, f64)| {
-        (table.file.number(), table.footer_offset(), table.file.handle.length())
+    let staging = |staging: &Staging| ListedStaging {
+        import: staging.import,
+        progress: staging.progress.clone(),
+        runs: staging.runs.iter().map(run).collect(),
+        prepared: run(&staging.prepared),
+        prepared_spans: staging.prepared_spans.clone(),
     };
+    let table = |table: &Arc<Table>| (table.file.number(), table.footer_offset(), table.file.handle.length());
     let set_aside =
         |kept: &SetAside| (kept.spans.clone(), kept.files.iter().map(|file| file.number).collect());
     let manifest = Manifest {
         next_number: shared.next_number(),
         checkpoint: version.checkpoint.clone(),
         folds: version.folds,
-        tables: version.tables().into_values().map(table).collect(),
+        tables: version.all_tables().map(table).collect(),
         runs: version.runs.iter().map(run).collect(),
         merges: version.merges.clone(),
         purging: version.purging.iter().copied().collect(),
         set_aside: version.set_aside.iter().map(set_aside).collect(),
+        staging: version.staging.as_ref().map(staging),
+        imports: version.imports.clone(),
     };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest));
@@ -72,8 +92,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
 
 /// The claims on all the files that a version needs, by number.
 pub fn claims(version: &Version) -> BTreeMap<u64, &Arc<Claim>> {
-    let tables = version.tables().into_values();
-    let files = tables.flat_map(|(table, _)| table.blob_files.iter().chain([&table.file]));
+    let files = version.all_tables().flat_map(|table| table.blob_files.iter().chain([&table.file]));
     let claims = files.map(|file| &file.claim).chain(version.set_aside.iter().flat_map(|kept| &kept.files));
     claims.map(|claim| (claim.number, claim)).collect()
 }
@@ -110,6 +129,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         folds: manifest.folds,
         merges: manifest.merges,
         purging: manifest.purging.into_iter().collect(),
+        imports: manifest.imports,
         ..Version::default()
     };
     for (spans, numbers) in manifest.set_aside {
@@ -118,16 +138,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
             .push(SetAside { spans, files: numbers.into_iter().map(|it| opener.claim(it)).collect() });
     }
     let mut lost = Vec::new();
-    for ListedRun { id, fold, unpurged, slices: listed } in manifest.runs {
-        let mut slices = Vec::new();
-        for (number, span, share) in listed {
-            match tables.get(&number) {
-                Some(table) => slices.push(Slice { table: table.clone(), span, share }),
-                None => lost.push((number, span)),
-            }
-        }
-        version.runs.push(Arc::new(Run { id, fold, unpurged, slices }));
-    }
+    version.runs = manifest.runs.into_iter().map(|run| run.open(&tables, &mut lost)).collect();
+    version.staging = manifest.staging.map(|staging| staging.open(&tables));
 
     let mut damage = None;
     if let Some(&(first, _)) = lost.first() {
@@ -148,6 +160,37 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         .filter(|number| !needed.contains_key(number))
         .for_each(|&number| folder.remove(&file_name(number)));
     Ok((version, damage))
+}
+
+impl ListedRun {
+    /// Adds to `lost` the number and the span of each slice whose table could not be opened.
+    fn open(self, tables: &BTreeMap<u64, Arc<Table>>, lost: &mut Vec<(u64, Span)>) -> Arc<Run> {
+        let mut slices = Vec::new();
+        for (number, span, share) in self.slices {
+            match tables.get(&number) {
+                Some(table) => slices.push(Slice { table: table.clone(), span, share }),
+                None => lost.push((number, span)),
+            }
+        }
+        Arc::new(Run { id: self.id, fold: self.fold, unpurged: self.unpurged, slices })
+    }
+}
+
+impl ListedStaging {
+    /// Whatever has lost a table counts as never staged.
+    fn open(self, tables: &BTreeMap<u64, Arc<Table>>) -> Staging {
+        let mut lost = Vec::new();
+        let prepared = self.prepared.open(tables, &mut lost);
+        let prepared_spans = self.prepared_spans.difference(&lost.iter().map(|(_, span)| *span).collect());
+        let runs = self.runs.into_iter().map(|run| run.open(tables, &mut lost)).collect();
+        let mut staging =
+            Staging { import: self.import, progress: self.progress, runs, prepared, prepared_spans };
+        if !lost.is_empty() {
+            tracing::warn!("a table of an import cannot be opened, so its lines must be sent again");
+            staging.forget_unprepared();
+        }
+        staging
+    }
 }
 
 /// Opens each file once.

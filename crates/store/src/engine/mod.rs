@@ -28,6 +28,7 @@ mod reader;
 mod real;
 mod row;
 mod scrub;
+mod staging;
 mod table;
 mod version;
 mod writer;
@@ -45,6 +46,7 @@ pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::RealDisk;
 pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
+pub use staging::{Imports, Staging};
 use table::IndexCache;
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Version};
 pub use writer::RunWriter;
@@ -52,7 +54,7 @@ pub use writer::RunWriter;
 use crate::spans::Spans;
 
 /// The version of the engine's files and of the layout. It is in the manifest, and in every page of a copy.
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
 
 /// Why rows could not be read or written.
 #[derive(Clone, Debug, thiserror::Error)]

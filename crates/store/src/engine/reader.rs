@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use causal::Stamp;
 use lattice::Place;
 use smallvec::SmallVec;
 
@@ -180,7 +181,26 @@ impl Reader {
 
     /// The newest row with this key, which may be a tombstone.
     pub fn find(&self, key: RowKey) -> Result<Option<Cursor>> {
-        self.locate(key.place)?.iter().find_map(|table| self.find_in(table, key).transpose()).transpose()
+        let tables = self.locate(key.place)?;
+        let visible = if key.part.is_some() { self.since_reset(&tables, key)? } else { &tables };
+        visible.iter().find_map(|table| self.find_in(table, key).transpose()).transpose()
+    }
+
+    /// Leaves out the tables that are older than the key's last reset.
+    fn since_reset<'t>(&self, tables: &'t [Arc<Table>], key: RowKey) -> Result<&'t [Arc<Table>]> {
+        let head = RowKey::new(key.place, key.id, key.family);
+        for (at, table) in tables.iter().enumerate().take(tables.len().saturating_sub(1)) {
+            if table.footer.has_resets && self.find_in(table, head)?.is_some_and(|row| row.resets()) {
+                return Ok(&tables[..=at]);
+            }
+        }
+        Ok(tables)
+    }
+
+    /// The stamp that a stored one stands for. See [`Imports`](super::Imports).
+    #[inline]
+    pub fn resolve(&self, stamp: Stamp) -> Stamp {
+        self.rows.imports.resolve(stamp)
     }
 
     /// The value of the newest row with this key.
@@ -194,7 +214,8 @@ impl Reader {
         for table in self.locate(key.place)?.iter() {
             match self.find_in(table, key) {
                 Ok(Some(cursor)) if outcome.is_ok() => {
-                    if !visit(cursor)? {
+                    let is_last = cursor.resets();
+                    if !visit(cursor)? || is_last {
                         break;
                     }
                 }
@@ -211,7 +232,7 @@ impl Reader {
     /// `from` names, until it returns false.
     pub fn parts(&self, from: RowKey, mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>) -> Result<()> {
         let mut cursors = Vec::new();
-        for table in self.locate(from.place)?.iter() {
+        for table in self.since_reset(&self.locate(from.place)?, from)? {
             cursors
                 .extend(Cursor::seek(table, from, from.place, self)?.filter(|it| it.key().is_same_key(from)));
         }

@@ -6,6 +6,7 @@
 //!
 //! A row leaves out the id and the family if they are those of the row before it in the block.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,21 +25,55 @@ const HAS_FAMILY: u8 = 2;
 const HAS_PART: u8 = 4;
 const IS_TOMBSTONE: u8 = 8;
 const IS_BLOB: u8 = 16;
+const RESETS: u8 = 32;
 
-/// Names a row. Rows are sorted by these fields in turn, so all the rows of an id lie together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Names a row. Rows are sorted by the first four fields in turn, so all the rows of an id lie together.
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct RowKey<'a> {
     pub place: Place,
     pub id: &'a [u8],
     pub family: Family,
     /// `None` for a key's first row, its **head**. A large key has further rows, its **parts**.
     pub part: Option<&'a [u8]>,
+    /// Whether this is a head that hides all the rows that older runs have of its key.
+    pub resets: bool,
+}
+
+impl Ord for RowKey<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.place, self.id, self.family, self.part).cmp(&(other.place, other.id, other.family, other.part))
+    }
+}
+
+impl PartialOrd for RowKey<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for RowKey<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.is_same_key(*other) && self.part == other.part
+    }
 }
 
 impl<'a> RowKey<'a> {
     /// The head of a key.
     pub fn head(place: Place, family: Family, id: &'a str) -> RowKey<'a> {
-        RowKey { place, id: id.as_bytes(), family, part: None }
+        RowKey::new(place, id.as_bytes(), family)
+    }
+
+    /// The head of a key whose id is at hand as bytes.
+    pub fn new(place: Place, id: &'a [u8], family: Family) -> RowKey<'a> {
+        RowKey { place, id, family, part: None, resets: false }
+    }
+
+    /// The same head, as one that hides the key's older rows.
+    pub fn resetting(self) -> RowKey<'a> {
+        RowKey { resets: true, ..self }
     }
 
     /// No row of this place sorts before it.
@@ -48,7 +83,7 @@ impl<'a> RowKey<'a> {
 
     /// A part of the same key.
     pub fn with_part(self, part: &'a [u8]) -> RowKey<'a> {
-        RowKey { part: Some(part), ..self }
+        RowKey { part: Some(part), resets: false, ..self }
     }
 
     /// Whether both rows belong to one key.
@@ -86,6 +121,7 @@ impl RowKeyBuf {
             id: &self.id,
             family: Family(self.family),
             part: self.part.as_deref(),
+            resets: false,
         }
     }
 
@@ -192,6 +228,7 @@ impl BlockEncoder {
         let has_id = !self.is_begun || last.place != key.place || last.id != key.id;
         let has_family = !self.is_begun || last.family != key.family;
         let flag = |flag: u8, is_set: bool| if is_set { flag } else { 0 };
+        let form = form | flag(RESETS, key.resets);
         out.push(
             form | flag(HAS_ID, has_id) | flag(HAS_FAMILY, has_family) | flag(HAS_PART, key.part.is_some()),
         );
@@ -261,6 +298,12 @@ impl BlockDecoder {
         Place(self.place)
     }
 
+    /// Whether the current row hides the older rows of its key.
+    #[inline]
+    pub fn resets(&self) -> bool {
+        self.flags & RESETS != 0
+    }
+
     /// The key of the current row.
     #[inline]
     pub fn key(&self) -> RowKey<'_> {
@@ -269,6 +312,7 @@ impl BlockDecoder {
             id: &self.body[self.id.clone()],
             family: Family(self.family),
             part: (self.flags & HAS_PART != 0).then(|| &self.body[self.part.clone()]),
+            resets: self.resets(),
         }
     }
 

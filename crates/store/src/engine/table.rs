@@ -56,6 +56,8 @@ pub struct Footer {
     pub segments: Vec<SegmentHandle>,
     /// The files of blobs that its rows refer to, in order, each with the bytes that they refer to.
     pub blobs: Vec<(u64, u64)>,
+    /// Whether any of its heads hides the older rows of its key.
+    pub has_resets: bool,
 }
 
 /// Where a segment and its blocks are.

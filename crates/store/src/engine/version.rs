@@ -8,6 +8,7 @@ use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 
 use super::files::Claim;
+use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::spans::Spans;
 
@@ -57,6 +58,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// A run that is no part of the rows, so that no fold has gone into it.
+    pub fn new(id: u64, slices: Vec<Slice>) -> Run {
+        Run { id, fold: 0, unpurged: None, slices }
+    }
+
     /// The sum of its slices' [`Slice::row_bytes`].
     pub fn row_bytes(&self) -> f64 {
         self.slices.iter().map(Slice::row_bytes).sum()
@@ -115,8 +121,12 @@ pub struct Version {
     /// Files of blobs that hold deleted values, which a purge has yet to remove.
     pub purging: BTreeSet<u64>,
     pub set_aside: Vec<SetAside>,
-    /// The size of all the files that its runs use.
+    pub staging: Option<Staging>,
+    pub imports: Imports,
+    /// The size of all the files that its runs use, staged ones included.
     pub file_bytes: u64,
+    /// The part of that which is staged.
+    pub staged_bytes: u64,
 }
 
 impl Version {
@@ -128,7 +138,7 @@ impl Version {
     /// The rows as an earlier fold left them. No run of it may have been merged with a later one.
     pub fn rows_after(&self, fold: u64) -> Rows {
         let runs = self.runs.iter().filter(|run| run.fold <= fold).cloned().collect();
-        Rows { runs, fold: Some(fold) }
+        Rows { runs, fold: Some(fold), imports: self.imports.clone() }
     }
 
     /// The run with this id.
@@ -148,6 +158,17 @@ impl Version {
             tables.entry(slice.table.file.number()).or_insert((&slice.table, 0.0)).1 += slice.share;
         }
         tables
+    }
+
+    /// The tables of its runs and of the staged ones, each once.
+    pub(super) fn all_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        let tables = self.slices().chain(self.staged_slices()).map(|slice| &slice.table);
+        BTreeMap::from_iter(tables.map(|table| (table.file.number(), table))).into_values()
+    }
+
+    fn staged_slices(&self) -> impl Iterator<Item = &Slice> {
+        let runs = self.staging.iter().flat_map(|staging| staging.runs.iter().chain([&staging.prepared]));
+        runs.flat_map(|run| &run.slices)
     }
 
     /// The places for which it has rows, or claims that there are none.
@@ -268,7 +289,16 @@ impl Version {
                 .extend(blobs.iter().filter(|(_, (length, used))| used < length).map(|(number, _)| number));
         }
         let tables = self.tables().into_values().map(|(table, _)| table.file.handle.length());
-        self.file_bytes = tables.chain(blobs.values().map(|(length, _)| *length)).sum();
+        let staged = self.staged_slices().flat_map(|it| {
+            it.table
+                .blob_files
+                .iter()
+                .chain([&it.table.file])
+                .map(|file| (file.number(), file.handle.length()))
+        });
+        let staged_bytes = BTreeMap::from_iter(staged).values().sum();
+        self.file_bytes = tables.chain(blobs.values().map(|(length, _)| *length)).sum::<u64>() + staged_bytes;
+        self.staged_bytes = staged_bytes;
     }
 }
 
@@ -278,6 +308,7 @@ pub struct Rows {
     runs: Arc<[Arc<Run>]>,
     /// The number of the last fold in them. It is `None` for those of a store that has nothing whole.
     pub fold: Option<u64>,
+    pub(super) imports: Imports,
 }
 
 impl Rows {

@@ -92,6 +92,11 @@ impl RunWriter {
         self.current.as_ref().is_some_and(|table| bytes(table) >= self.sizes.table)
     }
 
+    /// How many tables it has filled.
+    pub fn tables_ended(&self) -> u64 {
+        self.tables.len() as u64
+    }
+
     /// Adds a row, whose key must be above the last.
     pub fn push(&mut self, key: RowKey, cell: Cell) -> Result<()> {
         let last = self.encoder.last().get();
@@ -119,6 +124,7 @@ impl RunWriter {
         }
         table.block.get_or_insert_with(|| (begin_frame(&mut table.file.buffer), limit));
         table.segment.note(key.place);
+        table.footer.has_resets |= key.resets;
 
         let moved;
         let cell = match cell {

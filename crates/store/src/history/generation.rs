@@ -71,7 +71,7 @@ impl Generation {
     pub fn successor(&self, rows: Rows, base: Time, whole: Spans) -> Generation {
         // With nothing whole it counts no members. That takes a lookup each, and was done here.
         let mut next = Generation::new(rows, base, Spans::default());
-        next.extend(self.records(base, Time::MAX).iter().cloned(), self.end);
+        next.extend(self.records(base, Time::MAX).iter().cloned(), self.end.max(base));
         next.whole = whole;
         for log in next.logs.iter_mut().filter(|log| log.key.family.kind() == Kind::Set) {
             if let Some(Log { changes, memo: Some(memo), .. }) = self.log(&log.key) {

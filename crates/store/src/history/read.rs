@@ -152,9 +152,10 @@ impl Reading<'_> {
     fn versions(self, allowance: &mut usize) -> Result<Value, Unread> {
         let standing = || self.changes.standing(self.changes.own);
         let mut stored = Vec::new();
-        for stamp in versions::stamps(self.reader, self.head)? {
+        for name in versions::stamps(self.reader, self.head)? {
+            let stamp = self.reader.resolve(name);
             if !standing().any(|delta| delta.op.covers(delta.origin, stamp)) {
-                let json = versions::value(self.reader, self.head, stamp)?;
+                let json = versions::value(self.reader, self.head, name)?;
                 spend(allowance, json.len())?;
                 stored.push((stamp, json));
             }

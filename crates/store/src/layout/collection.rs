@@ -14,7 +14,7 @@ use crate::engine::pack::{Packed, put_chunk, put_number, text};
 use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 
 /// The most that a head holds, counting names and values.
-const HEAD_BYTES: u64 = 4096;
+pub const HEAD_BYTES: u64 = 4096;
 /// How many elements of a large collection a fold reads from the disk together.
 const ELEMENTS_A_PREFETCH: usize = 64;
 /// One insert's stamp.
@@ -33,6 +33,9 @@ pub trait Element: Serialize + DeserializeOwned {
     fn stored_weight(length: usize) -> usize {
         length
     }
+
+    /// See [`Reader::resolve`].
+    fn resolve(&mut self, _reader: &Reader) {}
 
     /// See [`Adds::collapse`].
     fn collapse(&mut self, _horizon: Time) -> Option<Time> {
@@ -59,6 +62,10 @@ impl Element for Adds {
         ADDS_BYTES
     }
 
+    fn resolve(&mut self, reader: &Reader) {
+        self.restamp_oldest(|stamp| reader.resolve(stamp));
+    }
+
     fn collapse(&mut self, horizon: Time) -> Option<Time> {
         Adds::collapse(self, horizon)
     }
@@ -78,8 +85,10 @@ impl Element for Json {
     }
 }
 
-fn decode<T: Element>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|_| Fault::Malformed)
+fn decode<T: Element>(reader: &Reader, bytes: &[u8]) -> Result<T> {
+    let mut element: T = postcard::from_bytes(bytes).map_err(|_| Fault::Malformed)?;
+    element.resolve(reader);
+    Ok(element)
 }
 
 fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -119,9 +128,9 @@ impl<'a> Collection<'a> {
     pub fn get<T: Element>(&self, reader: &Reader, name: &str) -> Result<Option<T>> {
         if self.is_small() {
             let found = pairs(Packed(&self.inline)).find(|(own, _)| *own == name.as_bytes());
-            return found.map(|(_, value)| decode(value)).transpose();
+            return found.map(|(_, value)| decode(reader, value)).transpose();
         }
-        reader.get(self.head.with_part(name.as_bytes()))?.map(|value| decode(&value)).transpose()
+        reader.get(self.head.with_part(name.as_bytes()))?.map(|value| decode(reader, &value)).transpose()
     }
 
     /// Shows `visit` the elements after `after`, in order, until it returns false.
@@ -132,7 +141,7 @@ impl<'a> Collection<'a> {
         mut visit: impl FnMut(&str, T) -> bool,
     ) -> Result<()> {
         self.scan_bytes(reader, after.map(str::as_bytes), |name, value| {
-            Ok(visit(text(name)?, decode(value)?))
+            Ok(visit(text(name)?, decode(reader, value)?))
         })
     }
 
@@ -178,6 +187,35 @@ impl<'a> Collection<'a> {
     }
 }
 
+/// Makes the head of a whole set or map from its elements, which it is shown in order.
+#[derive(Default)]
+pub struct HeadBuilder {
+    size: u64,
+    bytes: u64,
+    inline: Vec<u8>,
+}
+
+impl HeadBuilder {
+    /// Counts an element, and keeps it while all so far fit in the head.
+    pub fn add<T: Element>(&mut self, name: &[u8], value: Cell) {
+        self.size += 1;
+        self.bytes += (name.len() + T::stored_weight(value.length() as usize)) as u64;
+        if let (Cell::Inline(value), true) = (value, self.bytes <= HEAD_BYTES) {
+            put_chunk(&mut self.inline, name);
+            put_chunk(&mut self.inline, value);
+        }
+    }
+
+    /// Writes the head, and returns whether that holds the elements. If not, each needs a part.
+    pub fn write(self, head: RowKey, sink: &mut Sink) -> Result<bool> {
+        let (is_small, mut row) = (self.bytes <= HEAD_BYTES, Vec::with_capacity(20 + self.inline.len()));
+        put_number(&mut row, self.size);
+        put_number(&mut row, self.bytes);
+        row.extend_from_slice(if is_small { &self.inline } else { &[] });
+        sink(head, if self.size > 0 { Cell::Inline(&row) } else { Cell::Tombstone }).map(|()| is_small)
+    }
+}
+
 /// A set's head without its members' inserts.
 pub fn without_inserts(head: &[u8]) -> Vec<u8> {
     let mut packed = Packed(head);
@@ -215,7 +253,8 @@ pub fn fold<T: Element>(
         while inline.next_if(|(own, _)| *own < name).is_some() {}
         let row = if old.is_small() { None } else { reader.get(head.with_part(name))? };
         let before = row.as_deref().or(inline.next_if(|(own, _)| *own == name).map(|(_, value)| value));
-        let mut after = deltas.iter().copied().fold(before.map(decode).transpose()?, T::apply);
+        let mut after =
+            deltas.iter().copied().fold(before.map(|value| decode(reader, value)).transpose()?, T::apply);
         if let Some(later) = after.as_mut().and_then(|element| element.collapse(horizon)) {
             contested.push((text(name)?.into(), later));
         }

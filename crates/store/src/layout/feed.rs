@@ -9,6 +9,7 @@
 //!
 //! So an append reads nothing, and entries beyond `keep` are dropped when fragments are merged.
 
+use causal::Stamp;
 use lattice::Op;
 
 use super::Delta;
@@ -30,6 +31,11 @@ pub struct Growth {
 impl Growth {
     /// What no appends do.
     pub const NONE: Growth = Growth { count: 0, limit: MAX_NUMBER };
+
+    /// The growth of a fragment that is all there is of its feed, whatever older runs have.
+    pub fn exactly(count: u64) -> Growth {
+        Growth { count, limit: count }
+    }
 
     /// What these appends do together with some that came before them.
     pub fn after(self, older: Growth) -> Growth {
@@ -53,6 +59,13 @@ impl Growth {
         let mut packed = Packed(head);
         Ok((Growth { count: packed.number()?, limit: packed.number()? }, packed.0))
     }
+}
+
+/// Appends the bytes of an entry.
+#[inline]
+pub fn put_entry(out: &mut Vec<u8>, stamp: Stamp, json: &[u8]) {
+    out.extend_from_slice(&stamp.0.to_le_bytes());
+    put_chunk(out, json);
 }
 
 /// Takes the first entry off some, and returns all its bytes and its JSON.
@@ -147,8 +160,7 @@ impl Folder {
         self.writer.begin(head, growth);
         for (stamp, json, _) in appends.take(growth.count as usize) {
             self.entry.clear();
-            self.entry.extend_from_slice(&stamp.0.to_le_bytes());
-            put_chunk(&mut self.entry, json.as_bytes());
+            put_entry(&mut self.entry, stamp, json.as_bytes());
             self.writer.push(&self.entry, sink)?;
         }
         self.writer.flush(sink)

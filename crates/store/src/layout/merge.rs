@@ -7,7 +7,7 @@ use lattice::{Kind, Place};
 
 use super::feed::{FragmentWriter, Growth, take_entry};
 use super::scalar::Number;
-use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, Rows, RunCursor, Sink, Slice};
+use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, RunCursor, Sink, Slice};
 
 /// Turns the rows of adjacent runs into those of one. It can be put down between any two steps.
 pub struct Merger {
@@ -74,10 +74,29 @@ impl Merger {
         lowest.is_some()
     }
 
+    /// If a source resets the key, moves the older runs past all its rows. Returns whether one does.
+    fn skip_hidden(&mut self) -> Result<bool> {
+        let row = |&index: &usize| self.runs[index].current.as_ref();
+        let Some(at) = self.sources.iter().rposition(|index| row(index).is_some_and(Cursor::resets)) else {
+            return Ok(false);
+        };
+        self.sources.drain(..at);
+        let (newer, older) = self.runs.split_at_mut(self.sources[0] + 1);
+        let head = newer.last().and_then(|run| run.current.as_ref()).expect("it is a source").key();
+        for run in older {
+            while let Some(row) = run.current.as_ref().filter(|row| row.key().is_same_key(head)) {
+                self.value_bytes += row.cell()?.length();
+                run.advance(&self.reader)?;
+            }
+        }
+        Ok(true)
+    }
+
     fn merge_row(&mut self, sink: &mut Sink) -> Result<()> {
+        let resets = self.skip_hidden()? && !self.is_bottom;
         let mut rows = self.sources.iter().rev().filter_map(|&index| self.runs[index].current.as_ref());
         let newest = rows.clone().next().expect("there is a source");
-        let key = newest.key();
+        let key = RowKey { resets, ..newest.key() };
         match key.family.kind() {
             Kind::Feed if key.part.is_some() => return Err(Fault::Malformed),
             Kind::Feed => {

@@ -42,7 +42,8 @@ pub fn changed_ids(write: &Write) -> impl Iterator<Item = &Text> {
         Op::Raise(_) => Kind::Max,
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
-        Op::Append { .. } => Kind::Feed,
+        // An import's write has no ids.
+        Op::Append { .. } | Op::Import(_) => Kind::Feed,
     };
     // Executors refuse longer names. One that got through must not stop every replica at once.
     let counts = kind == write.family.kind() && write.op.element().is_none_or(|name| fits(name));

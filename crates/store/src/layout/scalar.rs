@@ -21,7 +21,11 @@ impl Number {
 
     /// Takes in a row that is older than all so far.
     pub fn add_older(&mut self, cell: Cell) -> Result<()> {
-        let Cell::Inline(bytes) = cell else { return Err(Fault::Malformed) };
+        let bytes = match cell {
+            Cell::Inline(bytes) => bytes,
+            Cell::Tombstone => return Ok(()),
+            Cell::Blob(_) => return Err(Fault::Malformed),
+        };
         match self {
             Number::Sum(sum) => *sum += postcard::from_bytes(bytes).map_err(|_| Fault::Malformed)?,
             Number::Highest(highest) => {
@@ -36,6 +40,7 @@ impl Number {
     /// Writes it as a head, unless it would change nothing.
     pub fn write(self, head: RowKey, sink: &mut Sink) -> Result<()> {
         match self {
+            Number::Sum(Count(0)) | Number::Highest(None) if head.resets => sink(head, Cell::Tombstone),
             Number::Sum(Count(0)) | Number::Highest(None) => Ok(()),
             Number::Sum(sum) => sink(
                 head,

@@ -5,10 +5,10 @@ use causal::Stamp;
 use lattice::{Json, Op};
 
 use super::Delta;
-use crate::engine::pack::text;
+use crate::engine::pack::{Packed, text};
 use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 
-/// The stamps of a key's versions, oldest first.
+/// The stamps of a key's versions, oldest first, as they are stored. See [`Reader::resolve`].
 pub fn stamps(reader: &Reader, head: RowKey) -> Result<Vec<Stamp>> {
     let head = reader.get(head)?.unwrap_or_default();
     Ok(head.as_chunks().0.iter().map(|stamp| Stamp(u64::from_be_bytes(*stamp))).collect())
@@ -31,7 +31,7 @@ pub fn fold<'a>(
     let mut new: Vec<(Stamp, Option<&Json>)> = old.iter().map(|&stamp| (stamp, None)).collect();
     for Delta { op, origin } in deltas {
         if let Op::Revise(json) | Op::ReviseSeen(json, _) = op {
-            new.retain(|(stamp, _)| !op.covers(origin, *stamp));
+            new.retain(|(stamp, _)| !op.covers(origin, reader.resolve(*stamp)));
             new.push((origin.stamp, Some(json)));
         }
     }
@@ -40,4 +40,12 @@ pub fn fold<'a>(
     let gone = old.into_iter().filter(is_gone).map(|stamp| (stamp, Cell::Tombstone));
     let added = new.iter().filter_map(|&(stamp, json)| Some((stamp, Cell::Inline(json?.as_bytes()))));
     gone.chain(added).try_for_each(|(stamp, cell)| sink(head.with_part(&stamp.0.to_be_bytes()), cell))
+}
+
+/// Writes the rows for versions that one import brings. Their stamps count up from its provisional one.
+pub fn write_imported(head: RowKey, first: Stamp, values: Packed, sink: &mut Sink) -> Result<()> {
+    let named = || (first.0..).map(u64::to_be_bytes).zip(values.take(Stamp::MAX_LEDGERS));
+    let stamps = Vec::from_iter(named().flat_map(|(stamp, _)| stamp));
+    sink(head, if stamps.is_empty() { Cell::Tombstone } else { Cell::Inline(&stamps) })?;
+    named().try_for_each(|(stamp, json)| sink(head.with_part(&stamp), Cell::Inline(json)))
 }

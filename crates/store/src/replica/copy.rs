@@ -39,6 +39,8 @@ pub struct Copy {
     /// Those above the snapshot that touch the spans.
     pub records: Vec<Arc<Record>>,
     pub weight: usize,
+    /// The id and the time of each import that its source knows of.
+    pub imports: Vec<(Time, Time)>,
     begun: Moment,
     /// When to ask a source, or to give up on the one that was asked.
     due: Moment,
@@ -87,6 +89,7 @@ impl Copy {
             snapshot: frontier,
             records: Vec::new(),
             weight: 0,
+            imports: Vec::new(),
             begun: now,
             due: now,
             transfer: None,
@@ -129,7 +132,8 @@ impl Copy {
         let expected =
             |transfer: &&mut Transfer| transfer.asked && (transfer.source, transfer.id) == (from, *id);
         let Some(transfer) = self.transfer.as_mut().filter(expected) else { return false };
-        let Survey::Page { content: Content::Rows { format: FORMAT, frame }, last, .. } = message else {
+        let Survey::Page { content: Content::Rows { format: FORMAT, frame, imports }, last, .. } = message
+        else {
             (self.transfer, self.due) = (None, now + RETRY);
             // Other replicas may be damaged too, each in some of these spans.
             if matches!(message, Survey::Refused { why: Unable::NotHere, .. }) && self.asked > PLANNED_TRIES {
@@ -139,6 +143,7 @@ impl Copy {
             }
             return false;
         };
+        self.imports.extend(imports);
         transfer.bytes += frame.len();
         transfer.pages.push(Bytes::copy_from_slice(frame));
         (transfer.asked, transfer.ended) = (false, *last);

@@ -21,16 +21,17 @@ pub use copy::Ingested;
 use follow::{Advance, Follower};
 use lattice::{Place, Span};
 use load::Load;
+use wire::import::{Import, Phase};
 use wire::map::{Map, NodeId, Range};
 use wire::message::control::{Detail, Pulse, RangeReport, Report};
 use wire::message::publish::Publish;
 use wire::message::survey::Survey;
 use wire::{Io, Moment, Peer};
-use write::Writer;
 pub use write::Written;
+use write::{ImportRecord, Writer};
 
-use crate::engine::{Damage, Engine, Fault, Result, Rows};
-use crate::history::History;
+use crate::engine::{Damage, Engine, Fault, Result, Rows, Version};
+use crate::history::{Generation, History};
 use crate::spans::Spans;
 use crate::workers::Workers;
 
@@ -62,6 +63,8 @@ pub struct Replica {
     /// `None` while the follower has no time to start from.
     history: Option<History>,
     copies: Vec<Copy>,
+    /// An import's record that the frontier stands just short of, until the rows have taken the import in.
+    import: Option<ImportRecord>,
     writer: Writer,
     engine: Arc<Engine>,
     /// The spans that were lost to damage, and have not been copied since.
@@ -100,6 +103,7 @@ impl Replica {
             follower: None,
             history: Some(History::new(version.rows(), base, whole)),
             copies: Vec::new(),
+            import: None,
             writer: Writer::new(engine.clone(), cluster),
             engine,
             damaged: version.damaged(),
@@ -119,6 +123,11 @@ impl Replica {
     /// The engine that it was opened on.
     pub fn engine(&self) -> &Arc<Engine> {
         &self.engine
+    }
+
+    /// The spans that the map wants it to have.
+    pub fn needed(&self) -> &Spans {
+        &self.needed
     }
 
     pub fn serving(&mut self) -> Option<(&mut History, &mut Load)> {
@@ -161,6 +170,7 @@ impl Replica {
         self.held = held;
         if self.whole().is_empty() && self.copies.is_empty() {
             self.history = None;
+            self.import = None;
             self.writer.abandon_fold();
         }
         self.follow();
@@ -227,8 +237,12 @@ impl Replica {
             tracing::warn!("the ledgers no longer have what this store lacks, so it copies its ranges");
             self.writer.abandon_fold();
             self.copies.clear();
+            self.import = None;
             (self.history, self.stranded) = (None, Some(now));
             self.follow();
+        }
+        if self.import.is_some() {
+            return;
         }
         // Other replicas answer meanwhile. Giving up a slow copy instead might repeat for ever.
         let unfolded = self.history.as_ref().map_or(0, |history| history.newest.weight);
@@ -238,10 +252,12 @@ impl Replica {
         if unfolded.max(self.copies.iter().map(|copy| copy.weight).sum()) > limit {
             return;
         }
-        let Some(Advance { after, frontier, records }) = self.follower.as_mut().and_then(Follower::advance)
-        else {
-            return;
-        };
+        let Some(mut advance) = self.follower.as_mut().and_then(Follower::advance) else { return };
+        self.import = ImportRecord::stop_before(&mut advance);
+        self.take_in(advance, now);
+    }
+
+    fn take_in(&mut self, Advance { after, frontier, records }: Advance, now: Moment) {
         self.copies.iter_mut().for_each(|copy| copy.follow(&records));
         // A write to many keys is counted at a few of them.
         for write in records.iter().flat_map(|record| &record.writes) {
@@ -254,6 +270,25 @@ impl Replica {
         assert_eq!(history.frontier(), after, "rule 9: an advance begins where the last one ended");
         history.newest.extend(records, frontier);
         self.advanced = Some(now);
+    }
+
+    /// Goes on past an import's record, once that has been folded or has turned out to be a repeat.
+    fn pass_import(&mut self, now: Moment) {
+        let (Some(import), Some(history), false) = (&self.import, &self.history, self.writer.is_busy())
+        else {
+            return;
+        };
+        let (after, frontier) = (history.frontier(), import.time);
+        let is_repeat =
+            self.engine.version().imports.time_of(import.id).is_some_and(|first| first < frontier);
+        if after < frontier && is_repeat {
+            self.take_in(Advance { after, frontier, records: import.records.clone() }, now);
+        } else if after < frontier {
+            // Their rows are from before the import (rule 61).
+            return self.copies.clear();
+        }
+        self.import = None;
+        self.follow();
     }
 
     /// Whether to open the disk again: its rows are still as they were, and they are all there is.
@@ -306,10 +341,11 @@ impl Replica {
             self.adopt(self.map.clone());
         }
         let (now, memory) = (io.now(), self.memory());
+        self.pass_import(now);
         if is_full || self.writer.is_blocked() {
             // They would take the room that folds need, and one that has lost a write must begin again.
             self.copies.clear();
-        } else {
+        } else if self.import.is_none() {
             self.plan_copies(now);
         }
         let missing = self
@@ -322,6 +358,7 @@ impl Replica {
                 map: &self.map,
                 history: self.history.as_mut(),
                 copies: &mut self.copies,
+                import: self.import.as_ref(),
                 may_sweep: !missing,
                 is_crowded,
             },
@@ -377,10 +414,13 @@ impl Replica {
         let whole: f64 =
             newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
         let released = newest.filter(|_| self.advanced.is_some()).map(|newest| newest.base);
+        let lasting = newest.map(|newest| lasting(newest, &self.map, &version)).unwrap_or_default();
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
-            let newest = newest.filter(|newest| self.advanced.is_some() && newest.whole.covers(span));
+            let newest = newest.filter(|_| self.advanced.is_some() && lasting.covers(span));
             // Places are hashes, so bytes are spread evenly over them but for the odd huge key.
-            let bytes = newest.map_or(0.0, |_| disk_bytes * span.fraction() / whole) as u64;
+            let bytes = newest
+                .map_or(0.0, |_| (disk_bytes - version.staged_bytes as f64) * span.fraction() / whole)
+                as u64;
             RangeReport {
                 span,
                 durable: newest.map(|newest| newest.base),
@@ -406,6 +446,7 @@ impl Replica {
             ("history_bytes", history_bytes),
             ("index_bytes", self.engine.index_bytes() as f64),
             ("ranges", ranges.len() as f64),
+            ("staged_bytes", version.staged_bytes as f64),
             ("runs", version.runs.len() as f64),
         ];
         let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
@@ -439,6 +480,18 @@ impl Replica {
         reports.sort_by_key(|report| report.span);
         reports
     }
+}
+
+/// The whole spans, less those that will stop being whole when the record of a committed import comes.
+fn lasting(newest: &Generation, map: &Map, version: &Version) -> Spans {
+    let is_coming = |import: &&Import| match import.phase {
+        Phase::Committing => version.imports.time_of(import.id).is_none_or(|time| newest.base < time),
+        Phase::Committed(time) => newest.base < version.imports.time_of(import.id).unwrap_or(time),
+        _ => false,
+    };
+    let Some(import) = map.import.as_ref().filter(is_coming) else { return newest.whole.clone() };
+    let staging = version.staging.as_ref().filter(|staging| staging.import == import.id);
+    staging.map(|staging| staging.prepared_spans.intersection(&newest.whole)).unwrap_or_default()
 }
 
 fn spans(map: &Map, wanted: impl Fn(&Range) -> bool) -> Spans {

@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use causal::{Time, assert_rule};
+use causal::{Time, assert_rule, rules};
+use follow::Advance;
+use lattice::Record;
 use wire::map::Map;
 use wire::{Io, Moment};
 
@@ -37,11 +39,32 @@ pub enum Written {
     Damaged,
 }
 
+/// An import's record, and the other records of its time. The import comes after those.
+pub struct ImportRecord {
+    pub id: Time,
+    pub time: Time,
+    pub records: Vec<Arc<Record>>,
+}
+
+impl ImportRecord {
+    /// If an advance has such a record, makes it end just before that. Later records must be asked for again.
+    pub fn stop_before(advance: &mut Advance) -> Option<ImportRecord> {
+        let (id, time) =
+            advance.records.iter().find_map(|record| Some((record.import()?, record.stamp().time())))?;
+        advance.records.retain(|record| record.stamp().time() <= time);
+        let records =
+            advance.records.split_off(advance.records.partition_point(|it| it.stamp().time() < time));
+        advance.frontier = Time(time.0 - 1);
+        Some(ImportRecord { id, time, records })
+    }
+}
+
 /// What there may be to write.
 pub struct Chores<'a> {
     pub map: &'a Map,
     pub history: Option<&'a mut History>,
     pub copies: &'a mut Vec<Copy>,
+    pub import: Option<&'a ImportRecord>,
     pub may_sweep: bool,
     /// Whether folds must wait for compaction.
     pub is_crowded: bool,
@@ -180,6 +203,12 @@ impl Writer {
         if !self.busy {
             self.sweep(chores.may_sweep, workers);
         }
+        if let Some(import) = chores.import {
+            if let (false, Some(history)) = (self.busy, chores.history) {
+                self.fold_import(import, history, chores.map, workers, now);
+            }
+            return if self.busy { Moment::NEVER } else { now };
+        }
         // At random, so that the replicas of a range are not all busy at once.
         let mut later = || now + interval.mul_f64(0.75 + (io.random() % 1000) as f64 / 2000.0);
         let due = now >= *self.next_fold.get_or_insert_with(&mut later);
@@ -215,8 +244,9 @@ impl Writer {
             .map(|contested| contested.record);
         let records = newest.records(newest.base, base).iter().cloned().chain(visits).collect();
         let mut backlogs = vec![Backlog { spans: newest.whole.clone(), records }];
-        let mut copied = Vec::new();
+        let (mut copied, mut imports) = (Vec::new(), Vec::new());
         for mut copy in complete {
+            imports.append(&mut copy.imports);
             copied.push((copy.spans.clone(), copy.slices().unwrap_or_default().to_vec()));
             copy.records.retain(|record| record.stamp().time() <= base);
             backlogs.push(Backlog { spans: copy.spans, records: copy.records });
@@ -229,9 +259,46 @@ impl Writer {
         }
         self.folding = Some((base, whole.clone()));
         let checkpoint = Checkpoint { cluster: self.cluster, map_version: chores.map.version, base, whole };
-        let job = Fold { after: newest.base, backlogs, copied, horizon, checkpoint };
+        let job = Fold { after: newest.base, backlogs, copied, imports, imported: None, horizon, checkpoint };
         self.run(workers, move |engine| job.run(engine));
         true
+    }
+
+    /// Folds up to exactly the time of an import's record, and lays the prepared rows on top. A span that
+    /// has not been prepared stops being whole (rule 61).
+    fn fold_import(
+        &mut self,
+        import: &ImportRecord,
+        history: &mut History,
+        map: &Map,
+        workers: &mut Workers,
+        now: Moment,
+    ) {
+        let (newest, base, version) = (&history.newest, import.time, self.engine.version());
+        let staging = version.staging.as_ref().filter(|staging| staging.import == import.id);
+        let prepared = staging.map(|staging| staging.prepared_spans.clone()).unwrap_or_default();
+        let whole =
+            if rules::holds(61) { prepared.intersection(&newest.whole) } else { newest.whole.clone() };
+        if whole != newest.whole {
+            tracing::warn!(
+                "an import has taken effect that this store lacks a part of, so it copies those ranges"
+            );
+        }
+        let Some(staging) = staging.filter(|_| !whole.is_empty()) else {
+            return history.succeed(newest.rows.clone(), base, whole, now);
+        };
+        let records = newest.records(newest.base, base).iter().chain(&import.records).cloned().collect();
+        self.folding = Some((base, whole.clone()));
+        let job = Fold {
+            after: newest.base,
+            backlogs: vec![Backlog { spans: whole.clone(), records }],
+            copied: Vec::new(),
+            imports: vec![(import.id, base)],
+            imported: Some(staging.prepared.within(&whole)),
+            horizon: base - map.settings.history,
+            checkpoint: Checkpoint { cluster: self.cluster, map_version: map.version, base, whole },
+        };
+        self.run(workers, move |engine| job.run(engine));
     }
 
     fn sweep(&mut self, may_sweep: bool, workers: &mut Workers) {
@@ -261,13 +328,16 @@ struct Fold {
     after: Time,
     backlogs: Vec<Backlog>,
     copied: Vec<(Spans, Vec<Slice>)>,
+    /// The id and the time of each import whose rows may be among the copied or the imported ones.
+    imports: Vec<(Time, Time)>,
+    imported: Option<Vec<Slice>>,
     horizon: Time,
     checkpoint: Checkpoint,
 }
 
 impl Fold {
     fn run(self, engine: &Engine) -> Result<Written> {
-        let Fold { after, backlogs, copied, horizon, checkpoint } = self;
+        let Fold { after, backlogs, copied, imports, imported, horizon, checkpoint } = self;
         let mut below = Version::clone(&engine.version());
         let continues = match &below.checkpoint {
             Some(old) => old.base == after && backlogs[0].spans.difference(&old.whole).is_empty(),
@@ -276,16 +346,22 @@ impl Fold {
         assert_rule!(9, continues || backlogs[0].spans.is_empty(), "a fold begins where the rows end");
 
         let ingest = |version: &mut Version| {
-            copied.iter().for_each(|(spans, slices)| version.ingest(spans, slices.clone()))
+            copied.iter().for_each(|(spans, slices)| version.ingest(spans, slices.clone()));
+            version.imports.extend(imports.iter().copied());
         };
         ingest(&mut below);
         let mut writer = engine.writer();
         let contested = fold(below.rows(), &backlogs, horizon, &mut |key, cell| writer.push(key, cell))?;
         let slices = writer.finish(&checkpoint.whole)?;
+        let number = below.folds + 1 + u64::from(imported.is_some());
         engine.commit(|version| {
             ingest(version);
-            version.add_fold(slices, checkpoint);
+            version.add_fold(slices, checkpoint.clone());
+            if let Some(imported) = imported {
+                version.add_fold(imported, checkpoint);
+                version.staging = None;
+            }
         })?;
-        Ok(Written::Folded(below.folds + 1, contested))
+        Ok(Written::Folded(number, contested))
     }
 }

@@ -11,6 +11,7 @@ use super::control::Report;
 use super::fleet::Berth;
 use super::invoke::Bundle;
 use crate::Settings;
+use crate::import::ImportEdit;
 use crate::map::{AppKey, CodeId, Manifest, Map, Node, NodeId, Role};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +23,10 @@ pub enum Admin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Status,
+    /// A cheap question for a command that follows the map. It is answered with `Reply::Map`.
+    Map {
+        newer_than: u64,
+    },
     /// Answered with `Reply::Done` once every live gateway has the changed map.
     Edit(Edit),
     /// Asked of each agent, not of a controller. `after` is the last reply's `next`, or zero.
@@ -68,6 +73,7 @@ pub enum Edit {
         idle: Option<Duration>,
     },
     Settings(Settings),
+    Import(ImportEdit),
     /// Adds a node, or updates the one of that name. Its id is in the reply's map.
     Join(Node),
     Drain {
@@ -84,7 +90,18 @@ pub enum Edit {
 pub enum Reply {
     Status(Status),
     Done(Arc<Map>),
-    Logs { lines: Vec<LogLine>, next: u64 },
+    Map {
+        newer: Option<Arc<Map>>,
+        frontier: Time,
+        /// No gateway with a lease from this controller starts a request below this.
+        cleared: Time,
+        /// The [`Map::council`] that `cleared` counts towards.
+        council: u64,
+    },
+    Logs {
+        lines: Vec<LogLine>,
+        next: u64,
+    },
 }
 
 /// Why a command was not carried out, and what to do about it.

@@ -91,6 +91,8 @@ pub struct Report {
     pub space: Option<Space>,
     /// How hard a store is working, if it can tell.
     pub effort: Option<Effort>,
+    /// What a store has ready for an import's record.
+    pub prepared: Option<Prepared>,
     pub detail: Detail,
 }
 
@@ -101,6 +103,15 @@ pub struct Effort {
     pub operations_per_second: f64,
     /// The share of the time, from zero to one.
     pub busy: f64,
+}
+
+/// A store's vote for an import: its rows in these spans are synced, and are kept until it is decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepared {
+    /// The import's id.
+    pub import: Time,
+    /// They are in order, and do not touch.
+    pub spans: Vec<Span>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

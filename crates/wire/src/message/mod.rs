@@ -4,6 +4,7 @@ pub mod admin;
 pub mod append;
 pub mod control;
 pub mod fleet;
+pub mod import;
 pub mod invoke;
 pub mod miss;
 pub mod oversee;
@@ -50,6 +51,8 @@ conversations! {
     Read(read::Read),
     /// A store, and another store or an operator.
     Survey(survey::Survey),
+    /// An import's command and a store.
+    Stage(import::Stage),
     /// Any node and a controller.
     Control(control::Control),
     /// Controller and agent.

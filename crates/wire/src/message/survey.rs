@@ -47,6 +47,8 @@ pub enum Content {
     Rows {
         format: u8,
         frame: ByteBuf,
+        /// In the last page: the id and the time of each import so far, which rows may refer to.
+        imports: Vec<(Time, Time)>,
     },
     /// The wrapping sum of the rows' hashes, and how many keys they make up.
     Digest {

@@ -1,0 +1,197 @@
+//! Takes an import from its stores' reports to its record, in the manner of a two-phase commit.
+//!
+//! Stores vote by reporting that they have prepared the import. A swap of the map decides, so the
+//! decision is about exactly the replicas that the map names, and an abort cannot cross it. Any controller
+//! may then append the record, and more than one may: stores count only the first.
+//!
+//! A store that reaches the record without having prepared a span must copy that span. So the replicas
+//! that voted are kept until three are synced past the record (rule 60).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Time, View, rules};
+use lattice::{Json, Place, Span, Write};
+use wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
+use wire::map::{Map, NodeId, Range, Role};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use wire::message::control::{Detail, Report};
+use wire::message::invoke::Outcome;
+use wire::{Io, Moment, Peer, Table};
+
+use crate::census::Census;
+
+const MAX_NAME_BYTES: usize = 200;
+const SUBMIT_AGAIN: Duration = Duration::from_millis(200);
+
+/// Applies a command's edit. Applying it twice is the same as applying it once.
+pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
+    let (id, current) = (edit_id(edit), map.import.as_mut());
+    match (edit, current) {
+        (ImportEdit::Begin { app, name, parts, .. }, current) => {
+            if let Some(last) = current {
+                let is_same = (&last.app, &last.name) == (app, name);
+                if !last.is_over() {
+                    let is_resumed = is_same && last.ends.len() == *parts as usize;
+                    return if is_resumed { Ok(()) } else { Err(in_the_way(last)) };
+                }
+                if id <= last.id || (is_same && !name.is_empty() && last.phase != Phase::Aborted) {
+                    return Ok(());
+                }
+            }
+            let Some(known) = map.apps.get(app) else {
+                return Err(format!("there is no app named {app}: `hence deploy` it first"));
+            };
+            if !(1..=MAX_PARTS).contains(parts) || name.len() > MAX_NAME_BYTES {
+                return Err(format!(
+                    "an import has up to {MAX_PARTS} parts, and a name of {MAX_NAME_BYTES} bytes"
+                ));
+            }
+            map.import = Some(Import {
+                id,
+                app: app.clone(),
+                name: name.clone(),
+                families: known.manifest.families.clone(),
+                ends: vec![None; *parts as usize],
+                phase: Phase::Staging,
+            });
+            Ok(())
+        }
+        (ImportEdit::End { part, end, .. }, Some(import)) if import.id == id => {
+            match import.ends.get_mut(*part as usize).map(|known| *known.get_or_insert(*end)) {
+                Some(known) if known == *end => Ok(()),
+                _ => Err("another command has ended this part with other lines".into()),
+            }
+        }
+        (ImportEdit::Abort { .. }, Some(import)) if import.id == id => match import.phase {
+            Phase::Staging | Phase::Aborted => {
+                import.phase = Phase::Aborted;
+                Ok(())
+            }
+            _ => Err("it is too late to abort the import: it has been committed".into()),
+        },
+        _ => Err("another import has taken the place of this one".into()),
+    }
+}
+
+fn edit_id(edit: &ImportEdit) -> Time {
+    let (ImportEdit::Begin { id, .. } | ImportEdit::End { id, .. } | ImportEdit::Abort { id }) = edit;
+    *id
+}
+
+fn in_the_way(Import { app, name, ends, .. }: &Import) -> String {
+    let name = if name.is_empty() { "no name".into() } else { format!("the name {name}") };
+    format!(
+        "an import into {app} is under way, with {name} and {} parts: finish it, or `hence import {app} --abort`",
+        ends.len()
+    )
+}
+
+/// What `hence status` says of an import that is not over.
+pub fn notice(map: &Map) -> Option<String> {
+    let Import { app, ends, phase, .. } = map.import.as_ref().filter(|import| !import.is_over())?;
+    let state = match (phase, ends.iter().filter(|end| end.is_none()).count()) {
+        (Phase::Staging, 0) => "has been sent, and waits for every replica to prepare it".into(),
+        (Phase::Staging, unended) => format!("has {unended} of {} parts still to be sent", ends.len()),
+        _ => return Some(format!("an import into {app} is being committed")),
+    };
+    Some(format!(
+        "an import into {app} {state}, and ranges are not balanced meanwhile; if its command has \
+         stopped, run that again, or `hence import {app} --abort`"
+    ))
+}
+
+/// Whether ranges must stay as they are, because the time that their replicas must reach is not known yet.
+pub fn pins_ranges(map: &Map) -> bool {
+    rules::holds(60) && map.import.as_ref().is_some_and(|import| import.phase == Phase::Committing)
+}
+
+/// One controller's part in committing imports.
+#[derive(Default)]
+pub struct Committer {
+    /// When the record may next be sent.
+    due: Moment,
+    /// The last import whose record is known to be saved, and the time of that record.
+    saved: Option<(Time, Time)>,
+}
+
+impl Committer {
+    /// Sends the record of an import that is committing, unless that has just been done.
+    pub fn submit(&mut self, map: &Map, io: &mut dyn Io) {
+        let Some(import) = map.import.as_ref().filter(|import| import.phase == Phase::Committing) else {
+            return;
+        };
+        let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
+        let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);
+        let attempt = Arc::new(Attempt {
+            claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
+            guard: None,
+            view: View::at(import.id),
+            writes: vec![Write::import(import.id)],
+            outcome: Outcome::Returned(Json::from("null")),
+            barrier: true,
+        });
+        io.send(Peer::At(leader), Append::Submit { id: import.id.0, ledger: 0, attempt }.into());
+        self.due = io.now() + SUBMIT_AGAIN;
+    }
+
+    /// Takes a ledger's verdict, if it is on the record of the map's import.
+    pub fn receive(&mut self, message: &Append, map: &Map) {
+        let (Append::Verdict { id, verdict }, Some(import)) = (message, &map.import) else { return };
+        match verdict {
+            _ if *id != import.id.0 => {}
+            Verdict::Saved(stamp) => self.saved = Some((import.id, stamp.time())),
+            Verdict::Earlier { barrier: Some(time), .. } => self.saved = Some((import.id, *time)),
+            _ => {}
+        }
+    }
+
+    /// The map with its import in the next phase, if that has been reached.
+    pub fn draft(&self, map: &Map, census: &Census, now: Moment) -> Option<Map> {
+        let import = map.import.as_ref().filter(|import| !import.is_over())?;
+        let stores = census.present(Role::Store, now).map(|store| &store.heartbeat);
+        let reports: Table<NodeId, &Report> = stores.map(|store| (store.node, &store.report)).collect();
+        let every_replica = |test: &dyn Fn(&Report, Span) -> bool| {
+            let passes = |range: &Range| {
+                range.replicas.iter().all(|node| reports.get(node).is_some_and(|it| test(it, range.span)))
+            };
+            !map.ranges.is_empty() && map.ranges.iter().all(passes)
+        };
+        let has_voted = |report: &Report, span| {
+            durable(report, span).is_some() && (has_prepared(report, import.id, span) || !rules::holds(60))
+        };
+        let phase = match (import.phase, self.saved) {
+            (Phase::Staging, _) if !import.ends.contains(&None) && every_replica(&has_voted) => {
+                Phase::Committing
+            }
+            (Phase::Committing, Some((id, time))) if id == import.id => Phase::Committed(time),
+            (Phase::Committed(time), _)
+                if every_replica(&|report, span| durable(report, span) >= Some(time)) =>
+            {
+                Phase::Done(time)
+            }
+            _ => return None,
+        };
+        tracing::info!(app = %import.app, ?phase, "the import moves on");
+        let mut draft = map.clone();
+        if let (Phase::Committed(time), true) = (phase, rules::holds(60)) {
+            draft.ranges.iter_mut().for_each(|range| range.handover = range.handover.max(time));
+        }
+        draft.import.as_mut()?.phase = phase;
+        Some(draft)
+    }
+}
+
+/// How far a store has synced a span, if it has all of it.
+fn durable(report: &Report, span: Span) -> Option<Time> {
+    let Detail::Store(ranges) = &report.detail else { return None };
+    let range = ranges.get(ranges.partition_point(|range| range.span.last < span.last))?;
+    range.durable.filter(|_| range.span.first <= span.first)
+}
+
+fn has_prepared(report: &Report, id: Time, span: Span) -> bool {
+    report.prepared.as_ref().is_some_and(|prepared| {
+        let found = prepared.spans.get(prepared.spans.partition_point(|own| own.last < span.last));
+        prepared.import == id && found.is_some_and(|own| own.first <= span.first)
+    })
+}

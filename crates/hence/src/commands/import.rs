@@ -1,0 +1,278 @@
+//! `hence import`: reads and parses the input on threads, and leaves the rest to [`store::import::Importer`].
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{HumanBytes, HumanCount, ProgressBar};
+use store::import::{
+    BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
+};
+use wire::import::ImportEdit;
+use wire::message::admin::Edit;
+
+use crate::cluster::{Cluster, app_named};
+use crate::terminal::{print, spinner};
+
+/// A batch ends with the line that brings it to this size. Changing it makes a resumed input look like another.
+const BATCH_BYTES: usize = 4 << 20;
+/// `EX_TEMPFAIL`: the same command, given the same input, will carry on.
+const TRY_AGAIN: i32 = 75;
+/// Where there is no terminal, progress is printed this often.
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+/// Loads an app's families from JSON lines, all at once or not at all
+///
+/// Each line is {"family": NAME, "id": STRING, "value": JSON}. A key that is named is replaced, and all others
+/// are left alone. The app may go on running. Run the same command again to resume.
+#[derive(clap::Args)]
+pub struct Import {
+    app: String,
+    /// The files to read, in order. "-" is standard input
+    #[arg(required_unless_present = "abort")]
+    files: Vec<PathBuf>,
+    /// Names the import. If the cluster's last import had this name and is done, nothing is read
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    name: Option<String>,
+    /// This command's part, from 0/N to N-1/N, of an import that N commands make together
+    #[arg(long, value_name = "I/N", requires = "name", value_parser = part)]
+    part: Option<(u32, u32)>,
+    /// How many threads parse lines [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
+    threads: Option<u32>,
+    /// The most that is kept in memory of lines that the stores have not synced
+    #[arg(long, value_name = "MB", default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
+    window_mb: u32,
+    /// Gives up the app's unfinished import, so that the stores delete what they have of it
+    #[arg(long, conflicts_with = "files")]
+    abort: bool,
+}
+
+fn part(text: &str) -> Result<(u32, u32), &'static str> {
+    let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+    numbers.filter(|(index, count)| index < count).ok_or("write it as I/N, with I from 0 to N-1")
+}
+
+impl Import {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let (map, app) = (cluster.status()?.map, self.app);
+        app_named(&map, &app)?;
+        if self.abort {
+            let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
+            let id = import.with_context(|| format!("no import into {app} is under way"))?.id;
+            cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
+            print(format!("Aborted the import into {app}; nothing of it was applied"));
+            return Ok(());
+        }
+
+        let total_bytes = total_bytes(&self.files)?;
+        let (part, parts) = self.part.unwrap_or((0, 1));
+        let request = ImportRequest {
+            app: app.as_str().into(),
+            name: self.name.unwrap_or_default().into(),
+            part,
+            parts,
+            window_bytes: (self.window_mb as usize) << 20,
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
+        let (read, began) = (Arc::new(Counts::default()), Instant::now());
+        let mut progress = Progress { bar: spinner("Importing"), read: &read, total_bytes, shown: began };
+        let input = |waker| Files {
+            paths: self.files.into(),
+            may_read: true,
+            is_repeatable: total_bytes.is_some(),
+            threads,
+            waker,
+            read: read.clone(),
+            parsed: Vec::new(),
+            taken: 0,
+        };
+        let (outcome, unused) = cluster.run_with(
+            |waker| Importer::new(map, request, input(waker)),
+            |importer| {
+                progress.show(|| importer.activity());
+                importer.outcome().map(|outcome| (outcome, importer.unused_import()))
+            },
+        )?;
+        drop(progress);
+
+        match (outcome, unused.filter(|_| parts == 1)) {
+            (Ok(Imported::Earlier), _) => print("An import of this name is done already"),
+            (Ok(Imported::Now), _) => {
+                let (lines, bytes) =
+                    (HumanCount(read.lines.load(Relaxed)), HumanBytes(read.bytes.load(Relaxed)));
+                let seconds = began.elapsed().as_secs_f64();
+                print(format!("Imported {lines} lines ({bytes}) into {app} in {seconds:.1} s"));
+            }
+            (Err(ImportError::Input(why)), Some(id)) => {
+                cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
+                bail!("{why}; nothing was imported");
+            }
+            (Err(ImportError::Input(why)), None) => bail!(
+                "{why}; nothing is visible yet: mend it and run this again to resume, or `hence import {app} --abort`"
+            ),
+            (Err(error @ ImportError::NeedsInputAgain), _) => {
+                eprintln!("hence: {error}");
+                std::process::exit(TRY_AGAIN);
+            }
+            (Err(error), _) => return Err(error.into()),
+        }
+        Ok(())
+    }
+}
+
+/// The size of all the files, or `None` if one is a stream and so can be read only once.
+fn total_bytes(paths: &[PathBuf]) -> Result<Option<u64>> {
+    let size = |path: &PathBuf| {
+        if path == Path::new("-") {
+            return Ok(None);
+        }
+        let metadata = std::fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(!metadata.is_dir(), "{} is a folder; name the files in it", path.display());
+        Ok(metadata.is_file().then_some(metadata.len()))
+    };
+    Ok(paths.iter().map(size).collect::<Result<Vec<_>>>()?.into_iter().sum())
+}
+
+/// How much of the input the current pass has read.
+#[derive(Default)]
+struct Counts {
+    lines: AtomicU64,
+    bytes: AtomicU64,
+}
+
+struct Progress<'a> {
+    bar: ProgressBar,
+    read: &'a Counts,
+    total_bytes: Option<u64>,
+    shown: Instant,
+}
+
+impl Progress<'_> {
+    fn show(&mut self, activity: impl FnOnce() -> String) {
+        if self.shown.elapsed() < if self.bar.is_hidden() { LOG_EVERY } else { Duration::from_millis(200) } {
+            return;
+        }
+        self.shown = Instant::now();
+        let (lines, bytes) = (self.read.lines.load(Relaxed), self.read.bytes.load(Relaxed));
+        let share =
+            self.total_bytes.map(|total| format!(", {}%", 100 * bytes / total.max(1))).unwrap_or_default();
+        let text = format!("Read {} lines, {}{share}; {}", HumanCount(lines), HumanBytes(bytes), activity());
+        if self.bar.is_hidden() { eprintln!("{text}") } else { self.bar.set_message(text) }
+    }
+}
+
+/// One thread cuts the files into batches, and deals them out in turn to others that parse them.
+struct Files {
+    paths: Arc<[PathBuf]>,
+    may_read: bool,
+    is_repeatable: bool,
+    threads: usize,
+    waker: net::Waker,
+    read: Arc<Counts>,
+    /// What each parser has made. Dropping these ends the threads.
+    parsed: Vec<Receiver<Result<Batch, String>>>,
+    taken: usize,
+}
+
+/// A batch's text, and where it is from.
+struct Text {
+    bytes: Vec<u8>,
+    file: String,
+    first_line: u64,
+    is_skipped: bool,
+}
+
+impl Input for Files {
+    fn rewind(&mut self, schema: Schema, skipped: u32) -> bool {
+        if !std::mem::replace(&mut self.may_read, self.is_repeatable) {
+            return false;
+        }
+        self.read.lines.store(0, Relaxed);
+        self.read.bytes.store(0, Relaxed);
+        self.taken = 0;
+        let start_parser = |_| {
+            let ((give, texts), (deliver, batches)) = (sync_channel(1), sync_channel(1));
+            let (schema, waker) = (schema.clone(), self.waker.clone());
+            std::thread::spawn(move || {
+                let parsed = texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema));
+                parsed.map_while(|batch| deliver.send(batch).ok()).for_each(|()| waker.wake());
+                drop(deliver);
+                waker.wake();
+            });
+            (give, batches)
+        };
+        let parsers: Vec<SyncSender<_>>;
+        (parsers, self.parsed) = (0..self.threads).map(start_parser).unzip();
+        let (paths, read) = (self.paths.clone(), self.read.clone());
+        std::thread::spawn(move || {
+            let mut dealt = 0;
+            let mut deal = |text: Result<Text, String>| {
+                let text = text.map(|text| Text { is_skipped: dealt < skipped as usize, ..text });
+                dealt += 1;
+                parsers[(dealt - 1) % parsers.len()].send(text).is_ok()
+            };
+            for path in paths.iter() {
+                if let Err(error) = cut(path, &read, |text| deal(Ok(text))) {
+                    deal(Err(format!("cannot read {}: {error}", path.display())));
+                    break;
+                }
+            }
+        });
+        true
+    }
+
+    fn next(&mut self) -> Next {
+        match self.parsed[self.taken % self.threads].try_recv() {
+            Ok(batch) => {
+                self.taken += 1;
+                batch.map_or_else(Next::Failed, Next::Batch)
+            }
+            Err(TryRecvError::Empty) => Next::Pending,
+            Err(TryRecvError::Disconnected) => Next::End,
+        }
+    }
+}
+
+/// Gives `take` a file's batches until it returns false.
+fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Result<()> {
+    let (file, source): (String, Box<dyn Read>) = match path.to_str() {
+        Some("-") => ("standard input".into(), Box::new(io::stdin())),
+        _ => (path.display().to_string(), Box::new(File::open(path)?)),
+    };
+    let (mut source, mut first_line) = (BufReader::new(source), 1);
+    loop {
+        let mut bytes = Vec::with_capacity(BATCH_BYTES + BATCH_BYTES / 16);
+        source.by_ref().take(BATCH_BYTES as u64).read_to_end(&mut bytes)?;
+        if bytes.last().is_some_and(|&last| last != b'\n') {
+            // A line that is cut short here is too long, and the parser will say so.
+            source.by_ref().take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut bytes)?;
+        }
+        let Some((_, rest)) = bytes.split_last() else { return Ok(()) };
+        let lines = 1 + memchr::memchr_iter(b'\n', rest).count() as u64;
+        read.lines.fetch_add(lines, Relaxed);
+        read.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        if !take(Text { bytes, file: file.clone(), first_line, is_skipped: false }) {
+            return Ok(());
+        }
+        first_line += lines;
+    }
+}
+
+impl Text {
+    fn parse(self, schema: &Schema) -> Result<Batch, String> {
+        if self.is_skipped {
+            return Ok(Batch::skip(&self.bytes));
+        }
+        let explain =
+            |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
+        Batch::parse(&self.bytes, schema).map_err(explain)
+    }
+}

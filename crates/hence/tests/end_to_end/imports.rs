@@ -1,0 +1,238 @@
+//! `hence import`, into an app that goes on running.
+
+use std::io::Write;
+use std::process::{Child, Stdio};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Client, Cluster, eventually};
+
+/// The lines of [`numbered`] make four batches.
+const KEYS: usize = 12_000;
+
+fn line(family: &str, id: &str, value: Value) -> String {
+    json!({"family": family, "id": id, "value": value}).to_string() + "\n"
+}
+
+fn write_file(cluster: &Cluster, name: &str, text: &str) {
+    std::fs::write(cluster.scratch.path().join(name), text).unwrap();
+}
+
+/// Gives many counters one value. The padding makes the input long.
+fn numbered(value: u32) -> String {
+    let key = |id: usize| {
+        line("counter", &id.to_string(), value.into())
+            + &line("register", &id.to_string(), "x".repeat(1000).into())
+    };
+    (0..KEYS).map(key).collect()
+}
+
+/// The one value that counters from all over the input have, in one snapshot.
+#[track_caller]
+fn common_value(client: &mut Client) -> u64 {
+    let ids = Vec::from_iter((0..KEYS).step_by(199).map(|id| id.to_string()));
+    let values: Vec<u64> =
+        serde_json::from_value(client.read(json!([["counter.getMany", ids]]))[0].take()).unwrap();
+    assert!(values.iter().all(|value| *value == values[0]), "a part of an import shows: {values:?}");
+    values[0]
+}
+
+fn staged_bytes(cluster: &Cluster) -> Vec<f64> {
+    let status: Value = serde_json::from_str(&cluster.run("status --json")).unwrap();
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    nodes.filter_map(|node| node["gauges"]["store.staged_bytes"].as_f64()).collect()
+}
+
+/// Starts an import from a pipe, gives it most of `text`, and waits until stores have some of that.
+fn begin(cluster: &Cluster, text: &str) -> Child {
+    let mut child = cluster.command("import contract -").stdin(Stdio::piped()).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(&text.as_bytes()[..text.len() * 3 / 4]).unwrap();
+    eventually("something is staged", || {
+        staged_bytes(cluster).iter().any(|bytes| *bytes > 0.0).then_some(())
+    });
+    child
+}
+
+fn end(mut child: Child) {
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
+fn every_kind_is_replaced_and_goes_on_working() {
+    let (cluster, mut client) = Cluster::serving();
+    let many = |prefix: &str| Vec::from_iter((0..600).map(|number| format!("{prefix}{number:03}")));
+    let mut steps = vec![
+        json!(["register.put", "a", "old"]),
+        json!(["register.put", "other", "kept"]),
+        json!(["versions.put", "a", "old"]),
+        json!(["counter.add", "a", 100]),
+        json!(["counter.add", "zero", 100]),
+        json!(["max.raise", "a", 100]),
+        json!(["map.put", "a", "old", 1]),
+        json!(["feed.append", "a", "old"]),
+        json!(["set.add", "emptied", "old"]),
+    ];
+    steps.extend(many("old").into_iter().map(|member| json!(["set.add", "a", member])));
+    client.write(steps.into());
+    let everything = json!([
+        ["register.getMany", ["a", "other"]],
+        ["versions.get", "a"],
+        ["counter.getMany", ["a", "zero"]],
+        ["max.get", "a"],
+        ["set.size", "a"],
+        ["set.has", "a", "old007"],
+        ["set.members", "a", {"after": "new598"}],
+        ["set.size", "emptied"],
+        ["map.entries", "a"],
+        ["feed.newest", "a", 9],
+    ]);
+    // Every executor caches the old values.
+    (0..20).for_each(|_| drop(client.read(everything.clone())));
+    let mut before = client.clone();
+
+    let text = [
+        line("register", "a", "overruled".into()),
+        r#"{ "value": {"b": [1, null], "é": "\"x\""}, "id": "a", "family": "register" }"#.to_owned()
+            + "\r\n\n",
+        line("versions", "a", json!(["one", "two"])),
+        line("counter", "a", json!(-2.5)),
+        line("counter", "zero", json!(0)),
+        line("max", "a", json!(7)),
+        line("set", "a", json!(many("new")[..400])),
+        line("map", "a", json!({"f": 1, "g": "x".repeat(20_000)})),
+        line("feed", "a", json!([1, 2, 3])),
+        line("set", "emptied", json!([])),
+    ];
+    write_file(&cluster, "one", &text.concat());
+    let more = [
+        line("set", "a", json!(many("new")[200..])),
+        line("map", "a", json!({"g": null, "": 3})),
+        line("feed", "a", json!([4, 5, 6])),
+    ];
+    write_file(&cluster, "two", more.concat().trim_end());
+    let expected = json!([
+        [{"b": [1, null], "é": "\"x\""}, "kept"],
+        ["one", "two"],
+        [-2.5, 0],
+        7,
+        600,
+        false,
+        ["new599"],
+        0,
+        [["", 3], ["f", 1], ["g", null]],
+        [6, 5, 4, 3, 2],
+    ]);
+    for _ in 0..2 {
+        assert!(cluster.run("import contract one two").starts_with("Imported 14 lines"));
+        (0..10).for_each(|_| assert_eq!(client.stranger().read(everything.clone()), expected));
+    }
+
+    // A client that has not seen the import does not undo it.
+    let only_seen = json!({"onlySeen": true});
+    before.write(json!([["set.remove", "a", "new000", only_seen], ["versions.put", "a", "late", only_seen]]));
+    assert_eq!(
+        before.read(json!([["set.has", "a", "new000"], ["versions.get", "a"]])),
+        json!([true, ["one", "two", "late"]])
+    );
+    before.write(json!([
+        ["set.remove", "a", "new000"],
+        ["versions.put", "a", "all"],
+        ["counter.add", "a", 3]
+    ]));
+    cluster.run("down");
+    cluster.up("");
+    let steps = json!([["set.size", "a"], ["versions.get", "a"], ["counter.get", "a"]]);
+    assert_eq!(before.read(steps), json!([599, ["all"], 0.5]));
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_bad_line_is_named_and_the_import_goes_on_once_it_is_mended() {
+    let (cluster, mut client) = Cluster::serving();
+    for (bad, why) in [
+        (r#"{"family": "counter", "id": "a", "value": "1"}"#, "must be a number"),
+        (r#"{"family": "nothing", "id": "a", "value": 1}"#, "no family named"),
+        (r#"{"family": "set", "id": "a"}"#, "missing field `value`"),
+        (r#"{"family": "register", "id": "a", "value": {"b": 1, "b": 2}}"#, "twice"),
+        ("counter,a,1", "must be a JSON object"),
+    ] {
+        write_file(&cluster, "short", &(line("counter", "0", 1.into()) + "\n" + bad));
+        let complaint = cluster.refuses("import contract short");
+        assert!(complaint.contains("short, line 3: ") && complaint.contains(why), "{complaint}");
+    }
+
+    write_file(&cluster, "long", &(numbered(1) + "{\n"));
+    assert!(cluster.refuses("import contract long").contains(&format!("line {}: ", 2 * KEYS + 1)));
+    assert_eq!(common_value(&mut client), 0);
+    write_file(&cluster, "long", &numbered(1));
+    cluster.run("import contract long");
+    assert_eq!(common_value(&mut client.stranger()), 1);
+}
+
+#[test]
+fn an_import_is_not_mixed_with_another_and_can_be_aborted() {
+    let (cluster, mut client) = Cluster::serving();
+    end(begin(&cluster, &numbered(1)));
+    write_file(&cluster, "other", &numbered(2));
+    assert!(cluster.refuses("import contract other").contains("other lines"));
+    assert!(cluster.refuses("import contract other --name second").contains("is under way"));
+    assert!(cluster.run("status").contains("import into contract"));
+
+    cluster.run("import contract --abort");
+    eventually("nothing is staged", || (staged_bytes(&cluster) == [0.0; 3]).then_some(()));
+    assert_eq!(common_value(&mut client), 0);
+
+    write_file(&cluster, "empty", "");
+    let mut first = cluster.command("import contract other --name second --part 0/2").spawn().unwrap();
+    cluster.run("import contract empty --name second --part 1/2");
+    assert!(first.wait().unwrap().success());
+    client.write(json!([["counter.add", "1", 5]]));
+    assert!(cluster.run("import contract other --name second --part 0/2").contains("done already"));
+    assert_eq!(client.read(json!([["counter.getMany", ["0", "1"]]])), json!([[2, 7]]));
+}
+
+#[test]
+fn readers_see_all_or_none_through_crashes_and_a_lost_disk() {
+    let (cluster, client) = Cluster::serving_with("--storage 6 --repair-after-s 2");
+    write_file(&cluster, "lines", &numbered(1));
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let mut reader = client.clone();
+        let reading = scope.spawn({
+            let is_over = &is_over;
+            move || {
+                let mut last = 0;
+                while !is_over.load(Relaxed) {
+                    let value = common_value(&mut reader);
+                    assert!(value >= std::mem::replace(&mut last, value), "a session went back");
+                }
+            }
+        });
+        let faults = scope.spawn(|| {
+            let command = begin(&cluster, &numbered(1));
+            let (stores, controller) = (cluster.nodes("store"), cluster.nodes("controller").remove(0));
+            [&stores[0], &stores[1], &controller].iter().for_each(|node| node.kill());
+            end(command);
+            eventually("both stores are down", || (cluster.nodes("store").len() == 4).then_some(()));
+            std::fs::remove_dir_all(stores[1].dir.as_ref().unwrap()).unwrap();
+
+            // The first store stays down, so its ranges move while the import goes on.
+            let mut resumed = cluster.command("import contract lines").spawn().unwrap();
+            cluster.run(&format!("node start {}", stores[1].id));
+            assert!(resumed.wait().unwrap().success());
+            assert_eq!(common_value(&mut client.stranger()), 1);
+
+            // It comes back with a part of the import, and must not count that as all.
+            cluster.run(&format!("node start {}", stores[0].id));
+            cluster.run(&format!("node start {}", controller.id));
+            cluster.wait_until_whole();
+        });
+        let outcome = faults.join();
+        is_over.store(true, Relaxed);
+        outcome.and(reading.join()).unwrap();
+    });
+    assert!(cluster.run("verify").contains(&format!("of {} keys", 2 * KEYS)));
+}

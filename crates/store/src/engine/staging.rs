@@ -1,0 +1,88 @@
+//! What the manifest keeps of imports: the runs of the one under way, and the times of all that took effect.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use causal::{Stamp, Time};
+use serde::{Deserialize, Serialize};
+
+use super::version::Run;
+use crate::import::Progress;
+use crate::spans::Spans;
+
+/// The runs of an import that has no record yet. No read looks at them.
+#[derive(Clone)]
+pub struct Staging {
+    /// The import's id.
+    pub import: Time,
+    /// How much of each part is in the runs, or has been prepared.
+    pub progress: BTreeMap<u32, Progress>,
+    /// Lines that have not been prepared. The order of these runs means nothing.
+    pub runs: Vec<Arc<Run>>,
+    /// It has all the import's rows in `prepared_spans`.
+    pub prepared: Arc<Run>,
+    pub prepared_spans: Spans,
+}
+
+impl Staging {
+    /// An import of which nothing has come yet.
+    pub fn new(import: Time, run_id: u64) -> Staging {
+        let (progress, runs, prepared_spans) = Default::default();
+        Staging { import, progress, runs, prepared: Arc::new(Run::new(run_id, Vec::new())), prepared_spans }
+    }
+
+    /// Takes `spans` out of the chosen runs of lines, and drops those that become empty.
+    pub fn remove(&mut self, spans: &Spans, is_chosen: impl Fn(&Run) -> bool) {
+        for run in self.runs.iter_mut().filter(|run| is_chosen(run)) {
+            Arc::make_mut(run).replace(spans, Vec::new());
+        }
+        self.runs.retain(|run| !run.slices.is_empty());
+    }
+
+    /// Drops all lines, so that they are sent again.
+    pub fn forget_unprepared(&mut self) {
+        self.runs.clear();
+        self.progress.values_mut().for_each(|progress| progress.restrict(&self.prepared_spans));
+    }
+}
+
+/// The time at which each import took effect, by its id.
+///
+/// An import's rows are written before that time is known, so they hold a **provisional stamp**, the same on
+/// every replica, which is resolved whenever it is read. A remove or a put therefore overrules what was
+/// imported only if it saw the import (rule 61).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Imports(Arc<Vec<(Time, Time)>>);
+
+impl Imports {
+    /// It is the id in milliseconds read as microseconds, which is in 1970 and so below every real stamp.
+    /// The stamps just above it resolve to the same one.
+    pub fn provisional_stamp(id: Time) -> Stamp {
+        Stamp::new(Time(id.as_millis()), 0)
+    }
+
+    /// The stamp of the import's record if `stamp` is a provisional one, and otherwise `stamp`.
+    #[inline]
+    pub fn resolve(&self, stamp: Stamp) -> Stamp {
+        let found = self.0.binary_search_by_key(&stamp.time().0, |(id, _)| id.as_millis());
+        found.map_or(stamp, |at| Stamp::new(self.0[at].1, 0))
+    }
+
+    /// When an import took effect, if it is known to have.
+    pub fn time_of(&self, id: Time) -> Option<Time> {
+        self.0.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| self.0[at].1)
+    }
+
+    /// Learns of imports' records. If an import has several, the first counts.
+    pub fn extend(&mut self, records: impl IntoIterator<Item = (Time, Time)>) {
+        let all = Arc::make_mut(&mut self.0);
+        all.extend(records);
+        all.sort_unstable();
+        all.dedup_by_key(|(id, _)| *id);
+    }
+
+    /// Each import's id and time.
+    pub fn to_vec(&self) -> Vec<(Time, Time)> {
+        Vec::clone(&self.0)
+    }
+}

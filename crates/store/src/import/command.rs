@@ -1,0 +1,329 @@
+//! The machine behind `hence import`: it begins or joins an import, sends one part of it, and waits until
+//! the whole is done. It keeps nothing of its own, so running it again carries on from what the map and the
+//! stores say.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Time, rules};
+use lattice::Text;
+use wire::import::{Import, ImportEdit, Phase, Position};
+use wire::map::{Map, Role};
+use wire::message::admin::{Admin, Command, Declined, Edit, Reply};
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use super::batch::Batch;
+use super::json::Schema;
+use super::sender::{OtherInput, Sender};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// An edit that has not shown in the map by then is sent again, to a controller that has just answered.
+const EDIT_AGAIN: Duration = Duration::from_secs(1);
+
+/// Where a part's lines come from. It must never block.
+pub trait Input {
+    /// Goes to the first line, and returns whether it could. The first `skipped` batches need not be parsed.
+    fn rewind(&mut self, schema: Schema, skipped: u32) -> bool;
+
+    /// The next batch. After [`Next::Pending`], the input must see to it that the machine gets a turn.
+    fn next(&mut self) -> Next;
+}
+
+/// What an [`Input`] has to offer.
+pub enum Next {
+    Batch(Batch),
+    Pending,
+    End,
+    /// A line is bad, or cannot be read.
+    Failed(String),
+}
+
+/// Which import to take part in, and as which part.
+#[derive(Clone, Debug)]
+pub struct ImportRequest {
+    pub app: Text,
+    /// This may be empty if there is one part.
+    pub name: Text,
+    pub part: u32,
+    pub parts: u32,
+    /// The most that is kept of batches that stores have not synced.
+    pub window_bytes: usize,
+}
+
+/// How a command ends well.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Imported {
+    /// The data is on three disks, and every request that begins from now on sees it.
+    Now,
+    /// An import of this name was done before the command began, so its input was not read.
+    Earlier,
+}
+
+/// Why a command gave up. Unless it says otherwise, the import can be resumed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ImportError {
+    #[error("{0}")]
+    Input(String),
+    #[error("{0}")]
+    Declined(String),
+    #[error("an unfinished import of this app began with other lines: give it those, or `--abort` it")]
+    OtherInput,
+    #[error("a store needs lines that cannot be read twice: send them again, and the import will resume")]
+    NeedsInputAgain,
+    #[error("the import has been aborted, or another has taken its place")]
+    Superseded,
+}
+
+impl From<OtherInput> for ImportError {
+    fn from(_: OtherInput) -> ImportError {
+        ImportError::OtherInput
+    }
+}
+
+/// What a controller last said.
+#[derive(Clone, Copy, Default)]
+struct Word {
+    heard: Option<Moment>,
+    cleared: Time,
+    council: u64,
+}
+
+/// The import that the command takes part in.
+struct Joined {
+    id: Time,
+    sender: Sender,
+    /// Whether a pass is under way that has more to read.
+    is_reading: bool,
+    /// Where the input ends, once it has been read through.
+    end: Option<Position>,
+    /// The time of its record, once every replica is synced past that.
+    done: Option<Time>,
+}
+
+/// One part of an import.
+pub struct Importer<I> {
+    request: ImportRequest,
+    input: I,
+    map: Arc<Map>,
+    /// Whether a controller has carried out this command's `Begin`, so that the map in hand is not an old one.
+    has_begun: bool,
+    frontier: Time,
+    controllers: BTreeMap<Address, Word>,
+    next_ask: Moment,
+    next_edit: Moment,
+    /// The id that this command proposes. It is kept, so that a late edit cannot begin a second import.
+    proposed: Time,
+    joined: Option<Joined>,
+    outcome: Option<Result<Imported, ImportError>>,
+}
+
+impl<I: Input> Importer<I> {
+    /// `map` is needed only to find the controllers.
+    pub fn new(map: Arc<Map>, request: ImportRequest, input: I) -> Importer<I> {
+        Importer {
+            request,
+            input,
+            map,
+            has_begun: false,
+            frontier: Time::ZERO,
+            controllers: BTreeMap::new(),
+            next_ask: Moment(0),
+            next_edit: Moment(0),
+            proposed: Time::ZERO,
+            joined: None,
+            outcome: None,
+        }
+    }
+
+    /// `None` while it goes on.
+    pub fn outcome(&self) -> Option<Result<Imported, ImportError>> {
+        self.outcome.clone()
+    }
+
+    /// The id of the import, if this command has joined one and no store has any of its part.
+    pub fn unused_import(&self) -> Option<Time> {
+        self.joined.as_ref().filter(|joined| joined.sender.is_untouched()).map(|joined| joined.id)
+    }
+
+    /// What it is doing or waiting for, in a few words.
+    pub fn activity(&self) -> String {
+        let (Some(joined), Some(import)) = (&self.joined, &self.map.import) else {
+            return "waiting for a controller".into();
+        };
+        let unended = import.ends.iter().filter(|end| end.is_none()).count();
+        match (import.phase, joined.sender.obstacle(&self.map)) {
+            (Phase::Staging, Some(obstacle)) => format!("waiting for {obstacle}"),
+            (Phase::Staging, None) if joined.is_reading || joined.sender.window_bytes() > 0 => {
+                "sending".into()
+            }
+            (Phase::Staging, None) if unended > 0 => format!("waiting for {unended} parts"),
+            (Phase::Staging, None) => "waiting for the stores to sort it".into(),
+            _ => "committing".into(),
+        }
+    }
+
+    fn learn(&mut self, map: Arc<Map>) {
+        if map.version > self.map.version {
+            self.joined.iter_mut().for_each(|joined| joined.sender.adopt(&map));
+            self.map = map;
+        }
+    }
+
+    fn edit(&mut self, edit: ImportEdit, io: &mut dyn Io) {
+        let now = io.now();
+        // A frozen controller would carry it out on waking.
+        let is_awake = |word: &Word| word.heard.is_some_and(|heard| now.since(heard) < 2 * ASK_EVERY);
+        let awake: Vec<_> = self.controllers.iter().filter(|(_, word)| is_awake(word)).collect();
+        if now >= self.next_edit && !awake.is_empty() {
+            let (&controller, _) = awake[io.random() as usize % awake.len()];
+            let command = Box::new(Command::Edit(Edit::Import(edit)));
+            io.send(Peer::At(controller), Admin::Ask { id: self.proposed.0, command }.into());
+            self.next_edit = now + EDIT_AGAIN;
+        }
+    }
+
+    /// Joins the import once a map that has seen this command's edit shows it.
+    fn join(&mut self, io: &mut dyn Io) -> Result<Option<Imported>, ImportError> {
+        let ImportRequest { app, name, part, parts, .. } = self.request.clone();
+        let last = self.map.import.as_ref();
+        let is_ours = |import: &&Import| {
+            (&import.app, &import.name) == (&app, &name)
+                && import.phase != Phase::Aborted
+                && (!import.is_over() || !name.is_empty() || import.id == self.proposed)
+        };
+        if let Some(import) = last.filter(is_ours).filter(|_| self.has_begun) {
+            let mut sender = Sender::new(import.id, part);
+            sender.adopt(&self.map);
+            self.joined = Some(Joined { id: import.id, sender, is_reading: false, end: None, done: None });
+            self.next_edit = Moment(0);
+            return self.take_part(io);
+        }
+        if self.proposed <= last.filter(|last| last.is_over()).map_or(Time::ZERO, |last| last.id) {
+            self.proposed = self.frontier;
+            self.has_begun = false;
+        }
+        if self.proposed > Time::ZERO {
+            self.edit(ImportEdit::Begin { id: self.proposed, app, name, parts }, io);
+        }
+        Ok(None)
+    }
+
+    fn take_part(&mut self, io: &mut dyn Io) -> Result<Option<Imported>, ImportError> {
+        let (map, part) = (self.map.clone(), self.request.part);
+        let Some(joined) = &mut self.joined else { return self.join(io) };
+        let import =
+            map.import.as_ref().filter(|import| import.id == joined.id && import.phase != Phase::Aborted);
+        if let Some(Import { phase: Phase::Done(time), .. }) = import {
+            joined.done = Some(*time);
+        }
+        let ended = import.and_then(|import| *import.ends.get(part as usize)?);
+        // A name is the caller's word that it is the same input. Without one, the input is read to be sure.
+        let is_same_input = joined.end.is_some() || (joined.done.is_some() && !self.request.name.is_empty());
+        if joined.end.zip(ended).is_some_and(|(own, other)| own != other) {
+            return Err(ImportError::OtherInput);
+        }
+        if let Some(time) = joined.done.filter(|_| is_same_input) {
+            let imported =
+                if joined.end.is_some() || joined.is_reading { Imported::Now } else { Imported::Earlier };
+            return Ok((self.has_cleared(time) || !rules::holds(64)).then_some(imported));
+        }
+        let import = import.ok_or(ImportError::Superseded)?;
+        if import.phase != Phase::Staging {
+            joined.sender.stop();
+        }
+
+        if !joined.is_reading && joined.sender.window_bytes() == 0 {
+            let is_complete = match joined.end {
+                Some(end) => import.phase != Phase::Staging || joined.sender.is_complete(end)?,
+                None => false,
+            };
+            let skipped =
+                if import.phase == Phase::Staging { joined.sender.first_lacking() } else { Some(u32::MAX) };
+            match (joined.end, skipped) {
+                (Some(end), _) if is_complete && ended.is_none() => {
+                    let id = joined.id;
+                    self.edit(ImportEdit::End { id, part, end }, io);
+                    return Ok(None);
+                }
+                (_, Some(skipped)) if !is_complete => {
+                    if !self.input.rewind(Schema::of(import), skipped) {
+                        return Err(ImportError::NeedsInputAgain);
+                    }
+                    joined.sender.begin_pass();
+                    joined.is_reading = true;
+                }
+                _ => {}
+            }
+        }
+        while joined.is_reading && joined.sender.window_bytes() < self.request.window_bytes {
+            match self.input.next() {
+                Next::Batch(batch) => joined.sender.push(batch)?,
+                Next::Pending => break,
+                Next::Failed(why) => return Err(ImportError::Input(why)),
+                Next::End if joined.end.is_some_and(|end| end != joined.sender.position()) => {
+                    return Err(ImportError::OtherInput);
+                }
+                Next::End => {
+                    joined.end = Some(joined.sender.position());
+                    joined.is_reading = false;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether no request can begin below `time`, by the same majority that a gateway needs for a barrier.
+    fn has_cleared(&self, time: Time) -> bool {
+        let council = self.map.council();
+        let agree = self.controllers.values().filter(|word| word.council == council && word.cleared >= time);
+        agree.count() > self.map.with_role(Role::Controller).count() / 2
+    }
+}
+
+impl<I: Input> Machine for Importer<I> {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match (from, message) {
+            (_, Message::Stage(message)) => {
+                self.joined.iter_mut().for_each(|joined| joined.sender.receive(from, message.clone()));
+            }
+            (Peer::At(controller), Message::Admin(Admin::Answer { id, reply })) => match reply {
+                Ok(Reply::Map { newer, frontier, cleared, council }) => {
+                    self.controllers.insert(controller, Word { heard: Some(io.now()), cleared, council });
+                    self.frontier = self.frontier.max(frontier);
+                    newer.into_iter().for_each(|map| self.learn(map));
+                }
+                Ok(Reply::Done(map)) => {
+                    self.has_begun |= id == self.proposed.0;
+                    self.learn(map);
+                }
+                Err(Declined::Invalid(why)) => {
+                    _ = self.outcome.get_or_insert(Err(ImportError::Declined(why)))
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
+        self.joined.iter_mut().for_each(|joined| joined.sender.lost(peer));
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        if self.outcome.is_some() {
+            return Moment::NEVER;
+        }
+        if io.now() >= self.next_ask {
+            for (_, controller) in self.map.with_role(Role::Controller) {
+                let command = Box::new(Command::Map { newer_than: self.map.version });
+                io.send(Peer::At(controller), Admin::Ask { id: 0, command }.into());
+            }
+            self.next_ask = io.now() + ASK_EVERY;
+        }
+        self.joined.iter_mut().for_each(|joined| joined.sender.release());
+        self.outcome = self.take_part(io).transpose();
+        let sending = self.joined.as_mut().map_or(Moment::NEVER, |joined| joined.sender.poll(io));
+        sending.min(self.next_ask)
+    }
+}

@@ -1,0 +1,30 @@
+//! Bulk imports, which go past the ledgers and are built into a sorted run on each store.
+//!
+//! ```text
+//!   lines ─► batches ─► pieces ═══► staged runs ─► prepared run ─────► newest run
+//!     json      batch     sender       stager,        prepare           replica, when the
+//!   └──────── command ────────┘        staged                           import's record comes
+//! ```
+//!
+//! It is an external merge sort, shared among the stores, and then a two-phase commit (`control::imports`).
+//! Nothing that is staged or prepared can be read. The import's record gives it a place in the order of all
+//! records, so it appears in snapshots as any other write does: all at once, and on every replica alike.
+//!
+//! An import **replaces** each key that it names, so its rows can be made without reading the old ones. Staged
+//! rows are named after the lines that they come from. So their runs merge in any order, and a store's
+//! prepared rows depend on the input alone.
+
+mod batch;
+mod command;
+mod json;
+mod prepare;
+mod progress;
+mod sender;
+mod staged;
+mod stager;
+
+pub use batch::{BadLine, Batch};
+pub use command::{ImportError, ImportRequest, Imported, Importer, Input, Next};
+pub use json::{MAX_LINE_BYTES, Schema};
+pub(crate) use progress::Progress;
+pub(crate) use stager::{Situation, Staged, Stager};

@@ -1,0 +1,163 @@
+//! Turns the staged rows of one key after another into the rows that `layout` would give that key.
+//!
+//! Each key's head says that it replaces whatever older runs have. A head also holds a size, so a set, map
+//! or feed is gone through twice: from memory if it fits, and otherwise from the runs.
+
+use std::sync::Arc;
+
+use causal::Stamp;
+use lattice::{Adds, Count, Json, Kind, Span};
+
+use super::staged::{Union, field_of};
+use crate::engine::pack::{Packed, put_chunk};
+use crate::engine::{Cell, Fault, Result, RowKey, RowKeyBuf, Run, Sink};
+use crate::layout::collection::{HEAD_BYTES, HeadBuilder};
+use crate::layout::feed::{FragmentWriter, Growth};
+use crate::layout::scalar::Number;
+use crate::layout::versions;
+
+/// Is shown a set's members, a map's fields, or a feed's entries from the newest, each with its value.
+type Visitor<'v> = dyn FnMut(&[u8], Cell) -> Result<()> + 'v;
+
+/// Prepares the keys of some staged runs.
+pub struct Preparer<'a> {
+    runs: &'a [Arc<Run>],
+    /// Stands for the stamp of the import's record.
+    stamp: Stamp,
+    /// What a set holds for each member.
+    adds: Vec<u8>,
+    /// The elements of the current key, as names and values in turn.
+    buffer: Vec<u8>,
+    max_buffer_bytes: usize,
+    /// Whether the buffer has all of them.
+    is_buffered: bool,
+    feed: FragmentWriter,
+}
+
+impl<'a> Preparer<'a> {
+    /// `runs` are those that the unions given to [`Preparer::key`] go through.
+    pub fn new(runs: &'a [Arc<Run>], stamp: Stamp, max_buffer_bytes: usize) -> Preparer<'a> {
+        let adds = postcard::to_stdvec(&Adds::only(stamp)).expect("stamps serialize");
+        let (buffer, feed) = Default::default();
+        Preparer { runs, stamp, adds, buffer, max_buffer_bytes, is_buffered: false, feed }
+    }
+
+    /// Writes the rows of the key that `union` stands at, and moves past it.
+    pub fn key(&mut self, union: &mut Union, sink: &mut Sink) -> Result<()> {
+        let first = union.row().ok_or(Fault::Malformed)?;
+        let mut key = RowKeyBuf::default();
+        key.set(RowKey::new(first.place(), first.key().id, first.key().family));
+        let head = key.get().resetting();
+        let value = || first.value(&union.reader)?.ok_or(Fault::Malformed);
+        match head.family.kind() {
+            Kind::Register => sink(key.get(), first.cell()?)?,
+            Kind::Counter => {
+                let sum = i128::from_le_bytes(value()?[..].try_into().map_err(|_| Fault::Malformed)?);
+                Number::Sum(Count(sum)).write(head, sink)?;
+            }
+            Kind::Max => sink(head, first.cell()?)?,
+            Kind::Versions => versions::write_imported(head, self.stamp, Packed(&value()?), sink)?,
+            Kind::Set | Kind::Map => return self.collection(union, head, sink),
+            Kind::Feed => {
+                let keep = Packed(&value()?).number()?;
+                return self.feed(union, key.get(), keep, sink);
+            }
+        }
+        while union.row().is_some_and(|row| row.key().is_same_key(head)) {
+            union.advance()?;
+        }
+        Ok(())
+    }
+
+    fn collection(&mut self, union: &mut Union, head: RowKey, sink: &mut Sink) -> Result<()> {
+        let mut builder = HeadBuilder::default();
+        self.first_pass(union, head, &mut |name, cell| {
+            match head.family.kind() {
+                Kind::Set => builder.add::<Adds>(name, cell),
+                _ => builder.add::<Json>(name, cell),
+            }
+            Ok(())
+        })?;
+        if builder.write(head, sink)? {
+            return Ok(());
+        }
+        self.second_pass(head, &mut |name, cell| sink(head.with_part(name), cell))
+    }
+
+    fn feed(&mut self, union: &mut Union, head: RowKey, keep: u64, sink: &mut Sink) -> Result<()> {
+        let mut count = 0;
+        self.first_pass(union, head, &mut |_, _| {
+            count += 1;
+            Ok(())
+        })?;
+        let (mut writer, mut left) = (std::mem::take(&mut self.feed), keep.min(count));
+        writer.begin(head, Growth::exactly(left));
+        self.second_pass(head, &mut |_, entry| {
+            let Some(rest) = left.checked_sub(1) else { return Ok(()) };
+            left = rest;
+            match entry {
+                Cell::Inline(entry) => writer.push(entry, sink),
+                blob => writer.push_alone(blob, sink),
+            }
+        })?;
+        writer.flush(sink)?;
+        self.feed = writer;
+        Ok(())
+    }
+
+    fn first_pass(&mut self, union: &mut Union, head: RowKey, visit: &mut Visitor) -> Result<()> {
+        self.buffer.clear();
+        self.is_buffered = true;
+        elements(union, head, &self.adds, &mut |name, cell| {
+            match cell {
+                Cell::Inline(value) if self.is_buffered && self.buffer.len() < self.max_buffer_bytes => {
+                    put_chunk(&mut self.buffer, name);
+                    put_chunk(&mut self.buffer, value);
+                }
+                _ => self.is_buffered = false,
+            }
+            visit(name, cell)
+        })
+    }
+
+    fn second_pass(&self, head: RowKey, visit: &mut Visitor) -> Result<()> {
+        if self.is_buffered {
+            let mut packed = Packed(&self.buffer);
+            while let Some(name) = packed.next() {
+                visit(name, Cell::Inline(packed.chunk()?))?;
+            }
+            return Ok(());
+        }
+        let mut union = Union::new(self.runs, &Span { first: head.place, last: head.place }.into())?;
+        while union.row().is_some_and(|row| !row.key().is_same_key(head)) {
+            union.advance()?;
+        }
+        elements(&mut union, head, &self.adds, visit)
+    }
+}
+
+/// Goes through the key that `union` stands at. Of the values that a field has, the last line's counts.
+fn elements(union: &mut Union, head: RowKey, adds: &[u8], visit: &mut Visitor) -> Result<()> {
+    let mut last_field: Option<Vec<u8>> = None;
+    while let Some(row) = union.row().filter(|row| row.key().is_same_key(head)) {
+        match (head.family.kind(), row.key().part) {
+            (_, None) => {}
+            (Kind::Set, Some(member)) => visit(member, Cell::Inline(adds))?,
+            (Kind::Map, Some(name)) => {
+                if last_field.as_ref().is_none_or(|last| !field_of(name).eq(last.iter().copied())) {
+                    let field = last_field.insert(field_of(name).collect());
+                    match row.cell()? {
+                        // It may belong in the head.
+                        Cell::Blob(blob) if blob.length <= HEAD_BYTES => {
+                            visit(field, Cell::Inline(&union.reader.read_blob(blob, head.place)?))?;
+                        }
+                        cell => visit(field, cell)?,
+                    }
+                }
+            }
+            (_, Some(_)) => visit(&[], row.cell()?)?,
+        }
+        union.advance()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,288 @@
+//! Sends one part's batches to every store that needs them, through a sliding window.
+//!
+//! A batch stays in the window until those stores have synced it, so a store that restarts loses nothing
+//! that cannot be sent again. A store that needs batches from before the window, because it has been given
+//! a new range or has lost its disk, waits for the next **pass** over the input.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use causal::Time;
+use wire::import::Position;
+use wire::map::{Map, NodeId, Role};
+use wire::message::import::{Piece, Stage};
+use wire::{Address, Io, Moment, Peer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::batch::Batch;
+use super::progress::Progress;
+use crate::spans::Spans;
+
+/// Each store is asked this often where it stands, which repairs whatever has been lost on the way.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+/// The input is not the one that the stores have a part of.
+pub struct OtherInput;
+
+/// A batch, and the part's position on either side of it.
+struct Held {
+    from: Position,
+    to: Position,
+    batch: Batch,
+}
+
+/// A piece that has been sent and not synced.
+struct InFlight {
+    batch: u32,
+    spans: Spans,
+    bytes: u64,
+}
+
+/// A store that is to hold some ranges.
+struct Target {
+    address: Address,
+    spans: Spans,
+    /// What it has on its disk. This is `None` until it has answered.
+    synced: Option<Progress>,
+    /// What it will have taken once all that was sent has arrived.
+    sent: Progress,
+    /// The first batch that it may not have been sent.
+    next: u32,
+    /// The first batch that this pass has yet to get onto its disk.
+    awaited: u32,
+    in_flight: Vec<InFlight>,
+    window: u64,
+    /// The question that it has yet to answer. Nothing is sent meanwhile.
+    asked: Option<u64>,
+    next_ask: Moment,
+    obstacle: Option<String>,
+}
+
+/// One part's side of the conversation with all stores.
+pub struct Sender {
+    import: Time,
+    part: u32,
+    targets: BTreeMap<NodeId, Target>,
+    window: VecDeque<Held>,
+    window_bytes: usize,
+    /// How far this pass has read.
+    position: Position,
+}
+
+impl Sender {
+    /// A sender that has no stores to send to, until it has a map.
+    pub fn new(import: Time, part: u32) -> Sender {
+        let (targets, window) = Default::default();
+        Sender { import, part, targets, window, window_bytes: 0, position: Position::default() }
+    }
+
+    /// Sends to the stores that will be the replicas once the moves under way have finished.
+    pub fn adopt(&mut self, map: &Map) {
+        let mut planned = BTreeMap::<NodeId, Vec<_>>::new();
+        for range in &map.ranges {
+            for &replica in &range.replicas {
+                let successor = range.joining.iter().find(|joining| joining.from == replica);
+                planned.entry(successor.map_or(replica, |joining| joining.to)).or_default().push(range.span);
+            }
+        }
+        let mut known = std::mem::take(&mut self.targets);
+        for (node, spans) in planned {
+            let Some(address) = map.address(node, Role::Store) else { continue };
+            let kept = known.remove(&node).filter(|target| target.address == address);
+            let mut target = kept.unwrap_or_else(|| Target::new(address));
+            target.spans = Spans::from_iter(spans);
+            target.next = 0;
+            self.targets.insert(node, target);
+        }
+        self.reconsider();
+    }
+
+    /// The first batch that any store lacks, once all of them have said.
+    pub fn first_lacking(&self) -> Option<u32> {
+        let lowest =
+            |target: &Target| Some(target.synced.as_ref()?.positions_in(&target.spans).first()?.batches);
+        self.targets.values().map(lowest).min()?
+    }
+
+    /// Goes back to the first batch.
+    pub fn begin_pass(&mut self) {
+        self.window.clear();
+        self.window_bytes = 0;
+        self.position = Position::default();
+        self.targets.values_mut().for_each(|target| target.next = 0);
+        self.reconsider();
+    }
+
+    /// How far this pass has read.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The memory that the window takes. It is zero once this pass has nothing more to send.
+    pub fn window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    /// Takes the next batch of the input.
+    pub fn push(&mut self, batch: Batch) -> Result<(), OtherInput> {
+        let from = self.position;
+        let hash = xxh3_64_with_seed(&batch.hash.to_le_bytes(), from.hash);
+        let to = Position { batches: from.batches + 1, hash };
+        if self.any_synced(|other| other.batches == to.batches && other != to) {
+            return Err(OtherInput);
+        }
+        self.position = to;
+        if batch.is_parsed() {
+            self.window_bytes += batch.weight();
+            self.window.push_back(Held { from, to, batch });
+        } else {
+            self.reconsider();
+        }
+        Ok(())
+    }
+
+    /// Whether every store has synced all the batches before `end`, which are all that there are.
+    pub fn is_complete(&self, end: Position) -> Result<bool, OtherInput> {
+        if self.any_synced(|other| other.batches >= end.batches && other != end) {
+            return Err(OtherInput);
+        }
+        Ok(self.first_lacking() == Some(end.batches))
+    }
+
+    fn any_synced(&self, test: impl Fn(Position) -> bool) -> bool {
+        self.targets.values().filter_map(|target| target.synced.as_ref()).any(|it| it.positions().any(&test))
+    }
+
+    /// What keeps a store from taking more, if anything does.
+    pub fn obstacle(&self, map: &Map) -> Option<String> {
+        self.targets.iter().find_map(|(node, target)| {
+            let why =
+                if target.synced.is_none() { "it does not answer" } else { target.obstacle.as_ref()? };
+            Some(format!("{}: {why}", map.nodes.get(node)?.name))
+        })
+    }
+
+    /// Takes a store's word on where it stands.
+    pub fn receive(&mut self, from: Peer, message: Stage) {
+        let first = self.first_held();
+        let Stage::Progress { answers, accepted, synced, window, obstacle } = message else { return };
+        let Some(target) = self.targets.values_mut().find(|target| Peer::At(target.address) == from) else {
+            return;
+        };
+        if answers.is_some() && answers == target.asked {
+            target.asked = None;
+            target.sent = accepted.into();
+            target.next = 0;
+            target.in_flight.retain(|piece| target.sent.has_batch(piece.batch, &piece.spans));
+        }
+        let synced = target.synced.insert(synced.into());
+        target.in_flight.retain(|piece| !synced.has_batch(piece.batch, &piece.spans));
+        target.window = window;
+        target.obstacle = obstacle;
+        target.reconsider(first);
+    }
+
+    /// Forgets what a store said, since it may come back with less.
+    pub fn lost(&mut self, peer: Peer) {
+        for target in self.targets.values_mut().filter(|target| Peer::At(target.address) == peer) {
+            *target = Target {
+                spans: target.spans.clone(),
+                next_ask: target.next_ask,
+                ..Target::new(target.address)
+            };
+        }
+    }
+
+    /// Whether no store is known to have, or has been sent, any batch.
+    pub fn is_untouched(&self) -> bool {
+        self.position == Position::default() && !self.any_synced(|_| true)
+    }
+
+    /// Sends nothing more, since the stores have all that they need.
+    pub fn stop(&mut self) {
+        self.targets.clear();
+        self.window.clear();
+        self.window_bytes = 0;
+    }
+
+    /// Lets go of the batches that the stores have synced.
+    pub fn release(&mut self) {
+        let awaited = self.targets.values().map(|target| target.awaited).min().unwrap_or(0);
+        while let Some(held) = self.window.pop_front_if(|held| held.from.batches < awaited) {
+            self.window_bytes -= held.batch.weight();
+        }
+    }
+
+    /// Sends what the stores have room for.
+    pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let (import, part, first) = (self.import, self.part, self.first_held());
+        for target in self.targets.values_mut() {
+            let peer = Peer::At(target.address);
+            if io.now() >= target.next_ask {
+                // The question is repeated with the same id, so that a slow answer still counts.
+                let id = *target.asked.get_or_insert_with(|| io.random());
+                io.send(peer, Stage::Ask { id, import, part }.into());
+                target.next_ask = io.now() + ASK_EVERY;
+            }
+            target.next = target.next.max(first);
+            while target.has_room()
+                && let Some(Held { from, to, batch }) = self.window.get((target.next - first) as usize)
+            {
+                let spans = target.sent.advance(&target.spans, *from, *to);
+                if !spans.is_empty() {
+                    let lines = batch.piece(&spans).into();
+                    let piece =
+                        Piece { import, part, from: *from, to: *to, spans: spans.iter().collect(), lines };
+                    target.in_flight.push(InFlight {
+                        batch: target.next,
+                        spans,
+                        bytes: piece.lines.len() as u64,
+                    });
+                    io.send(peer, Stage::Piece(piece).into());
+                }
+                target.next += 1;
+            }
+        }
+        self.targets.values().map(|target| target.next_ask).min().unwrap_or(Moment::NEVER)
+    }
+
+    fn first_held(&self) -> u32 {
+        self.window.front().map_or(self.position, |held| held.from).batches
+    }
+
+    fn reconsider(&mut self) {
+        let first = self.first_held();
+        self.targets.values_mut().for_each(|target| target.reconsider(first));
+    }
+}
+
+impl Target {
+    fn new(address: Address) -> Target {
+        Target {
+            address,
+            spans: Spans::default(),
+            synced: None,
+            sent: Progress::default(),
+            next: 0,
+            awaited: 0,
+            in_flight: Vec::new(),
+            window: 0,
+            asked: None,
+            next_ask: Moment(0),
+            obstacle: None,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        let in_flight: u64 = self.in_flight.iter().map(|piece| piece.bytes).sum();
+        self.synced.is_some() && self.asked.is_none() && in_flight < self.window
+    }
+
+    /// Works out what it waits for, given the first batch in the window. Spans that are further behind
+    /// hold nothing back.
+    fn reconsider(&mut self, first: u32) {
+        let Some(synced) = &self.synced else { return };
+        let mut batches = synced.positions_in(&self.spans).into_iter().map(|position| position.batches);
+        self.awaited = batches.find(|&batches| batches >= first).unwrap_or(u32::MAX);
+    }
+}

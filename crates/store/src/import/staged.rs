@@ -1,0 +1,218 @@
+//! How an import's lines lie in staged runs, and the merging of those.
+//!
+//! | Kind | Head | A part for each | Its name |
+//! |---|---|---|---|
+//! | register, versions, counter, max | | line | the line's age |
+//! | set | nothing | member | the member |
+//! | map | nothing | field of each line | the field, then the line's age |
+//! | feed | how many it keeps | entry | the line's age, then the entry's |
+//!
+//! An **age** sorts later lines first. Two rows with one name are always the same row.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use causal::Stamp;
+use lattice::{Kind, Place};
+use wire::message::import::Piece;
+
+use super::batch::Line;
+use crate::engine::pack::{Packed, put_chunk, put_number};
+use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
+use crate::leisure::Pacer;
+use crate::spans::Spans;
+
+const AGE_BYTES: usize = 10;
+type Age = [u8; AGE_BYTES];
+
+/// A piece that has passed its checksum.
+pub struct Checked {
+    /// Its lines have been taken out.
+    pub piece: Piece,
+    /// The spans in which it counts.
+    pub spans: Spans,
+    pub lines: Bytes,
+}
+
+/// Writes the staged rows of some pieces. `stamp` goes into the entries of feeds.
+pub fn write(pieces: &[Checked], stamp: Stamp, sink: &mut Sink) -> Result<()> {
+    let mut lines = Vec::new();
+    for Checked { piece, spans, lines: bytes } in pieces {
+        let mut packed = Packed(bytes);
+        while !packed.0.is_empty() {
+            let line = Line::read(&mut packed)?;
+            lines.extend(spans.contains(line.place).then(|| (line, age(piece, line))));
+        }
+    }
+    // Each piece is sorted already, and this sort merges sorted stretches.
+    lines.sort_by_key(|(line, _)| (line.place, line.id, line.family));
+
+    let (mut parts, mut pacer) = (Parts::default(), Pacer::default());
+    for lines in lines.chunk_by(|(a, _), (b, _)| (a.place, a.family, a.id) == (b.place, b.family, b.id)) {
+        pacer.tick();
+        let Line { place, id, family, items, .. } = lines[0].0;
+        let head = RowKey::new(place, id, family);
+        match family.kind() {
+            Kind::Set | Kind::Map => sink(head, Cell::Inline(&[]))?,
+            Kind::Feed => {
+                let mut keep = Vec::new();
+                put_number(&mut keep, Packed(items).number()?);
+                sink(head, Cell::Inline(&keep))?;
+            }
+            _ => {
+                let (last, age) = lines.iter().min_by_key(|(_, age)| age).expect("a key has a line");
+                sink(head.with_part(age), Cell::Inline(last.items))?;
+                continue;
+            }
+        }
+        lines.iter().try_for_each(|(line, age)| parts.add_line(*line, age, stamp))?;
+        parts.drain(head, sink)?;
+    }
+    Ok(())
+}
+
+fn age(piece: &Piece, line: Line) -> Age {
+    let order = u128::from(piece.part) << 64 | u128::from(piece.from.batches) << 32 | u128::from(line.number);
+    *(!order).to_be_bytes().last_chunk().expect("an age is shorter than 128 bits")
+}
+
+/// The parts of one key, in any order.
+#[derive(Default)]
+struct Parts {
+    bytes: Vec<u8>,
+    /// Where each one's name and value are.
+    extents: Vec<(Range<usize>, Range<usize>)>,
+}
+
+impl Parts {
+    fn add(&mut self, name: impl FnOnce(&mut Vec<u8>), value: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        name(&mut self.bytes);
+        let middle = self.bytes.len();
+        value(&mut self.bytes);
+        self.extents.push((start..middle, middle..self.bytes.len()));
+    }
+
+    /// Values take the form that they will have in the prepared rows, so that blobs are written only once.
+    fn add_line(&mut self, line: Line, age: &Age, stamp: Stamp) -> Result<()> {
+        let mut items = Packed(line.items);
+        match line.family.kind() {
+            Kind::Set => items.for_each(|member| self.add(|name| name.extend_from_slice(member), |_| {})),
+            Kind::Map => {
+                while let Some(field) = items.next() {
+                    let json = items.chunk()?;
+                    self.add(|name| put_field(name, field, age), |value| put_chunk(value, json));
+                }
+            }
+            _ => {
+                items.number()?;
+                for (index, json) in (0u32..).zip(items) {
+                    let name = |name: &mut Vec<u8>| name.extend(age.iter().chain(&(!index).to_be_bytes()));
+                    self.add(name, |value| crate::layout::feed::put_entry(value, stamp, json));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn drain(&mut self, head: RowKey, sink: &mut Sink) -> Result<()> {
+        let bytes = &self.bytes;
+        self.extents.sort_unstable_by_key(|(name, _)| &bytes[name.clone()]);
+        self.extents.dedup_by_key(|(name, _)| &bytes[name.clone()]);
+        for (name, value) in self.extents.drain(..) {
+            sink(head.with_part(&bytes[name]), Cell::Inline(&bytes[value]))?;
+        }
+        self.bytes.clear();
+        Ok(())
+    }
+}
+
+/// Names sort as their fields do, since each byte is raised by one and a zero ends the field. UTF-8 never
+/// has the highest byte.
+fn put_field(name: &mut Vec<u8>, field: &[u8], age: &Age) {
+    name.extend(field.iter().map(|byte| byte.wrapping_add(1)));
+    name.push(0);
+    name.extend_from_slice(age);
+}
+
+/// The field in the name of a map's staged part.
+pub fn field_of(name: &[u8]) -> impl Iterator<Item = u8> {
+    name[..name.len().saturating_sub(AGE_BYTES + 1)].iter().map(|byte| byte.wrapping_sub(1))
+}
+
+/// Goes through the rows of several staged runs, in order and each once.
+pub struct Union {
+    runs: BinaryHeap<Lowest>,
+    pub reader: Reader,
+}
+
+/// A run that has not ended. The one with the lowest row is the greatest.
+struct Lowest(Box<RunCursor>);
+
+impl Lowest {
+    fn row(&self) -> &Cursor {
+        self.0.current.as_ref().expect("a run that has ended leaves the heap")
+    }
+}
+
+impl Ord for Lowest {
+    fn cmp(&self, other: &Lowest) -> Ordering {
+        let (own, other) = (self.row(), other.row());
+        other.place().cmp(&own.place()).then_with(|| other.key().cmp(&own.key()))
+    }
+}
+
+impl PartialOrd for Lowest {
+    fn partial_cmp(&self, other: &Lowest) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Lowest {
+    fn eq(&self, other: &Lowest) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Lowest {}
+
+impl Union {
+    /// Stands at the first row in `spans`.
+    pub fn new(runs: &[Arc<Run>], spans: &Spans) -> Result<Union> {
+        let (reader, mut heap) = (Reader::new(Rows::default(), Mode::Scan), BinaryHeap::new());
+        for run in runs {
+            let cursor = RunCursor::new(run.within(spans), &reader)?;
+            heap.extend(cursor.current.is_some().then(|| Lowest(Box::new(cursor))));
+        }
+        Ok(Union { runs: heap, reader })
+    }
+
+    /// The row that it stands at, unless it has ended.
+    #[inline]
+    pub fn row(&self) -> Option<&Cursor> {
+        self.runs.peek().map(Lowest::row)
+    }
+
+    /// The place of that row.
+    pub fn place(&self) -> Option<Place> {
+        self.row().map(Cursor::place)
+    }
+
+    /// Moves past the row, and past its copies in other runs.
+    pub fn advance(&mut self) -> Result<()> {
+        let Some(mut first) = self.runs.pop() else { return Err(Fault::Malformed) };
+        while let Some(mut copy) = self.runs.peek_mut().filter(|next| **next == first) {
+            copy.0.advance(&self.reader)?;
+            if copy.0.current.is_none() {
+                PeekMut::pop(copy);
+            }
+        }
+        first.0.advance(&self.reader)?;
+        self.runs.extend(first.0.current.is_some().then_some(first));
+        Ok(())
+    }
+}

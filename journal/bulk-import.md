@@ -1,0 +1,53 @@
+# Importing in bulk
+
+**The problem.** Through the app's functions a store took 9,600 keys a second, and the follows of 500,000 users took over six
+minutes. A run on a fleet needs 600 million keys. Every key paid for a request, a receipt, three ledger disks, a place in the
+history and a fold, none of which a load needs. But the ledgers are also what makes a write atomic, ordered and replayable, and
+what tells caches of it. So the question was how to go round them and keep all that.
+
+## Designs
+
+| | How | Why not |
+|---|---|---|
+| Stop the app, and write into the live rows | The map says that the app is stopped; caches are emptied when it starts | An abandoned import leaves half of itself behind. Rows stop being a function of the records, so a copy taken meanwhile lacks an unknown part. A store that comes back with an old disk replays the ledgers, and never learns that it missed anything |
+| A new generation of each family | The family's hash includes a number, which one edit of the map raises | No cache is disturbed, which is its great merit. But it replaces whole families, gateways switch at different moments, and a store with an old disk has the same trouble |
+| Large records, in many pieces, through the ledgers | | Six disk writes before the first fold, and the history would have to hold all of it |
+| **One record that names data staged beforehand** | Stores sort and keep the data aside; a two-phase commit appends the record | Chosen |
+
+With a record, nearly everything that was hard comes free. Snapshots give atomicity, so the app need not stop. An old or empty disk
+meets the record when it replays, finds that it has not prepared the import, and copies the range like any other that it lacks.
+Relays already knew what to do about a gap in the changes.
+
+The price is that **every app's caches are emptied**, since a relay cannot tell from a tag which app it belongs to. A message that
+names the families would confine that to one app. It is not built.
+
+## Choices within it
+
+- **Replace, not merge.** Merging a set needs the old rows as they are at the moment of the commit, which is unknown while sorting.
+  Replacing needs nothing, and makes a repeat harmless. It took one flag on a head, `resets`, which hides the key's older rows.
+  A flag on the run would have been less code, but such a run could only ever be merged together with the whole store.
+- **Stamps that are not known yet.** A set's member holds the stamp of its insert, and the rows are written before the record has
+  one. Using the import's starting time would let a late `onlySeen` remove undo a member that its client never saw. Patching blocks as
+  they are read fails for versions, whose stamps are in row keys. So the rows keep a provisional stamp for good, the same on every
+  replica, and readers look it up in a list of 16 bytes an import, which copies carry.
+- **The command resends; stores do not copy staged data from each other.** That would have been a second copy protocol. A new replica
+  costs another reading of the input, so balancing waits while an import is being sent.
+- **A hash chain over the batches** tells a resumed input from another one, and keeps two commands from mixing theirs.
+- **The record may be appended twice**, if controllers are down for longer than a receipt lives. Refusing the second would leave
+  nobody knowing whether there had been a first, so stores count only the first.
+
+## What went wrong
+
+- The window counted a piece as in flight until all of its store's spans had passed it. With spans at different batches, the window
+  filled with pieces that had long been synced. The simulation found that in the first 200 seeds.
+- Found by reasoning: while a committed import waits for its record, two replicas can be wiped and refilled from the third. The
+  cluster then looks whole, though one disk has the import. Such a replica now reports its range as lacking.
+- A relay that treated the record as it treats a trimmed log would go back to rest, wake with its look-back before the record, and meet
+  it again.
+
+## The benchmark's data
+
+Murmurline lets an account's first 10,000 followers subscribe, which depends on the order of calls. The lines must be a pure
+function, so each user draws a time of joining, and subscribes to an account if its expected number of followers by then is below
+10,000. Like the calls, that makes early users subscribe to everyone and late ones pull from many. An independent draw for each
+follow would have given every user a few accounts to pull.
