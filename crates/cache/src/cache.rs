@@ -269,7 +269,7 @@ impl Cache {
             let mut tags = [Tag(0); BATCH];
             tags.iter_mut().zip(changes).for_each(|(tag, change)| *tag = change.key.tag());
             if let Some(Partition { region, seed, .. }) = self.partitions.of(changes[0].key.family) {
-                reader::prefetch(region, *seed, tags[..changes.len()].iter().copied());
+                reader::prefetch(region, *seed, tags[..changes.len()].iter().copied(), usize::MAX);
             }
             for (tag, change) in tags.into_iter().zip(changes) {
                 if let Some(expected) = self.expected.get_mut(&tag) {
@@ -354,8 +354,8 @@ impl Cache {
             let Some(partition) = partition else { return };
             let dirtiest =
                 (excess(partition) > 0).then(|| Some((partition.rows.log.dirtiest()?, Keep::All))).flatten();
-            let oldest = || Some((partition.rows.log.oldest().filter(|_| keep != Keep::All)?, keep));
-            let Some((segment, keep)) = dirtiest.or_else(oldest) else { return };
+            let victim = || Some((partition.rows.log.next_to_evict().filter(|_| keep != Keep::All)?, keep));
+            let Some((segment, keep)) = dirtiest.or_else(victim) else { return };
             partition.rows.reclaim(&partition.region, segment, keep, &mut self.dropped);
         }
     }

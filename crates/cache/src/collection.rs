@@ -14,6 +14,7 @@ use causal::Stamp;
 use lattice::{Adds, Elements, Items, Json, Kind, Part, Selector, Stretch, Text, Value};
 
 use crate::payload::{Form, Located};
+use crate::region::Region;
 use crate::row::{Bytes, Row};
 
 /// A smaller collection is rewritten for each change, and unpacked whole.
@@ -195,6 +196,13 @@ pub fn pack(value: &Value, payload: &mut Vec<u8>) {
     }
 }
 
+/// Finds the answer to a selector in the row at `address`. It is kept out of line, so that the reads
+/// of other kinds can hold their rows in registers.
+#[inline(never)]
+pub fn locate<'a>(region: &'a Region, address: u32, selector: &Selector) -> Option<Located<'a>> {
+    Collection::of(&Row::at(region, address)?)?.locate(selector)
+}
+
 fn stretch(start: &str, end: &str) -> Stretch {
     Stretch { start: start.into(), end: end.strip_prefix('<').map(Text::from) }
 }
@@ -257,7 +265,7 @@ impl<'a> Collection<'a> {
     }
 
     #[inline]
-    pub fn locate(&self, selector: &Selector) -> Option<Located<'a>> {
+    fn locate(&self, selector: &Selector) -> Option<Located<'a>> {
         Some(match selector {
             Selector::Element(name) => match self.element(name)? {
                 None => Located::Nowhere,

@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 const READ: u8 = 0x80;
 /// The first read of an entry is that of the request that missed it, which says nothing of others.
 const WORTH_KEEPING: u8 = 2;
+/// An entry that has been read this often outlasts three rounds of eviction.
+const MAX_READS: u8 = 4;
 
 /// The hint of a new entry that its first reader has yet to read.
 pub const AWAITED: u8 = 0;
@@ -19,7 +21,7 @@ pub const COPIED: u8 = 1;
 #[inline]
 pub fn note_read(hint: &AtomicU8) {
     let old = hint.load(Relaxed);
-    let new = READ | ((old & !READ) + 1).min(WORTH_KEEPING);
+    let new = READ | ((old & !READ) + 1).min(MAX_READS);
     if new != old {
         hint.store(new, Relaxed);
     }
@@ -32,9 +34,9 @@ pub fn take_read(hint: &AtomicU8) -> bool {
     old & READ != 0
 }
 
-/// Whether it has been read since eviction last came by.
-pub fn take_second_chance(hint: &AtomicU8) -> bool {
+/// Spends one of the reads that an entry has saved up. Returns false if it has none.
+pub fn spend_read(hint: &AtomicU8) -> bool {
     let old = hint.load(Relaxed);
-    hint.store(old & READ | (WORTH_KEEPING - 1), Relaxed);
+    hint.store(old & READ | ((old & !READ).clamp(WORTH_KEEPING, MAX_READS) - 1), Relaxed);
     old & !READ >= WORTH_KEEPING
 }

@@ -8,6 +8,7 @@
 //! only a miss.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use lattice::Tag;
@@ -21,8 +22,11 @@ const MAX_LEVEL: u32 = 17;
 pub const WORDS: usize = (SHARDS * LINE_SLOTS) << (MAX_LEVEL + 1);
 /// Users choose ids, and may choose many that start at one line. Those beyond this are not cached.
 const MAX_PROBES: usize = 512;
-/// What an entry costs, with its hint, in a table that is between 3/8 and 3/4 full.
-pub const ENTRY_BYTES: usize = 17;
+/// What an entry costs, with its hint and a ghost, in a table that is between 5/16 and 5/8 full.
+pub const ENTRY_BYTES: usize = 23;
+
+/// The numbers of lines that a slot can name. None is zero, so no slot in use is.
+const LINES: [u8; 8] = [0, 1, 2, 3, 4, 6, 8, 12];
 
 const ID_BITS: u32 = 21;
 const FINGERPRINT: u32 = (1 << 29) - 1;
@@ -44,13 +48,14 @@ impl Hash {
     }
 }
 
-/// A row's address in the log, three bits that say how many lines it spans, and its key's fingerprint.
+/// A row's address in the log, three bits that say how many lines, roughly, it spans, and its key's fingerprint.
 #[derive(Clone, Copy)]
 pub struct Slot(u64);
 
 impl Slot {
     fn new(hash: Hash, address: u32, words: usize) -> Slot {
-        let lines = (address as usize % 8 + words).div_ceil(8).min(7) as u64;
+        let lines = (address as usize % 8 + words).div_ceil(8);
+        let lines = LINES.iter().position(|&class| lines <= usize::from(class)).unwrap_or(7).max(1) as u64;
         Slot(u64::from(address) << 32 | lines << 29 | u64::from(hash.fingerprint))
     }
 
@@ -61,7 +66,7 @@ impl Slot {
 
     #[inline]
     pub fn lines(self) -> usize {
-        (self.0 >> 29 & 7) as usize
+        LINES[(self.0 >> 29 & 7) as usize].into()
     }
 
     #[inline]
@@ -115,19 +120,32 @@ impl Shard {
 }
 
 /// The slots that may be a key's, each with its place.
-#[inline]
+///
+/// A line is compared all at once, since a branch for each slot would be mispredicted. Lines fill from
+/// their start, so a search ends at one whose last slot is empty.
+#[inline(always)]
 pub fn candidates(region: &Region, hash: Hash) -> impl Iterator<Item = (usize, Slot)> {
     let (shard, slots) = (Shard::of(region, hash.shard), region.slots());
-    let (mut next, mut probes) = (shard.home(hash.fingerprint), 0..shard.mask);
+    let matches_in = move |line: usize| {
+        let is_match = |slot: &AtomicU64| Slot(slot.load(Relaxed)).fingerprint() == hash.fingerprint;
+        slots[line..line + LINE_SLOTS]
+            .iter()
+            .rev()
+            .fold(0, |bits, slot| bits << 1 | u32::from(is_match(slot)))
+    };
+    let mut line = shard.home(hash.fingerprint);
+    let (mut matches, mut more_lines) = (matches_in(line), 0..shard.mask / LINE_SLOTS);
     std::iter::from_fn(move || {
         loop {
-            probes.next()?;
-            let (place, slot) = (next, Slot(acquire(&slots[next])));
-            next = shard.next(place);
-            if slot.0 == 0 {
-                return None;
-            } else if slot.fingerprint() == hash.fingerprint {
-                return Some((place, slot));
+            while matches == 0 {
+                more_lines.next().filter(|_| slots[line + LINE_SLOTS - 1].load(Relaxed) != 0)?;
+                line = shard.next(line + LINE_SLOTS - 1);
+                matches = matches_in(line);
+            }
+            let place = line + matches.trailing_zeros() as usize;
+            matches &= matches - 1;
+            if let slot @ 1.. = acquire(&slots[place]) {
+                return Some((place, Slot(slot)));
             }
         }
     })
@@ -139,6 +157,13 @@ pub fn prefetch(region: &Region, hash: Hash) {
     let home = Shard::of(region, hash.shard).home(hash.fingerprint);
     lattice::prefetch(&region.slots()[home]);
     lattice::prefetch(&region.hints()[home]);
+}
+
+/// The slots of the whole table, if all of its shards have one size.
+pub fn settled_table(region: &Region) -> Option<Range<usize>> {
+    let first = Shard::of(region, 0);
+    let is_settled = (1..SHARDS).all(|shard| Shard::of(region, shard).mask == first.mask);
+    is_settled.then(|| first.first..2 * first.first)
 }
 
 /// What only the writer knows of the index: how full it is.
@@ -158,7 +183,7 @@ impl Index {
 
     /// Adds an entry, with its hint. Returns false if there is no room for it.
     pub fn insert(&mut self, region: &Region, hash: Hash, address: u32, words: usize, hint: u8) -> bool {
-        let is_full = |shard: Shard| 4 * self.entries[hash.shard] as usize >= 3 * shard.range().len();
+        let is_full = |shard: Shard| 8 * self.entries[hash.shard] as usize >= 5 * shard.range().len();
         if is_full(Shard::of(region, hash.shard)) && !double(region, hash.shard) {
             return false;
         }

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::memory::HUGE_PAGE;
 use crate::region::{Region, SEGMENT_WORDS, SEGMENTS};
 
 /// So many free segments keep their memory, since the kernel would only have to find it again.
-const MAX_SPARES: usize = 4;
-const SEGMENTS_A_HUGE_PAGE: usize = HUGE_PAGE / 8 / SEGMENT_WORDS;
+const MAX_SPARES: usize = 8;
+/// Fills that have not shown their worth get this fraction of a full cache.
+const ALL_TO_FILLED: usize = 4;
 
 /// Why a row was written.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,7 +22,7 @@ pub enum Stream {
     Filled,
     /// Its key has changed, and will probably change again soon.
     Changed,
-    /// It has outlived a segment.
+    /// It has outlived a segment, or was missed again soon after it had not.
     Survived,
 }
 
@@ -66,7 +66,7 @@ impl Log {
         let (words, capacity) = (row.len() / 8, SEGMENT_WORDS.min(capacity / 8));
         let has_room = |&number: &usize| self.segments[number].is_some_and(|it| it.used + words <= capacity);
         let number = self.open[stream as usize].filter(has_room).unwrap_or_else(|| {
-            let number = self.allocate(region, words.div_ceil(SEGMENT_WORDS));
+            let number = self.allocate(words.div_ceil(SEGMENT_WORDS));
             self.newest_serial = region.next_serial();
             region.serials()[number].store(self.newest_serial, Relaxed);
             self.segments[number] = Some(Segment { serial: self.newest_serial, stream, used: 0, live: 0 });
@@ -86,7 +86,7 @@ impl Log {
         address as u32
     }
 
-    fn allocate(&mut self, region: &Region, run: usize) -> usize {
+    fn allocate(&mut self, run: usize) -> usize {
         if let Some(spare) = self.spares.pop_if(|_| run == 1) {
             return spare;
         }
@@ -95,12 +95,6 @@ impl Log {
         assert!(first + run <= SEGMENTS, "a cache's limit leaves half of the log's addresses free");
         self.segments.resize(self.segments.len().max(first + run), None);
         (first..first + run).for_each(|number| _ = self.free.remove(&number));
-
-        let page = first / SEGMENTS_A_HUGE_PAGE * SEGMENTS_A_HUGE_PAGE;
-        let page = page..page + SEGMENTS_A_HUGE_PAGE;
-        if page.end <= self.segments.len() && self.free.range(page.clone()).next().is_none() {
-            region.collapse_log(span(page.start, HUGE_PAGE / 8));
-        }
         first
     }
 
@@ -147,9 +141,19 @@ impl Log {
         self.in_use().map(|(number, segment)| span(number, segment.used))
     }
 
-    /// The segment to evict from next.
-    pub fn oldest(&self) -> Option<usize> {
-        self.in_use().min_by_key(|(_, segment)| segment.serial).map(|(number, _)| number)
+    /// The segment to evict from next: the oldest of fills while those hold over their share, or else the
+    /// oldest of the others.
+    pub fn next_to_evict(&self) -> Option<usize> {
+        let is_filled = |segment: &Segment| segment.stream == Stream::Filled;
+        let filled: usize = self.in_use().filter(|(_, it)| is_filled(it)).map(|(_, it)| it.used).sum();
+        let takes_fills = filled > self.used / ALL_TO_FILLED;
+        self.in_use()
+            .min_by_key(|(_, it)| (is_filled(it) != takes_fills, it.serial))
+            .map(|(number, _)| number)
+    }
+
+    pub fn stream_of(&self, number: usize) -> Option<Stream> {
+        self.segments[number].map(|segment| segment.stream)
     }
 
     /// The segment that is most worth cleaning: what it frees for what must be copied, times its age,

@@ -138,7 +138,7 @@ impl Form {
 }
 
 /// Finds the answer to a selector, and copies nothing.
-#[inline]
+#[inline(always)]
 pub fn locate<'a>(row: &Row<'a>, kind: Kind, selector: &Selector) -> Option<Located<'a>> {
     let payload = row.payload();
     Some(match kind {
@@ -154,6 +154,6 @@ pub fn locate<'a>(row: &Row<'a>, kind: Kind, selector: &Selector) -> Option<Loca
             }
             ((window, _), _) => Located::Plain(Part::Number(window.size as f64)),
         },
-        Kind::Set | Kind::Map => Collection::of(row)?.locate(selector)?,
+        Kind::Set | Kind::Map => collection::locate(row.region, row.address, selector)?,
     })
 }

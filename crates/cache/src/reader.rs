@@ -20,8 +20,6 @@ use crate::rows::Entry;
 
 /// A reader that is overtaken this often reports a miss, and is sent a copy.
 const ATTEMPTS: usize = 4;
-/// How many versions back a reader looks for its snapshot.
-const MAX_VERSIONS: usize = 32;
 /// A buffer that one large value has grown past this is not kept.
 const MAX_KEPT_BUFFER: usize = 1 << 20;
 
@@ -51,7 +49,7 @@ enum Copied {
 }
 
 /// The row that holds a key's value in `snapshot`, and the key's place in the index.
-#[inline]
+#[inline(always)]
 pub(crate) fn version<'a>(
     region: &'a Region,
     hash: Hash,
@@ -68,30 +66,30 @@ pub(crate) fn version<'a>(
     if snapshot > frontier || frontier == Time::ZERO {
         return None;
     }
-    for _ in 0..MAX_VERSIONS {
-        if row.since() <= snapshot {
-            return Some((place, row));
-        }
-        row = row.before(snapshot)?;
+    if row.since() > snapshot {
+        row = Row::at(region, Row::before(region, row.address, snapshot)?)?;
     }
-    None
+    Some((place, row))
 }
 
 /// Hands `copy` the row for a snapshot, as often as it takes to get a result that can be trusted.
-#[inline]
+#[inline(always)]
 fn read<T>(
     (region, seed): (&Region, u64),
     name: Name,
     snapshot: Time,
-    mut copy: impl FnMut(&Row) -> Option<T>,
+    mut copy: impl FnMut(Row) -> Option<T>,
 ) -> Option<T> {
     let hash = Hash::of(seed, name.0);
     for _ in 0..ATTEMPTS {
         let epoch = region.epoch();
-        let copied = version(region, hash, name, snapshot).and_then(|(place, row)| {
-            hint::note_read(&region.hints()[place]);
-            copy(&row)
-        });
+        let copied = match version(region, hash, name, snapshot) {
+            Some((place, row)) => {
+                hint::note_read(&region.hints()[place]);
+                copy(row)
+            }
+            None => None,
+        };
         // Rule 32: the memory may have been reused since the index led to it.
         if region.is_still(epoch) || !rules::holds(32) {
             return copied;
@@ -117,7 +115,13 @@ impl Reader {
     /// Says that these keys are about to be read. Their trips to main memory then overlap.
     #[inline]
     pub fn prefetch(&self, tags: &[Tag]) {
-        prefetch(&self.region, self.seed, tags.iter().copied());
+        prefetch(&self.region, self.seed, tags.iter().copied(), usize::MAX);
+    }
+
+    /// Does as [`Reader::prefetch`] does, for keys that are only to be [compared](Reader::is_unchanged).
+    #[inline]
+    pub fn prefetch_heads(&self, tags: &[Tag]) {
+        prefetch(&self.region, self.seed, tags.iter().copied(), 2);
     }
 
     /// Copies out the answer to a selector in `snapshot`, if the cache has it. [`Reader::part`] then gives it.
@@ -128,12 +132,16 @@ impl Reader {
         }
         let Reader { region, seed, buffer, value, .. } = self;
         read((region, *seed), name, snapshot, |row| {
-            let copy = match payload::locate(row, name.1.kind(), selector)? {
+            let copy = match payload::locate(&row, name.1.kind(), selector)? {
                 Located::Nowhere => return None,
                 Located::Plain(part) => Copied::Plain(part),
                 Located::Text(form, bytes) => Copied::Text(form, bytes.copy(buffer)),
                 Located::InValue => {
-                    *value = payload::unpack(row, Some(std::slice::from_ref(selector)), buffer);
+                    *value = payload::unpack(
+                        &Row::at(region, row.address)?,
+                        Some(std::slice::from_ref(selector)),
+                        buffer,
+                    );
                     value.as_ref().filter(|value| value.answers(selector)).map(|_| Copied::Value)?
                 }
             };
@@ -156,7 +164,7 @@ impl Reader {
     /// A copy of the key's value in `snapshot`, or if it is large of as much as `selectors` ask for.
     pub fn value(&mut self, name: Name, snapshot: Time, selectors: Option<&[Selector]>) -> Option<Value> {
         let buffer = &mut self.buffer;
-        read((&self.region, self.seed), name, snapshot, |row| payload::unpack(row, selectors, buffer))
+        read((&self.region, self.seed), name, snapshot, |row| payload::unpack(&row, selectors, buffer))
     }
 
     /// Whether the key is known to have one value from `a` to `b`. It counts as a read of the key.
@@ -167,13 +175,19 @@ impl Reader {
     }
 }
 
-/// Starts loading the index for all of these, and then their rows.
+/// Starts loading the index for all of these, and then up to `max_lines` of each row.
 #[inline]
-pub(crate) fn prefetch(region: &Region, seed: u64, tags: impl Iterator<Item = Tag> + Clone) {
+pub(crate) fn prefetch(
+    region: &Region,
+    seed: u64,
+    tags: impl Iterator<Item = Tag> + Clone,
+    max_lines: usize,
+) {
     let hashes = tags.map(|tag| Hash::of(seed, tag));
     hashes.clone().for_each(|hash| index::prefetch(region, hash));
     for (_, slot) in hashes.filter_map(|hash| index::candidates(region, hash).next()) {
-        let lines = region.log()[slot.address() as usize..].iter().step_by(8);
-        lines.take(slot.lines()).for_each(lattice::prefetch);
+        for line in 0..slot.lines().min(max_lines) {
+            region.log().get(slot.address() as usize + 8 * line).into_iter().for_each(lattice::prefetch);
+        }
     }
 }

@@ -21,6 +21,8 @@ const HEAD_BYTES: usize = 22;
 const HAS_PREVIOUS: u64 = 1 << 8;
 const HAS_BASE: u64 = 1 << 9;
 const FLAG_BITS: u32 = 12;
+/// How many versions back a reader looks for its snapshot.
+const MAX_VERSIONS: usize = 32;
 /// No read may be larger than a frame, so no row is. A reader that is misled copies no more than this.
 pub const MAX_PAYLOAD: usize = 64 << 20;
 
@@ -64,7 +66,10 @@ impl<'a> Bytes<'a> {
     /// Splits off a number that [`Items::push_number`] wrote.
     #[inline]
     pub fn take_number(&mut self) -> Option<u64> {
-        Items::read_number(|| self.take(1).map(|byte| byte.word_at(0) as u8))
+        Items::read_number(|| {
+            let at = self.take(1)?.start;
+            Some((self.words[at / 8].load(Relaxed) >> (at % 8 * 8)) as u8)
+        })
     }
 
     /// Splits off an item that [`Items::push`] wrote.
@@ -75,7 +80,7 @@ impl<'a> Bytes<'a> {
     }
 
     /// The eight bytes from `at`, little-endian. Those past the end are zero.
-    #[inline]
+    #[inline(always)]
     pub fn word_at(self, at: usize) -> u64 {
         let (left, at) = (self.len().saturating_sub(at), self.start + at);
         let load = |index: usize| self.words.get(index).map_or(0, |word| word.load(Relaxed));
@@ -181,7 +186,7 @@ impl Head {
 /// A row in place.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
-    region: &'a Region,
+    pub region: &'a Region,
     pub address: u32,
     pub words: &'a [AtomicU64],
     since_and_flags: u64,
@@ -190,7 +195,7 @@ pub struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn at(region: &'a Region, address: u32) -> Option<Row<'a>> {
         let rest = region.log().get(address as usize..)?;
         let [_, since_and_flags, lengths] = rest.first_chunk()?;
@@ -213,9 +218,23 @@ impl<'a> Row<'a> {
         Bytes { words: self.words, start: HEAD_BYTES, end: self.id_end }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is(&self, family: Family, id: &str) -> bool {
-        self.family() == family && self.key_id().compare(id).is_eq()
+        let id = id.as_bytes();
+        if self.family() != family || self.id_end != HEAD_BYTES + id.len() {
+            return false;
+        }
+        let Some((&last, &[first, second, ..])) = id.last_chunk::<8>().zip(id.first_chunk::<8>()) else {
+            return self.key_id().word_at(0)
+                == id.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        };
+        // An id's first two bytes end the head's last word. Its last eight may overlap the whole words before them.
+        let middle = id[2..].as_chunks().0.iter().zip(&self.words[3..]);
+        let difference =
+            middle.fold(0, |all, (ours, theirs)| all | u64::from_le_bytes(*ours) ^ theirs.load(Relaxed));
+        difference == 0
+            && self.words[2].load(Relaxed) >> 48 == u64::from(u16::from_le_bytes([first, second]))
+            && self.key_id().word_at(id.len() - 8) == u64::from_le_bytes(last)
     }
 
     #[inline]
@@ -275,12 +294,20 @@ impl<'a> Row<'a> {
         self.follow(self.head().base?)
     }
 
-    /// The version that this one replaced, if the key had not left that behind by `snapshot`.
-    pub fn before(&self, snapshot: Time) -> Option<Row<'a>> {
-        // Rule 33: a change joins all of a tick's ops, and the values between them were never seen here.
-        let previous =
-            self.head().previous.filter(|previous| snapshot < previous.until || !rules::holds(33))?;
-        self.follow(previous.link)
+    /// The address of the earlier version that holds for `snapshot`, if it is still there.
+    #[inline(never)]
+    pub fn before(region: &Region, mut address: u32, snapshot: Time) -> Option<u32> {
+        for _ in 0..MAX_VERSIONS {
+            let row = Row::at(region, address)?;
+            if row.since() <= snapshot {
+                return Some(address);
+            }
+            // Rule 33: a change joins all of a tick's ops, and the values between them were never seen here.
+            let previous =
+                row.head().previous.filter(|previous| snapshot < previous.until || !rules::holds(33))?;
+            address = row.follow(previous.link)?.address;
+        }
+        None
     }
 }
 

@@ -1,4 +1,7 @@
 //! The writer's side of one region: it keeps the index and the log in step, and reclaims segments.
+//!
+//! Eviction is [S3-FIFO](https://doi.org/10.1145/3600006.3613147), a segment at a time. The segments of fills
+//! are its small queue, which an entry leaves for the main one only by being read again.
 
 use std::ops::Range;
 
@@ -22,12 +25,15 @@ pub struct Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn find(region: &'a Region, hash: Hash, family: Family, id: &str) -> Option<Entry<'a>> {
-        index::candidates(region, hash).find_map(|(place, slot)| {
-            let row = Row::at(region, slot.address()).filter(|row| row.is(family, id))?;
-            Some(Entry { place, hash, row })
-        })
+        for (place, slot) in index::candidates(region, hash) {
+            let row = Row::at(region, slot.address())?;
+            if row.is(family, id) {
+                return Some(Entry { place, hash, row });
+            }
+        }
+        None
     }
 }
 
@@ -35,7 +41,7 @@ impl<'a> Entry<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Keep {
     All,
-    /// Second chance: those that have been read since eviction last came by.
+    /// Those that have a read to spend.
     Used,
     None,
 }
@@ -45,7 +51,31 @@ pub struct Rows {
     pub log: Log,
     /// How many bytes go in a segment.
     pub capacity: usize,
+    ghosts: Ghosts,
     scratch: Vec<u8>,
+}
+
+/// Remembers keys that were evicted before they were read again, about as many as there are entries.
+/// A newer one overwrites an older, and a mistake only puts a row in the other queue.
+#[derive(Default)]
+struct Ghosts(Vec<u16>);
+
+impl Ghosts {
+    fn slot(&mut self, tag: Tag) -> Option<(&mut u16, u16)> {
+        let (hash, mask) = (tag.0 ^ tag.0 >> 32, self.0.len().checked_sub(1)?);
+        Some((&mut self.0[hash as usize & mask], (tag.0 >> 48) as u16 | 1))
+    }
+
+    fn add(&mut self, tag: Tag, entries: usize) {
+        if self.0.len() < entries {
+            self.0 = vec![0; entries.next_power_of_two()];
+        }
+        self.slot(tag).into_iter().for_each(|(slot, fingerprint)| *slot = fingerprint);
+    }
+
+    fn has(&mut self, tag: Tag) -> bool {
+        self.slot(tag).is_some_and(|(slot, fingerprint)| *slot == fingerprint)
+    }
 }
 
 /// The tag of one of the writer's own rows.
@@ -64,7 +94,13 @@ pub fn rows_in(region: &Region, mut addresses: Range<usize>) -> impl Iterator<It
 
 impl Rows {
     pub fn new() -> Rows {
-        Rows { index: Index::new(), log: Log::default(), capacity: 0, scratch: Vec::new() }
+        Rows {
+            index: Index::new(),
+            log: Log::default(),
+            capacity: 0,
+            ghosts: Ghosts::default(),
+            scratch: Vec::new(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -81,7 +117,8 @@ impl Rows {
         hint: u8,
     ) -> bool {
         head.pack(key.family, &key.id, payload, &mut self.scratch);
-        let (address, words) = self.append(region, Stream::Filled);
+        let stream = if self.ghosts.has(key.tag()) { Stream::Survived } else { Stream::Filled };
+        let (address, words) = self.append(region, stream);
         let is_indexed = self.index.insert(region, hash, address, words, hint);
         if !is_indexed {
             self.log.retire(address, words);
@@ -125,13 +162,14 @@ impl Rows {
                 index::prefetch(region, Hash::of(seed, ahead));
             }
             let Some(entry) = entry_that_needs(region, Hash::of(seed, tag), address) else { continue };
-            if keep == Keep::All
-                || keep == Keep::Used && hint::take_second_chance(&region.hints()[entry.place])
-            {
+            if keep == Keep::All || keep == Keep::Used && hint::spend_read(&region.hints()[entry.place]) {
                 self.move_out(region, entry, segment);
             } else {
                 self.remove(region, entry);
                 dropped.push(tag);
+                if self.log.stream_of(segment) == Some(Stream::Filled) {
+                    self.ghosts.add(tag, self.index.len());
+                }
             }
         }
         self.log.free(region, segment);

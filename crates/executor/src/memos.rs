@@ -29,7 +29,7 @@ impl Visible for CallState<'_> {
 
     #[inline]
     fn prefetch(&self, tags: &[Tag]) {
-        self.cache.prefetch(tags);
+        self.cache.prefetch_heads(tags);
     }
 
     #[inline]
