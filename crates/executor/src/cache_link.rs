@@ -137,7 +137,8 @@ impl CacheLink {
         probed.is_some_and(|probed| now.since(probed) > self.settings.suspect_after / 2)
     }
 
-    /// Hangs up once the executor has been idle for long enough. Returns when that will be.
+    /// Hangs up once the executor has been idle for long enough. Returns when that will be, or
+    /// [`Moment::NEVER`] if there is no connection.
     pub fn rest(&mut self, is_idle: bool, io: &mut dyn Io) -> Moment {
         if !is_idle {
             self.last_busy = io.now();

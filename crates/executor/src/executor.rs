@@ -181,7 +181,7 @@ impl Machine for Executor {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let hang_up = self.link.rest(self.is_idle(), io);
+        let hang_up = self.rest(io);
         if io.now() >= self.next_patrol {
             self.patrol(io);
             self.references.drop_through(self.work.cache.frontier());

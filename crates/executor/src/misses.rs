@@ -78,6 +78,16 @@ impl Executor {
         }
     }
 
+    /// Hangs up on the cache server once there has long been nothing to do. Returns when that will be.
+    pub(crate) fn rest(&mut self, io: &mut dyn Io) -> Moment {
+        let hang_up = self.link.rest(self.is_idle(), io);
+        if hang_up == Moment::NEVER {
+            // Reads can outlive their jobs. They will never be answered now, and must not pass for a queue.
+            self.misses.reads.clear();
+        }
+        hang_up
+    }
+
     /// Refuses the jobs that wait for the cache server, so that they are sent elsewhere.
     pub(crate) fn give_up_on_cache(&mut self, io: &mut dyn Io) {
         self.misses.reads.clear();
