@@ -125,3 +125,133 @@ static JSValue REPLACES(js_async_function_call)(JSContext *ctx, JSValueConst fun
         JS_FreeValue(ctx, promise);
     return began ? promise : JS_EXCEPTION;
 }
+
+/* Promises that natives settle, and so need no functions that do. */
+
+JSValue hence_new_pending_promise(JSContext *ctx) {
+    return new_pending_promise(ctx);
+}
+
+void hence_settle(JSContext *ctx, JSValueConst promise, JSValueConst value, bool is_rejected) {
+    fulfill_or_reject_promise(ctx, promise, value, is_rejected);
+}
+
+/* `Promise.all`, over promises of which some are pending.
+
+   By the book it makes a promise and three functions for each. Here each pending one is given a reaction with no
+   handler, and they all share a *join*: an array, which no program can reach, of these and then the promises. */
+enum { JOIN_PROMISE, JOIN_PENDING_COUNT, JOIN_INPUTS };
+#define JOINS JS_NULL
+
+static JSPromiseData *state_of(JSValueConst value) {
+    bool is_promise = JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->class_id == JS_CLASS_PROMISE;
+    return is_promise ? JS_VALUE_GET_OBJ(value)->u.promise_data : NULL;
+}
+
+/* Whether waiting for a value runs none of the program's code, and cannot fail at once. */
+static bool can_join(JSValueConst value) {
+    JSPromiseData *state = state_of(value);
+    if (!state)
+        return !may_be_thenable(value);
+    JSValue then = peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then);
+    return state->promise_state != JS_PROMISE_REJECTED && JS_IsObject(then) &&
+           JS_VALUE_GET_OBJ(then)->class_id == JS_CLASS_C_FUNCTION &&
+           JS_VALUE_GET_OBJ(then)->u.cfunc.c_function.generic == js_promise_then;
+}
+
+static JSValue results_of(JSContext *ctx, int count, const JSValue *inputs) {
+    JSValue results = JS_NewArray(ctx);
+    JSValue *room = JS_IsException(results) || !count ? NULL : js_malloc(ctx, count * sizeof(JSValue));
+    if (!room && count) {
+        JS_FreeValue(ctx, results);
+        return JS_EXCEPTION;
+    }
+    for (int index = 0; index < count; index++) {
+        JSPromiseData *state = state_of(inputs[index]);
+        room[index] = js_dup(state ? state->promise_result : inputs[index]);
+    }
+    if (count) {
+        JSObject *array = JS_VALUE_GET_OBJ(results);
+        array->u.array.u.values = room;
+        array->u.array.count = array->u.array.u1.size = count;
+        array->prop[0].u.value = js_int32(count);
+    }
+    return results;
+}
+
+static bool add_join(JSContext *ctx, JSPromiseData *state, JSValueConst join) {
+    for (int is_rejected = 0; is_rejected < 2; is_rejected++) {
+        JSPromiseReactionData *reaction = js_malloc(ctx, sizeof(*reaction));
+        if (!reaction)
+            return false;
+        *reaction = (JSPromiseReactionData){.resolving_funcs = {js_dup(join), JS_UNDEFINED}, .handler = JOINS};
+        list_add_tail(&reaction->link, &state->promise_reactions[is_rejected]);
+    }
+    state->is_handled = true;
+    return true;
+}
+
+/* `undefined` if it must be done by the book. It runs no code. Unlike the book, it does not wait a turn for a promise that
+   is already fulfilled. */
+JSValue hence_promise_all(JSContext *ctx, int count, const JSValue *inputs) {
+    int pending = 0;
+    for (int index = 0; index < count; index++) {
+        JSPromiseData *state = state_of(inputs[index]);
+        if (state && state->promise_state == JS_PROMISE_FULFILLED)
+            continue;
+        if (!can_join(inputs[index]))
+            return JS_UNDEFINED;
+        pending += state != NULL;
+    }
+    JSValue promise = new_pending_promise(ctx);
+    if (JS_IsException(promise))
+        return promise;
+    if (!pending) {
+        JSValue results = results_of(ctx, count, inputs);
+        if (JS_IsException(results)) {
+            JS_FreeValue(ctx, promise);
+            return results;
+        }
+        state_of(promise)->promise_state = JS_PROMISE_FULFILLED;
+        state_of(promise)->promise_result = results;
+        return promise;
+    }
+
+    JSValue join = JS_NewArray(ctx);
+    bool is_well = !JS_IsException(join) && !expand_fast_array(ctx, JS_VALUE_GET_OBJ(join), JOIN_INPUTS + count);
+    if (is_well) {
+        JSObject *array = JS_VALUE_GET_OBJ(join);
+        array->u.array.u.values[JOIN_PROMISE] = js_dup(promise);
+        array->u.array.u.values[JOIN_PENDING_COUNT] = js_int32(pending);
+        for (int index = 0; index < count; index++)
+            array->u.array.u.values[JOIN_INPUTS + index] = js_dup(inputs[index]);
+        array->u.array.count = JOIN_INPUTS + count;
+    }
+    for (int index = 0; index < count && is_well; index++) {
+        JSPromiseData *state = state_of(inputs[index]);
+        is_well = !state || state->promise_state != JS_PROMISE_PENDING || add_join(ctx, state, join);
+    }
+    JS_FreeValue(ctx, join);
+    if (!is_well)
+        JS_FreeValue(ctx, promise);
+    return is_well ? promise : JS_EXCEPTION;
+}
+
+/* Its arguments are the reaction's two functions and its handler, whether the promise was rejected, and with what. */
+static JSValue REPLACES(promise_reaction_job)(JSContext *ctx, int count, JSValueConst *arguments) {
+    if (!JS_IsNull(arguments[2]))
+        return stock_promise_reaction_job(ctx, count, arguments);
+    JSObject *join = JS_VALUE_GET_OBJ(arguments[0]);
+    JSValue *fields = join->u.array.u.values;
+    if (JS_VALUE_GET_BOOL(arguments[3])) {
+        fulfill_or_reject_promise(ctx, fields[JOIN_PROMISE], arguments[4], true);
+        return JS_UNDEFINED;
+    }
+    fields[JOIN_PENDING_COUNT] = js_int32(JS_VALUE_GET_INT(fields[JOIN_PENDING_COUNT]) - 1);
+    if (JS_VALUE_GET_INT(fields[JOIN_PENDING_COUNT]) > 0)
+        return JS_UNDEFINED;
+    JSValue results = results_of(ctx, join->u.array.count - JOIN_INPUTS, fields + JOIN_INPUTS);
+    bool is_well = !JS_IsException(results) && resolve(ctx, fields[JOIN_PROMISE], results);
+    JS_FreeValue(ctx, results);
+    return is_well ? JS_UNDEFINED : JS_EXCEPTION;
+}

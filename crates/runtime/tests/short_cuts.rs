@@ -29,6 +29,24 @@ fn jobs_run_in_the_order_of_the_book() {
 }
 
 #[test]
+fn promise_all_waits_for_promises_that_are_pending() {
+    let answer = evaluate(
+        "const log = [];
+         const after = async (ticks, value) => { while (ticks--) await null; if (value === 'no') throw value; return value };
+         const note = (name, all) => Promise.all(all).then((it) => log.push([name, it]), (it) => log.push([name, it]));
+         const twice = after(2, 'twice'), inputs = [after(1, 1), 2, { three: 3 }, Promise.resolve(4)];
+         const started = Object.assign(new Promise(() => {}), { then(done) { done('started') } });
+         const notes = [note('mixed', inputs), note('same', [twice, twice]), note('own then', [started, after(6, 6)]),
+                        note('rejected', [after(9, 'no'), after(4, 'no'), new Promise(() => {})])];
+         inputs.length = 0;
+         await Promise.all([...notes, after(12)]);
+         return log;",
+    );
+    let expected = r#"[["mixed",[1,2,{"three":3},4]],["same",["twice","twice"]],["rejected","no"],["own then",["started",6]]]"#;
+    assert_eq!(answer, expected);
+}
+
+#[test]
 fn an_async_function_cannot_return_its_own_promise() {
     let body =
         "const own = (async () => { await 0; return own })(); return own.catch((error) => error.name);";

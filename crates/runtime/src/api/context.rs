@@ -7,13 +7,13 @@ use wire::message::invoke::Outcome;
 use crate::CallId;
 use crate::engine::Engine;
 use crate::json::Unencodable;
-use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Resolvers};
+use crate::quickjs::{Attempt, ErrorKind, Js, Pending, Ref};
 
 /// Roughly what the host spends on a callee, besides its arguments.
 const BYTES_A_CALLEE: usize = 512;
 
 pub struct Callee {
-    resolvers: Resolvers,
+    promise: Pending,
     charged: usize,
 }
 
@@ -42,28 +42,27 @@ impl Engine {
             (!affinity.get().is_nullish()).then(|| self.name("affinity", affinity.get())).transpose()?;
 
         let charged = BYTES_A_CALLEE + arguments.len();
-        let (promise, resolvers) = self.vm.promise()?;
+        let (promise, pending) = self.vm.promise()?;
         match self.with_host(|host| Ok(host.call(caller, &name, arguments, affinity.as_deref())))? {
             Ok(callee) => {
                 self.vm.charge(charged)?;
-                self.waits.borrow_mut().callees.insert(callee, Callee { resolvers, charged });
+                self.waits.borrow_mut().callees.insert(callee, Callee { promise: pending, charged });
             }
-            Err(refusal) => {
-                self.vm.call(resolvers.reject.get(), Ref::UNDEFINED, &[self.vm.error(&refusal)?.get()])?;
-            }
+            Err(refusal) => self.vm.settle(pending, Err(self.vm.error(&refusal)?)),
         }
         Ok(promise)
     }
 
     pub fn settle_callee(&self, callee: CallId, outcome: &Outcome) -> Attempt<()> {
         let callee = self.waits.borrow_mut().callees.remove(&callee);
-        let Some(Callee { resolvers, charged }) = callee else { return Ok(()) };
+        let Some(Callee { promise, charged }) = callee else { return Ok(()) };
         self.vm.refund(charged);
-        let (settle, value) = match outcome {
-            Outcome::Returned(json) => (resolvers.resolve, self.codec.decode(&self.vm, json)?),
-            Outcome::Threw(report) => (resolvers.reject, self.error_from(report)?),
+        let outcome = match outcome {
+            Outcome::Returned(json) => Ok(self.codec.decode(&self.vm, json)?),
+            Outcome::Threw(report) => Err(self.error_from(report)?),
         };
-        self.vm.call(settle.get(), Ref::UNDEFINED, &[value.get()]).map(drop)
+        self.vm.settle(promise, outcome);
+        Ok(())
     }
 
     pub(super) fn now(&self, this: Ref) -> Attempt<u64> {

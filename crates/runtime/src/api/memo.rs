@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::engine::{Call, Engine};
 use crate::json::{MAX_SPLICED_DEPTH, Unencodable};
-use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Resolvers};
+use crate::quickjs::{Attempt, ErrorKind, Js, Pending, Ref};
 use crate::{BATCH, CallId, MemoQuestion};
 
 /// How deeply memos may nest.
@@ -59,7 +59,7 @@ struct Lookup {
 /// A lookup whose runs are waiting for misses.
 pub struct Waiting {
     lookup: Lookup,
-    resolvers: Resolvers,
+    promise: Pending,
 }
 
 impl Engine {
@@ -90,8 +90,8 @@ impl Engine {
         if lookup.unfinished.is_empty() && lookup.failure.is_none() {
             return self.vm.fulfilled(self.answer_of(lookup)?);
         }
-        let (promise, resolvers) = self.vm.promise()?;
-        self.settle_or_wait(Waiting { lookup, resolvers }).map(|()| promise)
+        let (promise, pending) = self.vm.promise()?;
+        self.settle_or_wait(Waiting { lookup, promise: pending }).map(|()| promise)
     }
 
     fn look_up_batch(&self, lookup: &mut Lookup, batch: &[Js]) -> Attempt<()> {
@@ -221,12 +221,12 @@ impl Engine {
             self.waits.borrow_mut().memos.push(waiting);
             return Ok(());
         }
-        let Waiting { lookup, resolvers } = waiting;
-        let (settle, value) = match &lookup.failure {
-            Some((_, report)) => (resolvers.reject, self.error_from(report)?),
-            None => (resolvers.resolve, self.answer_of(lookup)?),
+        let outcome = match &waiting.lookup.failure {
+            Some((_, report)) => Err(self.error_from(report)?),
+            None => Ok(self.answer_of(waiting.lookup)?),
         };
-        self.vm.call(settle.get(), Ref::UNDEFINED, &[value.get()]).map(drop)
+        self.vm.settle(waiting.promise, outcome);
+        Ok(())
     }
 
     fn answer_of(&self, mut lookup: Lookup) -> Attempt<Js> {

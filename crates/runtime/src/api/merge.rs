@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::engine::Engine;
 use crate::json;
-use crate::quickjs::{Attempt, ErrorKind, Js, Ref};
+use crate::quickjs::{Attempt, ErrorKind, Js, Pending, Ref};
 use crate::{BATCH, CallId, Question};
 
 /// Roughly what the host spends on a feed that it is fetching.
@@ -25,7 +25,7 @@ const MAX_LIMIT: u64 = 10_000;
 /// A merge that is waiting for misses.
 pub struct Waiting {
     merge: Merge,
-    resolve: Js,
+    promise: Pending,
 }
 
 struct Merge {
@@ -127,8 +127,8 @@ impl Engine {
         if let Some(answer) = self.try_merge(&mut merge)? {
             return self.vm.fulfilled(answer);
         }
-        let (promise, resolvers) = self.vm.promise()?;
-        self.waits.borrow_mut().merges.push(Waiting { merge, resolve: resolvers.resolve });
+        let (promise, pending) = self.vm.promise()?;
+        self.waits.borrow_mut().merges.push(Waiting { merge, promise: pending });
         Ok(promise)
     }
 
@@ -247,7 +247,7 @@ impl Engine {
         let all = std::mem::take(&mut self.waits.borrow_mut().merges);
         for mut waiting in all {
             match self.try_merge(&mut waiting.merge)? {
-                Some(answer) => drop(self.vm.call(waiting.resolve.get(), Ref::UNDEFINED, &[answer.get()])?),
+                Some(answer) => self.vm.settle(waiting.promise, Ok(answer)),
                 None => self.waits.borrow_mut().merges.push(waiting),
             }
         }

@@ -18,7 +18,7 @@ pub use memo::Dependencies;
 
 use crate::CallId;
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, ErrorKind, Js, Mould, Promise, Ref, Type};
+use crate::quickjs::{Attempt, ErrorKind, Js, Mould, Ref, Type};
 
 /// In bytes, of an id, a member or a field. Stores use them as keys.
 const LONGEST_NAME: usize = 1024;
@@ -177,18 +177,11 @@ impl Engine {
     fn promise_all(&self, this: Ref, promises: Ref) -> Attempt<Js> {
         let (vm, declarations) = (&self.vm, self.declarations.borrow());
         let built_ins = declarations.built_ins();
-        'ready: {
-            let plain = vm.plain_elements(promises).filter(|_| vm.is_same(this, built_ins.promise.get()));
-            let Some(promises) = plain else { break 'ready };
-            let mut values = vm.array();
-            for promise in promises {
-                match vm.promise_state(*promise) {
-                    Some(Promise::Fulfilled(value)) => values.push(value),
-                    None if promise.type_of() != Type::Object => values.push(vm.keep(*promise)),
-                    _ => break 'ready,
-                }
-            }
-            return vm.fulfilled(values.finish()?);
+        if let Some(promises) =
+            vm.plain_elements(promises).filter(|_| vm.is_same(this, built_ins.promise.get()))
+            && let Some(all) = vm.promise_all(promises)?
+        {
+            return Ok(all);
         }
         let all = built_ins.all.clone();
         drop(declarations);

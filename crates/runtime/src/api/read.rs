@@ -5,7 +5,7 @@ use lattice::{Family, Kind, Part, Selector, Text};
 use smallvec::SmallVec;
 
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, Js, Ref};
+use crate::quickjs::{Attempt, Js, Pending, Ref};
 use crate::{BATCH, CallId, DecodedSlot, Question};
 
 /// Roughly what the host spends on a key that it is fetching.
@@ -27,14 +27,14 @@ pub enum Method {
 }
 
 /// Ids, each with its place among the answers.
-type Missing = Vec<(u32, Text)>;
+type Missing = SmallVec<[(u32, Text); 1]>;
 
 pub struct Waiting {
     question: Question,
     /// An array of the answers so far, if many ids were asked for.
     answers: Option<Js>,
     missing: Missing,
-    resolve: Js,
+    promise: Pending,
 }
 
 impl Engine {
@@ -49,7 +49,7 @@ impl Engine {
     ) -> Attempt<Js> {
         let selector = self.selector(family, method, part)?;
         let question = Question { call, mark: self.mark(call)?, family, selector };
-        let mut missing = Vec::new();
+        let mut missing = Missing::new();
         let many = matches!(method, Method::GetMany | Method::ElementOfMany);
         let answer = match many {
             true => self.ask_many(&question, ids, &mut missing)?,
@@ -62,9 +62,8 @@ impl Engine {
         if missing.is_empty() {
             return self.vm.fulfilled(answer);
         }
-        let (promise, resolvers) = self.vm.promise()?;
-        let waiting =
-            Waiting { question, answers: many.then_some(answer), missing, resolve: resolvers.resolve };
+        let (promise, pending) = self.vm.promise()?;
+        let waiting = Waiting { question, answers: many.then_some(answer), missing, promise: pending };
         self.waits.borrow_mut().reads.push(waiting);
         Ok(promise)
     }
@@ -122,7 +121,7 @@ impl Engine {
         let reads = std::mem::take(&mut self.waits.borrow_mut().reads);
         for mut read in reads {
             match self.retry(&mut read)? {
-                Some(answer) => drop(self.vm.call(read.resolve.get(), Ref::UNDEFINED, &[answer.get()])?),
+                Some(answer) => self.vm.settle(read.promise, Ok(answer)),
                 None => self.waits.borrow_mut().reads.push(read),
             }
         }

@@ -1,7 +1,7 @@
 //! Making JavaScript values.
 
 use std::cell::RefCell;
-use std::ffi::{CString, c_void};
+use std::ffi::{CString, c_int, c_void};
 use std::ptr::{self, NonNull};
 
 use rquickjs_sys as sys;
@@ -16,6 +16,18 @@ const LONGEST_MOULDED_ARRAY: usize = 128;
 
 unsafe extern "C" {
     fn hence_new_ascii(context: *mut sys::JSContext, text: *const u8, length: usize) -> sys::JSValue;
+    fn hence_new_pending_promise(context: *mut sys::JSContext) -> sys::JSValue;
+    fn hence_settle(
+        context: *mut sys::JSContext,
+        promise: sys::JSValue,
+        value: sys::JSValue,
+        is_rejected: bool,
+    );
+    fn hence_promise_all(
+        context: *mut sys::JSContext,
+        count: c_int,
+        promises: *const sys::JSValue,
+    ) -> sys::JSValue;
 }
 
 /// Parts of the engine that are needed all the time. They are never given back.
@@ -107,11 +119,8 @@ impl Drop for ArrayBuilder<'_> {
     }
 }
 
-/// The two functions that settle a promise.
-pub struct Resolvers {
-    pub resolve: Js,
-    pub reject: Js,
-}
+/// A promise that only its holder can settle.
+pub struct Pending(Js);
 
 #[derive(Clone, Copy)]
 pub enum ErrorKind {
@@ -259,11 +268,24 @@ impl Vm {
         unsafe { sys::JS_GetOpaque(value.raw(), self.known.token_class) }.addr().checked_sub(1)
     }
 
-    pub fn promise(&self) -> Attempt<(Js, Resolvers)> {
-        let mut functions = [sys::JS_UNDEFINED; 2];
-        let promise =
-            self.own(unsafe { sys::JS_NewPromiseCapability(self.context, functions.as_mut_ptr()) })?;
-        Ok((promise, Resolvers { resolve: self.own(functions[0])?, reject: self.own(functions[1])? }))
+    /// A new promise, and the means of settling it.
+    pub fn promise(&self) -> Attempt<(Js, Pending)> {
+        let promise = self.own(unsafe { hence_new_pending_promise(self.context) })?;
+        Ok((promise.clone(), Pending(promise)))
+    }
+
+    /// Fulfils a promise with a value that is not a thenable, or rejects it. This runs no JavaScript.
+    pub fn settle(&self, promise: Pending, outcome: Result<Js, Js>) {
+        let (Ok(value) | Err(value)) = &outcome;
+        unsafe { hence_settle(self.context, promise.0.get().raw(), value.get().raw(), outcome.is_err()) };
+    }
+
+    /// As `Promise.all(promises)`, unless that could run JavaScript or is bound to fail.
+    #[inline]
+    pub fn promise_all(&self, promises: &[Ref]) -> Attempt<Option<Js>> {
+        let all = self
+            .own(unsafe { hence_promise_all(self.context, promises.len() as _, promises.as_ptr().cast()) })?;
+        Ok((all.get().type_of() == super::Type::Object).then_some(all))
     }
 
     /// As `Promise.resolve(value)`, for a value that is not a thenable.

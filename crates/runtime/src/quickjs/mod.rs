@@ -26,7 +26,7 @@ pub use ask::Promise;
 use escape::{in_engine, out_of_engine};
 use heap::Heap;
 pub use layout::{Characters, Fields, Mould};
-pub use make::{ErrorKind, Frozen, Resolvers};
+pub use make::{ErrorKind, Frozen, Pending};
 pub use value::{Js, Ref, Type};
 
 /// Of the thread's stack. Rust's threads have 2 MiB, and natives need some beyond this.
