@@ -4,7 +4,7 @@
 // snapshot, and its writes are saved and shown all together.
 import { mutation, query, type QueryContext } from "hence";
 import { publish, startFollowing, stopFollowing } from "./delivery";
-import { conceals, postCards, privacyFilters, replyCards, timelineFilters, visible } from "./items";
+import { postCards, privacyFilters, replyCards, timelineFilters, visible } from "./items";
 import * as state from "./state";
 import { fillTimeline } from "./timeline";
 
@@ -87,6 +87,6 @@ export const thread = query(async (ctx, { user, post }: { user: string; post: st
 });
 
 async function mustSee(ctx: QueryContext, user: string, id: string) {
-  const [post, filters] = await Promise.all([state.posts.get(ctx, id), privacyFilters(ctx, user)]);
-  if (post === undefined || conceals(filters, id, post.author)) throw new Error("there is no such post");
+  const [post, [hidden, blocking]] = await Promise.all([state.posts.get(ctx, id), privacyFilters(ctx, user)]);
+  if (!post || hidden.includes(id) || blocking.includes(post.author)) throw new Error("there is no such post");
 }

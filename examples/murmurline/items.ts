@@ -37,7 +37,7 @@ export const postCards = cardsThatShow(async (ctx, id) => {
 export const replyCards = cardsThatShow((_, id) => ({ id }));
 
 /** What is kept from a user. For most users that is nothing. */
-export type Filters = [hiddenPosts: string[], blockingAuthors: string[], unfollowedAuthors?: string[]];
+type Filters = [hiddenPosts: string[], blockingAuthors: string[], unfollowedAuthors?: string[]];
 
 export function privacyFilters(ctx: ReadContext, user: string): Promise<Filters> {
   return Promise.all([hiddenPosts.members(ctx, user), blockingAuthors.members(ctx, user)]);
@@ -51,21 +51,22 @@ export function timelineFilters(ctx: ReadContext, user: string): Promise<Filters
   ]);
 }
 
-export function conceals(filters: Filters, id: string, author: string | undefined) {
-  return author !== undefined && (filters[0].includes(id) || filters[1].includes(author));
+/** The cards that the filters let through. A card is looked into only as far as some filter needs. */
+export function visible(cards: Item[], [hidden, blocking, unfollowed]: Filters): Item[] {
+  if (unfollowed?.length) cards = cards.filter((card) => !unfollowed.includes(card.author!));
+  if (hidden.length) cards = conceal(cards, "id", hidden);
+  if (blocking.length) cards = conceal(cards, "author", blocking);
+  return cards;
 }
 
-/** The cards that the filters let through, with each parent that they conceal left out. */
-export function visible(cards: Item[], filters: Filters): Item[] {
-  const unfollowed = filters[2] ?? [];
-  if (filters[0].length + filters[1].length + unfollowed.length === 0) return cards;
-
+/** Takes out the posts whose `field` is one of these, both where they are listed and where they are quoted. */
+function conceal(cards: Item[], field: "id" | "author", values: string[]) {
   const items: Item[] = [];
   for (const card of cards) {
-    const { id, author, parent } = card;
-    if (conceals(filters, id, author) || unfollowed.includes(author!)) continue;
-    const isParentHidden = parent && conceals(filters, parent.id, parent.author);
-    items.push(isParentHidden ? { ...card, parent: { id: parent.id, hidden: true as const } } : card);
+    if (values.includes(card[field]!) && "text" in card) continue;
+    const { parent } = card;
+    if (!(parent && values.includes(parent[field]!) && "text" in parent)) items.push(card);
+    else items.push({ ...card, parent: { id: parent.id, hidden: true } } as Item);
   }
   return items;
 }

@@ -133,7 +133,7 @@ fn cold_pages_take_few_trips() {
     let post = app.post("ann", "first");
     app.call("reply", json!({ "user": "bob", "parent": post, "text": "second" }));
     for (function, trips) in [("timeline", 3), ("thread", 2)] {
-        (app.0.host.cached, app.0.host.rounds, app.0.host.memos) = (Some(Default::default()), 0, None);
+        (app.0.host.cached, app.0.host.rounds, app.0.host.memoizer) = (Some(Default::default()), 0, None);
         app.call(function, json!({ "user": "bob", "post": post }));
         assert_eq!(app.0.host.rounds, trips, "{function}");
     }

@@ -166,6 +166,23 @@ pub fn settled_table(region: &Region) -> Option<Range<usize>> {
     is_settled.then(|| first.first..2 * first.first)
 }
 
+/// The slot at a place where one once was, unless that is empty now or its shard has moved.
+#[inline]
+pub fn slot_at(region: &Region, place: usize) -> Option<Slot> {
+    let level = (place / (SHARDS * LINE_SLOTS)).checked_ilog2()?;
+    let shard = ((place / LINE_SLOTS) >> level) - SHARDS;
+    let slot = Slot(acquire(&region.slots()[place]));
+    (slot.0 != 0 && acquire(&region.levels()[shard]) == u64::from(level)).then_some(slot)
+}
+
+/// The slots in a key's line that may be those of keys with its id, in any family.
+#[inline]
+pub fn siblings(region: &Region, hash: Hash) -> impl Iterator<Item = Slot> {
+    let home = Shard::of(region, hash.shard).home(hash.fingerprint);
+    let line = region.slots()[home..home + LINE_SLOTS].iter().map(|slot| Slot(slot.load(Relaxed)));
+    line.filter(move |slot| (slot.fingerprint() ^ hash.fingerprint) & ((1 << ID_BITS) - 1) == 0)
+}
+
 /// What only the writer knows of the index: how full it is.
 pub struct Index {
     entries: Box<[u32; SHARDS]>,

@@ -32,7 +32,7 @@ mod rows;
 mod shards;
 
 pub use cache::{Cache, Limits, RegionId};
-pub use reader::{Hit, Name, Reader};
+pub use reader::{Bookmark, Hit, Name, Reader};
 pub use region::{Region, Regions};
 pub use row::RowId;
 pub use shards::Shards;

@@ -12,10 +12,10 @@ use causal::{Time, rules};
 use lattice::{Family, Part, Selector, Tag, Value};
 
 use crate::hint;
-use crate::index::{self, Hash};
+use crate::index::{self, Hash, Slot};
 use crate::payload::{self, Located};
 use crate::region::Region;
-use crate::row::{Row, RowId};
+use crate::row::{Row, RowId, id_at};
 use crate::rows::Entry;
 
 /// A reader that is overtaken this often reports a miss, and is sent a copy.
@@ -33,6 +33,8 @@ pub struct Reader {
     buffer: Vec<u8>,
     value: Option<Value>,
     items: String,
+    /// The part of a tag that the last key to be read alone had from its id.
+    last_id: u64,
 }
 
 /// A checked copy of an answer, which lies in its [`Reader`] until the next read.
@@ -40,6 +42,13 @@ pub struct Hit {
     /// The row that it came from. While that is the same, so is the value.
     pub row: RowId,
     copy: Copied,
+}
+
+/// A row, and where the index led to it. The default is of no row.
+#[derive(Clone, Copy, Default)]
+pub struct Bookmark {
+    row: RowId,
+    place: u32,
 }
 
 enum Copied {
@@ -78,7 +87,7 @@ fn read<T>(
     (region, seed): (&Region, u64),
     name: Name,
     snapshot: Time,
-    mut copy: impl FnMut(Row) -> Option<T>,
+    mut copy: impl FnMut(usize, Row) -> Option<T>,
 ) -> Option<T> {
     let hash = Hash::of(seed, name.0);
     for _ in 0..ATTEMPTS {
@@ -86,7 +95,7 @@ fn read<T>(
         let copied = match version(region, hash, name, snapshot) {
             Some((place, row)) => {
                 hint::note_read(&region.hints()[place]);
-                copy(row)
+                copy(place, row)
             }
             None => None,
         };
@@ -100,7 +109,14 @@ fn read<T>(
 
 impl Reader {
     pub fn new(region: Arc<Region>) -> Reader {
-        Reader { seed: region.seed(), region, buffer: Vec::new(), value: None, items: String::new() }
+        Reader {
+            seed: region.seed(),
+            region,
+            buffer: Vec::new(),
+            value: None,
+            items: String::new(),
+            last_id: 0,
+        }
     }
 
     pub fn region(&self) -> &Region {
@@ -118,10 +134,28 @@ impl Reader {
         prefetch(&self.region, self.seed, tags.iter().copied(), usize::MAX);
     }
 
-    /// Does as [`Reader::prefetch`] does, for keys that are only to be [compared](Reader::is_unchanged).
+    /// Does as [`Reader::prefetch`] does, for keys that are only to be [compared](Reader::find_unchanged).
     #[inline]
     pub fn prefetch_heads(&self, tags: &[Tag]) {
         prefetch(&self.region, self.seed, tags.iter().copied(), 2);
+    }
+
+    /// As [`Reader::prefetch`], for all the keys that have these tags' ids, in any family.
+    #[inline]
+    pub fn prefetch_ids(&self, tags: &[Tag]) {
+        let hashes = tags.iter().map(|&tag| Hash::of(self.seed, tag));
+        hashes.clone().for_each(|hash| index::prefetch(&self.region, hash));
+        for hash in hashes {
+            index::siblings(&self.region, hash).for_each(|slot| prefetch_row(&self.region, slot, usize::MAX));
+        }
+    }
+
+    /// Says that a key is about to be read alone. Those with its id tend to follow, one at a time.
+    #[inline]
+    pub fn prefetch_siblings(&mut self, tag: Tag) {
+        if std::mem::replace(&mut self.last_id, tag.of_id_alone()) != tag.of_id_alone() {
+            self.prefetch_ids(&[tag]);
+        }
     }
 
     /// Copies out the answer to a selector in `snapshot`, if the cache has it. [`Reader::part`] then gives it.
@@ -131,7 +165,7 @@ impl Reader {
             (self.buffer, self.value, self.items) = Default::default();
         }
         let Reader { region, seed, buffer, value, .. } = self;
-        read((region, *seed), name, snapshot, |row| {
+        read((region, *seed), name, snapshot, |_, row| {
             let copy = match payload::locate(&row, name.1.kind(), selector)? {
                 Located::Nowhere => return None,
                 Located::Plain(part) => Copied::Plain(part),
@@ -145,7 +179,7 @@ impl Reader {
                     value.as_ref().filter(|value| value.answers(selector)).map(|_| Copied::Value)?
                 }
             };
-            Some(Hit { row: row.id(), copy })
+            Some(Hit { row: row.id(), copy }).filter(|hit| hit.row.is_valid())
         })
     }
 
@@ -164,14 +198,40 @@ impl Reader {
     /// A copy of the key's value in `snapshot`, or if it is large of as much as `selectors` ask for.
     pub fn value(&mut self, name: Name, snapshot: Time, selectors: Option<&[Selector]>) -> Option<Value> {
         let buffer = &mut self.buffer;
-        read((&self.region, self.seed), name, snapshot, |row| payload::unpack(&row, selectors, buffer))
+        read((&self.region, self.seed), name, snapshot, |_, row| payload::unpack(&row, selectors, buffer))
     }
 
-    /// Whether the key is known to have one value from `a` to `b`. It counts as a read of the key.
+    /// The key's row, if it is known to have that one value from `a` to `b`. It counts as a read of the key.
     #[inline]
-    pub fn is_unchanged(&self, tag: Tag, family: Family, id: &str, a: Time, b: Time) -> bool {
-        let since = read((&self.region, self.seed), (tag, family, id), a.max(b), |row| Some(row.since()));
-        since.is_some_and(|since| since <= a.min(b))
+    pub fn find_unchanged(&self, name: Name, a: Time, b: Time) -> Option<Bookmark> {
+        read((&self.region, self.seed), name, a.max(b), |place, row| {
+            (row.since() <= a.min(b)).then(|| Bookmark { row: row.id(), place: place as u32 })
+        })
+    }
+
+    /// Whether a row is known not to have been replaced by `snapshot`. It counts as a read of its key.
+    ///
+    /// This looks at one word of the index, and not at the row. It is false if either has merely moved.
+    #[inline]
+    pub fn is_current(&self, Bookmark { row, place }: Bookmark, snapshot: Time) -> bool {
+        // Rules 31 and 32 hold here as for any read.
+        let (region, epoch) = (&*self.region, self.region.epoch());
+        let is_current = row.is_valid()
+            && snapshot <= region.frontier()
+            && index::slot_at(region, place as usize)
+                .is_some_and(|slot| id_at(region, slot.address()) == row)
+            && region.is_still(epoch);
+        if is_current {
+            hint::note_read(&region.hints()[place as usize]);
+        }
+        is_current
+    }
+
+    /// Says that [`Reader::is_current`] is about to be asked.
+    #[inline]
+    pub fn prefetch_bookmark(&self, bookmark: Bookmark) {
+        lattice::prefetch(&self.region.slots()[bookmark.place as usize]);
+        lattice::prefetch(&self.region.hints()[bookmark.place as usize]);
     }
 }
 
@@ -186,8 +246,13 @@ pub(crate) fn prefetch(
     let hashes = tags.map(|tag| Hash::of(seed, tag));
     hashes.clone().for_each(|hash| index::prefetch(region, hash));
     for (_, slot) in hashes.filter_map(|hash| index::candidates(region, hash).next()) {
-        for line in 0..slot.lines().min(max_lines) {
-            region.log().get(slot.address() as usize + 8 * line).into_iter().for_each(lattice::prefetch);
-        }
+        prefetch_row(region, slot, max_lines);
+    }
+}
+
+#[inline]
+fn prefetch_row(region: &Region, slot: Slot, max_lines: usize) {
+    for line in 0..slot.lines().min(max_lines) {
+        region.log().get(slot.address() as usize + 8 * line).into_iter().for_each(lattice::prefetch);
     }
 }

@@ -128,8 +128,16 @@ impl<'a> Bytes<'a> {
 }
 
 /// Names a row for as long as its region lasts: its segment's serial number, and its place there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RowId(u64);
+
+impl RowId {
+    /// False if the row's segment had been freed by the time that this was read. Many rows could have such an id.
+    #[inline]
+    pub(crate) fn is_valid(self) -> bool {
+        self.0 >= SEGMENT_WORDS as u64
+    }
+}
 
 /// Leads from one row to another, whose segment may have been freed since.
 #[derive(Clone, Copy)]
@@ -312,7 +320,7 @@ impl<'a> Row<'a> {
 }
 
 #[inline]
-fn id_at(region: &Region, address: u32) -> RowId {
+pub fn id_at(region: &Region, address: u32) -> RowId {
     let serial = region.serials()[address as usize / SEGMENT_WORDS].load(Relaxed);
     RowId(serial.wrapping_mul(SEGMENT_WORDS as u64) + u64::from(address) % SEGMENT_WORDS as u64)
 }

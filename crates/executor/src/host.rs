@@ -21,6 +21,7 @@ impl Host for Work {
         let job = self.jobs.get_mut(&call.job)?;
         let (run, view) = (&mut job.run, &job.scope.view);
         let name = (Tag::of(family, id), family, id);
+        self.cache.prefetch_siblings(name.0);
 
         let overlaid =
             (mark > 0 || !run.referenced.is_empty()) && call.writes.touches(name, mark, &run.referenced);

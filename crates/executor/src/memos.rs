@@ -1,50 +1,10 @@
 //! Shows the table of memoized results the state as one call sees it.
 
-use cache::{Name, Reader};
-use causal::Time;
+use cache::Name;
 use hence_memo::{Function, Memo, Memos, Visible};
-use lattice::Tag;
 use runtime::{MemoQuestion, Recalled};
 
 use crate::job::Work;
-use crate::overlay::{OwnWrites, Referenced};
-
-struct CallState<'a> {
-    cache: &'a Reader,
-    snapshot: Time,
-    referenced: &'a Referenced,
-    writes: &'a mut OwnWrites,
-    /// How many of `writes` had been made when the result was asked for.
-    mark: u32,
-}
-
-impl Visible for CallState<'_> {
-    fn snapshot(&self) -> Time {
-        self.snapshot
-    }
-
-    fn frontier(&self) -> Time {
-        self.cache.frontier()
-    }
-
-    #[inline]
-    fn prefetch(&self, tags: &[Tag]) {
-        self.cache.prefetch_heads(tags);
-    }
-
-    #[inline]
-    fn is_unchanged(&self, (tag, family, id): Name, a: Time, b: Time) -> bool {
-        self.cache.is_unchanged(tag, family, id, a, b)
-    }
-
-    fn has_overlay(&self) -> bool {
-        self.mark > 0 || !self.referenced.is_empty()
-    }
-
-    fn is_overlaid(&mut self, name: Name) -> bool {
-        self.writes.touches(name, self.mark, self.referenced)
-    }
-}
 
 impl Work {
     /// Answers [`runtime::Host::recall`]. Each key that a result spares the call counts as a hit.
@@ -65,17 +25,17 @@ impl Work {
     fn with_memos(
         &mut self,
         MemoQuestion { call, mark, function }: MemoQuestion,
-        work: impl FnOnce(&mut Memos, Function, &mut CallState, &mut u32),
+        work: impl FnOnce(&mut Memos, Function, Visible, &mut u32),
     ) {
         let Some(call) = self.calls.get_mut(&call) else { return };
         let Some(job) = self.jobs.get_mut(&call.job) else { return };
-        let mut state = CallState {
+        let referenced = &job.run.referenced;
+        let mut is_written = |name: Name| call.writes.touches(name, mark, referenced);
+        let state = Visible {
             cache: &self.cache,
             snapshot: job.scope.view.snapshot(),
-            referenced: &job.run.referenced,
-            writes: &mut call.writes,
-            mark,
+            overlay: (mark > 0 || !referenced.is_empty()).then_some(&mut is_written),
         };
-        work(&mut self.memos, (job.scope.code, function), &mut state, &mut job.run.found);
+        work(&mut self.memos, (job.scope.code, function), state, &mut job.run.found);
     }
 }

@@ -17,6 +17,5 @@
 mod inputs;
 mod table;
 
-pub use cache::Name;
 pub use inputs::{Inputs, Memo};
 pub use table::{Function, Memos, Visible};

@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use cache::{Name, Shards};
+use cache::{Bookmark, Name, Reader, Shards};
 use causal::{Time, rules};
-use lattice::{Place, Tag};
+use lattice::{Family, Place, Tag};
 use smallvec::SmallVec;
 use wire::Table;
 use wire::map::CodeId;
@@ -14,28 +14,28 @@ use crate::Memo;
 /// No one result may take more than this part of the table.
 const LARGEST_SHARE: usize = 16;
 
+/// Of one result's keys. More could push the first out of the processor's cache before they are checked.
+const MAX_PREFETCHED: usize = 16;
+
+type Batch<T> = SmallVec<[T; 32]>;
+
 /// A memoized query: a version of the app's code, and the query's place among its memos.
 pub type Function = (CodeId, u32);
 
-/// The state as one call sees it: a snapshot, and the writes that are laid over that.
-pub trait Visible {
+/// The state as one call sees it.
+pub struct Visible<'a> {
+    /// The machine's cache.
+    pub cache: &'a Reader,
     /// The snapshot of the call's request.
-    fn snapshot(&self) -> Time;
+    pub snapshot: Time,
+    /// Says whether a key is written above that snapshot, by the session or by the request itself. `None` if no key is.
+    pub overlay: Option<&'a mut dyn FnMut(Name) -> bool>,
+}
 
-    /// The newest snapshot that the cache can answer for.
-    fn frontier(&self) -> Time;
-
-    /// Says that these keys are about to be asked about.
-    fn prefetch(&self, _tags: &[Tag]) {}
-
-    /// Whether the key is known to have one value in all snapshots from `a` to `b`.
-    fn is_unchanged(&self, name: Name, a: Time, b: Time) -> bool;
-
-    /// Whether the call sees any writes above its snapshot: its session's, or its request's own.
-    fn has_overlay(&self) -> bool;
-
-    /// Whether one of those writes is to this key.
-    fn is_overlaid(&mut self, name: Name) -> bool;
+impl Visible<'_> {
+    fn is_overlaid(&mut self, memo: Memo) -> bool {
+        self.overlay.as_mut().is_some_and(|is_written| names(memo).any(is_written))
+    }
 }
 
 /// The newest result of each query and argument, within a bound on their bytes.
@@ -52,10 +52,11 @@ pub struct Memos {
 struct Entry {
     /// The argument, the read set and the result, so that one trip to memory brings them all.
     text: Box<str>,
+    /// For each key, a row that was found to have the value that was read.
+    bookmarks: Box<[Cell<Bookmark>]>,
     argument_end: u32,
     keys_end: u32,
     function: u32,
-    key_count: u16,
     height: u8,
     /// Whether it has been used since eviction last came by.
     was_used: Cell<bool>,
@@ -67,11 +68,12 @@ struct Entry {
 impl Entry {
     /// `None` if the read set is too long to be worth checking.
     fn new(function: u32, memo: Memo, snapshot: Time) -> Option<Entry> {
+        let key_count = u16::try_from(memo.key_count).ok()?;
         Some(Entry {
             argument_end: memo.argument.len().try_into().ok()?,
             keys_end: (memo.argument.len() + memo.packed_keys.len()).try_into().ok()?,
             function,
-            key_count: memo.key_count.try_into().ok()?,
+            bookmarks: vec![Cell::default(); key_count.into()].into(),
             height: memo.height,
             was_used: Cell::new(false),
             since: Cell::new(snapshot),
@@ -84,7 +86,7 @@ impl Entry {
     fn memo(&self) -> Memo<'_> {
         let (inputs, json) = self.text.split_at(self.keys_end as usize);
         let (argument, packed_keys) = inputs.split_at(self.argument_end as usize);
-        Memo { argument, packed_keys, key_count: self.key_count.into(), height: self.height, json }
+        Memo { argument, packed_keys, key_count: self.bookmarks.len() as u32, height: self.height, json }
     }
 
     #[inline]
@@ -99,9 +101,37 @@ impl Entry {
         snapshot.clamp(self.since.get(), self.through.get())
     }
 
+    /// Whether the result is known to hold in `snapshot`, or now is because no row that it read has been replaced.
+    #[inline]
+    fn check_bookmarks(&self, cache: &Reader, snapshot: Time) -> bool {
+        let is_current = |bookmark: &Cell<Bookmark>| cache.is_current(bookmark.get(), snapshot);
+        if self.through.get() < snapshot && self.bookmarks.iter().all(is_current) {
+            self.through.set(snapshot);
+        }
+        self.nearest(snapshot) == snapshot
+    }
+
+    /// Looks up each key. If none has changed, the result is now known to hold in `snapshot`.
+    fn check_keys(&self, cache: &Reader, snapshot: Time) {
+        let known = self.nearest(snapshot);
+        for (name, bookmark) in names(self.memo()).zip(&self.bookmarks) {
+            let Some(found) = cache.find_unchanged(name, known, snapshot) else { return };
+            bookmark.set(found);
+        }
+        self.since.update(|since| since.min(snapshot));
+        self.through.update(|through| through.max(snapshot));
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        lattice::prefetch::<str>(&self.text);
+        lattice::prefetch::<[_]>(&self.bookmarks);
+    }
+
     fn weight(&self) -> usize {
         // Tables are between a half and seven eighths full, and the allocator rounds sizes up.
-        (size_of::<Tag>() + size_of::<Entry>()) * 3 / 2 + self.text.len() * 9 / 8
+        (size_of::<Tag>() + size_of::<Entry>()) * 3 / 2
+            + (self.text.len() + size_of_val(&*self.bookmarks)) * 9 / 8
     }
 }
 
@@ -140,61 +170,60 @@ impl Memos {
         &mut self,
         function: Function,
         arguments: &[&str],
-        state: &mut impl Visible,
+        mut state: Visible,
         mut found: impl FnMut(usize, Memo),
     ) {
-        let (function, snapshot, has_overlay) =
-            (self.number(function), state.snapshot(), state.has_overlay());
-        let hashes: SmallVec<[Tag; 32]> = arguments.iter().map(|argument| hash(function, argument)).collect();
+        let (function, Visible { cache, snapshot, .. }) = (self.number(function), &state);
+        let (cache, snapshot) = (*cache, *snapshot);
+        let hashes: Batch<Tag> = arguments.iter().map(|argument| hash(function, argument)).collect();
         self.entries.prefetch(&hashes);
 
-        let mut candidates = SmallVec::<[(usize, &Entry, usize); 32]>::new();
-        for (at, &hash) in hashes.iter().enumerate() {
-            if let Some(entry) = self.entries.get(hash) {
-                lattice::prefetch::<str>(&entry.text);
-                candidates.push((at, entry, 0));
+        let mut entries: Batch<Option<&Entry>> = hashes.iter().map(|&hash| self.entries.get(hash)).collect();
+        entries.iter().flatten().for_each(|entry| entry.prefetch());
+        for (entry, argument) in entries.iter_mut().zip(arguments) {
+            entry.take_if(|entry| !entry.is(function, argument));
+            if let Some(entry) = entry.filter(|entry| entry.through.get() < snapshot) {
+                entry
+                    .bookmarks
+                    .iter()
+                    .take(MAX_PREFETCHED)
+                    .for_each(|mark| cache.prefetch_bookmark(mark.get()));
             }
         }
-        candidates.retain(|(at, entry, _)| entry.is(function, arguments[*at]));
 
-        let mut keys = SmallVec::<[Name; 128]>::new();
-        for (_, entry, keys_end) in &mut candidates {
-            if has_overlay || entry.nearest(snapshot) != snapshot {
-                names(entry.memo()).for_each(|name| keys.push(name));
-            }
-            *keys_end = keys.len();
+        // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
+        let in_doubt = entries.iter().flatten().filter(|entry| !entry.check_bookmarks(cache, snapshot));
+        let in_doubt: Batch<&Entry> = in_doubt.copied().collect();
+        if !in_doubt.is_empty() {
+            let keys = in_doubt.iter().flat_map(|entry| names(entry.memo()).take(MAX_PREFETCHED));
+            cache.prefetch_heads(&keys.map(|(tag, ..)| tag).collect::<SmallVec<[Tag; 128]>>());
+            in_doubt.iter().for_each(|entry| entry.check_keys(cache, snapshot));
         }
-        state.prefetch(&keys.iter().take(256).map(|name| name.0).collect::<SmallVec<[Tag; 256]>>());
 
-        let mut keys_start = 0;
-        for &(at, entry, keys_end) in &candidates {
-            let keys = &keys[std::mem::replace(&mut keys_start, keys_end)..keys_end];
-            let known = entry.nearest(snapshot);
-            // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
-            if known != snapshot && rules::holds(35) {
-                if !keys.iter().all(|&name| state.is_unchanged(name, known, snapshot)) {
-                    continue;
-                }
-                entry.since.update(|since| since.min(snapshot));
-                entry.through.update(|through| through.max(snapshot));
-            }
+        let mut to_run = Batch::new();
+        for (at, entry) in entries.iter().enumerate() {
+            let entry = entry.filter(|entry| entry.nearest(snapshot) == snapshot || !rules::holds(35));
             // Rule 36: the cache knows nothing of the writes above a snapshot.
-            if has_overlay && rules::holds(36) && keys.iter().any(|&name| state.is_overlaid(name)) {
-                continue;
+            match entry.filter(|entry| !(rules::holds(36) && state.is_overlaid(entry.memo()))) {
+                Some(entry) => {
+                    entry.was_used.set(true);
+                    found(at, entry.memo());
+                }
+                None => to_run.push(Tag::of(Family(0), arguments[at])),
             }
-            entry.was_used.set(true);
-            found(at, entry.memo());
         }
+        // These will be run one after another, and most queries read keys that their argument names.
+        cache.prefetch_ids(&to_run);
     }
 
     /// Keeps a result that was computed on `state` from its inputs alone.
-    pub fn remember(&mut self, function: Function, memo: Memo, state: &mut impl Visible) {
+    pub fn remember(&mut self, function: Function, memo: Memo, mut state: Visible) {
         // Rule 37: others may be told only what a snapshot holds, and only of the snapshot that was read.
         // The frontier may have moved on while the run waited for its misses.
-        if state.has_overlay() && rules::holds(37) && names(memo).any(|name| state.is_overlaid(name)) {
+        if rules::holds(37) && state.is_overlaid(memo) {
             return;
         }
-        let snapshot = if rules::holds(37) { state.snapshot() } else { state.frontier() };
+        let snapshot = if rules::holds(37) { state.snapshot } else { state.cache.frontier() };
 
         let function = self.number(function);
         let hash = hash(function, memo.argument);

@@ -4,9 +4,8 @@ mod support;
 
 use std::time::Duration;
 
-use hence_memo::Memos;
 use runtime::Limits;
-use support::{App, bundle};
+use support::{App, Memoizer, bundle};
 
 const CARDS: &str = "
     const card = memo(async (ctx, id) => {
@@ -172,10 +171,10 @@ fn the_table_keeps_within_its_bytes_and_keeps_what_is_used() {
         "(ctx, id) => { console.log(id); return 'x'.repeat(500) }",
         "await it.getMany(ctx, ['hot', args])",
     );
-    app.host.memos = Some(Memos::new(0, 64 << 10));
+    app.host.memoizer = Some(Memoizer::new(64 << 10));
     for id in 0..1000 {
         app.call("main", &id.to_string());
-        assert!(app.host.memos.as_ref().unwrap().bytes() <= 64 << 10);
+        assert!(app.host.memoizer.as_ref().unwrap().memos.bytes() <= 64 << 10);
     }
     assert_eq!(runs(&mut app).matches("hot").count(), 1);
 }

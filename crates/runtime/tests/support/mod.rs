@@ -1,12 +1,16 @@
 //! A host with all its values in memory, where every write takes effect at once.
 #![allow(dead_code, reason = "each test uses a part of this")]
 
+use std::sync::Arc;
+
+use cache::{Cache, Reader, Region};
 use causal::{Stamp, Time, View};
-use hence_memo::{Memos, Name, Visible};
-use lattice::{Family, Json, Origin, Part, Tag, Text, Value, Write};
+use hence_memo::{Memo, Memos, Visible};
+use lattice::{Change, Family, Json, Key, Origin, Part, Text, Value, Write};
 use runtime::{CallId, DecodedSlot, Host, Limits, MemoQuestion, Question, Recalled, Runtime, Step};
 use wire::map::CodeId;
 use wire::message::invoke::{Bundle, Outcome};
+use wire::message::read::Fill;
 use wire::{Table, TableSet};
 
 #[derive(Default)]
@@ -23,38 +27,56 @@ pub struct Memory {
     pub now: u64,
     pub without_slots: bool,
     /// If set, results are kept here.
-    pub memos: Option<Memos>,
-    pub history: History,
+    pub memoizer: Option<Memoizer>,
     seed: u64,
     items: String,
 }
 
-/// When each key was last written. Every write makes a new snapshot, which all calls then read.
-#[derive(Default)]
-pub struct History {
-    pub now: Time,
-    written: Table<Tag, Time>,
+/// Results, and a real cache to check them against. Every write makes a new snapshot, which all calls then read.
+pub struct Memoizer {
+    pub memos: Memos,
+    pub cache: Cache,
+    pub reader: Reader,
 }
 
-impl Visible for History {
-    fn snapshot(&self) -> Time {
-        self.now
+impl Memoizer {
+    pub fn new(max_bytes: usize) -> Memoizer {
+        let (mut cache, region) = (Cache::default(), Arc::new(Region::create(1, 2).unwrap()));
+        cache.limits = cache::Limits { bytes: 1 << 30, unread_changes: 32, probation: false };
+        cache.add_region(0, region.clone());
+        cache.advance(Time(1), &[]);
+        Memoizer { memos: Memos::new(3, max_bytes), cache, reader: Reader::new(region) }
     }
 
-    fn frontier(&self) -> Time {
-        self.now
+    pub fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
+        let state = Visible { cache: &self.reader, snapshot: self.reader.frontier(), overlay: None };
+        self.memos.recall((CodeId(0), question.function), arguments, state, found);
     }
 
-    fn is_unchanged(&self, (tag, ..): Name, a: Time, b: Time) -> bool {
-        self.written.get(&tag).is_none_or(|&written| written <= a.min(b))
+    pub fn remember(&mut self, question: MemoQuestion, memo: Memo) {
+        let state = Visible { cache: &self.reader, snapshot: self.reader.frontier(), overlay: None };
+        self.memos.remember((CodeId(0), question.function), memo, state);
     }
 
-    fn has_overlay(&self) -> bool {
-        false
+    /// Caches a key's present value.
+    pub fn fill(&mut self, key: &Key, value: &Value) {
+        let now = self.cache.frontier();
+        self.cache.add_family(0, key.family);
+        self.cache.expect(key);
+        self.cache.fill(key, Some((Fill { value: value.clone(), since: now, through: now }, now)));
     }
 
-    fn is_overlaid(&mut self, _: Name) -> bool {
-        false
+    /// Moves to a new snapshot, in which these writes have been made.
+    pub fn advance(&mut self, writes: &[Write]) {
+        let now = Time(self.cache.frontier().0 + 1);
+        let origin = Origin { stamp: Stamp::new(now, 0), view: View::default() };
+        let mut changes = Vec::new();
+        for Write { family, op, ids } in writes {
+            let keys = ids.iter().map(|id| Key { family: *family, id: id.clone() });
+            let watched = keys.filter(|key| self.cache.watches(key.tag()));
+            changes.extend(watched.map(|key| Arc::new(Change::new(key, op, &origin))));
+        }
+        self.cache.advance(now, &changes);
     }
 }
 
@@ -75,26 +97,28 @@ impl Host for Memory {
     }
 
     fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
-        if let Some(memos) = &mut self.memos {
-            memos.recall((CodeId(0), question.function), arguments, &mut self.history, found);
-        }
+        self.memoizer.iter_mut().for_each(|memoizer| memoizer.recall(question, arguments, found));
     }
 
-    fn remember(&mut self, question: MemoQuestion, memo: hence_memo::Memo) {
-        if let Some(memos) = &mut self.memos {
-            memos.remember((CodeId(0), question.function), memo, &mut self.history);
+    fn remember(&mut self, question: MemoQuestion, memo: Memo) {
+        let Some(memoizer) = &mut self.memoizer else { return };
+        for key in memo.keys().map(|(family, id)| Key { family, id: id.into() }) {
+            if !memoizer.cache.watches(key.tag()) {
+                memoizer.fill(&key, &self.values[&(key.family, key.id.clone())].0);
+            }
         }
+        memoizer.remember(question, memo);
     }
 
     fn mark(&self, _: CallId) -> u32 {
         0
     }
 
-    fn write(&mut self, _: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
+    fn write(&mut self, _: CallId, write: Write) -> Result<(), String> {
+        self.memoizer.iter_mut().for_each(|memoizer| memoizer.advance(std::slice::from_ref(&write)));
+        let Write { family, op, ids } = write;
         let origin = Origin { stamp: Stamp::UNSAVED, view: View::default() };
-        self.history.now.0 += 1;
         for id in ids {
-            self.history.written.insert(Tag::of(family, &id), self.history.now);
             let (value, slot) =
                 self.values.entry((family, id)).or_insert_with(|| (empty(family), DecodedSlot::default()));
             value.apply(&op, &origin);
@@ -164,7 +188,7 @@ impl App {
     }
 
     pub fn load(bundle: &Bundle, limits: Limits) -> App {
-        let host = Memory { memos: Some(Memos::new(0, 64 << 20)), ..Memory::default() };
+        let host = Memory { memoizer: Some(Memoizer::new(64 << 20)), ..Memory::default() };
         App { runtime: Runtime::load("app", bundle, limits).unwrap(), host }
     }
 
