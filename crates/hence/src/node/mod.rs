@@ -145,7 +145,12 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         cluster.dir.clone(),
     )?;
 
-    let identity = enrol::enrol(cluster, &config.node)?;
+    let mut identity = enrol::enrol(cluster, &config.node)?;
+    if mode.is_some() {
+        // The node goes by its supervisor's number, and its executors by this process's.
+        identity.pid = std::os::unix::process::parent_id();
+        crate::local::Presence::open(&cluster.dir)?.take(crate::local::Slot::Executor(std::process::id()))?;
+    }
     tracing::info!(
         "{} is node {}, in zone {}: {:?}",
         config.node.name,
