@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use causal::Time;
+use lattice::Place;
 
 use crate::engine::pack::{begin_frame, end_frame, take_frame};
 use crate::engine::{
@@ -45,11 +46,17 @@ impl Export {
         })
     }
 
+    /// The place of the next row, if all that is below it has been gone through, and nothing else.
+    pub fn boundary(&self) -> Option<Place> {
+        self.merger.boundary()
+    }
+
     /// A frame of the next rows, and whether they are the last. It is over `bytes` by about one value at most.
-    pub fn page(&mut self, bytes: usize) -> Result<(Vec<u8>, bool)> {
-        let (mut frame, mut encoder, mut has_more) = (Vec::new(), BlockEncoder::default(), true);
-        let start = begin_frame(&mut frame);
-        while has_more && frame.len() < bytes {
+    /// With `to_boundary`, it ends at the first [boundary](Export::boundary).
+    pub fn page(&mut self, bytes: usize, to_boundary: bool) -> Result<(Vec<u8>, bool)> {
+        let mut frame = Vec::with_capacity(if to_boundary { 0 } else { bytes + bytes / 8 });
+        let (start, mut encoder, mut has_more) = (begin_frame(&mut frame), BlockEncoder::default(), true);
+        while has_more && frame.len() < bytes && !(to_boundary && self.boundary().is_some()) {
             has_more = self.step_inline(&mut |key, cell| {
                 encoder.push(&mut frame, key, cell);
                 Ok(())

@@ -18,7 +18,7 @@ use crate::replica::{Pressure, Replica};
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
-use crate::survey::Surveys;
+use crate::survey::{Question, Surveys};
 use crate::workers::{Done, Lane, Workers};
 
 /// The state machine of the store role.
@@ -94,11 +94,10 @@ impl Store {
             (Survey::Begin { id, spans, snapshot, purpose }, replica) => {
                 let begin = |replica: &mut Replica| {
                     let (copy_bytes, engine) = (replica.copy_bytes(), replica.engine().clone());
-                    let (history, _) =
-                        replica.serving().filter(|_| spans.iter().all(|span| span.first <= span.last))?;
+                    let (history, _) = replica.serving()?;
                     Some(self.surveys.begin(
                         (from, id),
-                        (spans.into_iter().collect(), snapshot, purpose),
+                        Question { spans, snapshot, purpose },
                         (&engine, history),
                         copy_bytes,
                         &mut self.workers,
@@ -107,8 +106,8 @@ impl Store {
                 };
                 (id, replica.as_mut().and_then(begin).unwrap_or(Err(Unable::NotHere)))
             }
-            (Survey::Next { id }, _) => (id, self.surveys.next((from, id), &mut self.workers)),
-            (answer, Some(replica)) => return replica.copied(from, &answer, io.now()),
+            (Survey::Next { id }, _) => (id, self.surveys.next((from, id))),
+            (answer, Some(replica)) => return replica.copied(from, answer, io.now()),
             (_, None) => return,
         };
         if let Err(why) = outcome {
@@ -160,7 +159,7 @@ impl Store {
                     }
                 }
                 Done::Measured(capacity) => self.space.measured(capacity, now),
-                Done::Paged(paged) => self.surveys.paged(paged, self.frontier(), io),
+                Done::Paged(paged) => self.surveys.paged(paged, &mut self.workers),
                 Done::Staged(staged) => {
                     self.stager.finished(
                         staged,
@@ -184,7 +183,7 @@ impl Store {
         {
             self.open()?;
         }
-        self.surveys.prune(None, now, &mut self.workers);
+        self.surveys.poll(self.frontier(), &mut self.workers, io);
         let Some(engine) = &self.engine else { return Ok(self.reopen) };
         let next = self.space.poll(engine, &mut self.workers, now);
         let settings = &self.uplink.map().expect("the engine was opened with one").settings;
@@ -265,7 +264,7 @@ impl Machine for Store {
     }
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
-        self.surveys.prune(Some(peer), io.now(), &mut self.workers);
+        self.surveys.lost(peer, &mut self.workers);
         self.stager.lost(peer);
         self.replica.iter_mut().for_each(|replica| replica.lost(peer, io));
     }

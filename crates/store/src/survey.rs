@@ -1,12 +1,16 @@
 //! Answering surveys: some spans' rows as a fold up to the snapshot would leave them, a page at a time.
+//!
+//! A survey holds on to the files of its snapshot, so it does not depend on the history once it has begun. It
+//! lets go of each as it passes. The next page is read while the last is on its way, and sent when it is asked for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
+use lattice::{Family, Span};
 use wire::message::read::Unable;
-use wire::message::survey::{Content, Purpose, Survey};
+use wire::message::survey::{Content, Digest, Purpose, Survey};
 use wire::{Io, Moment, Peer};
 
 use crate::engine::pack::text;
@@ -18,7 +22,7 @@ use crate::layout;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
 
-const MOST_SURVEYS: usize = 32;
+const MAX_SURVEYS: usize = 32;
 /// A survey holds old tables on the disk, so one whose asker has gone quiet is ended.
 const ABANDONED: Duration = Duration::from_secs(30);
 /// A copy that begins again says nothing of its last survey, so one this quiet makes way for a new one.
@@ -26,139 +30,222 @@ const IDLE: Duration = Duration::from_secs(2);
 /// How much one job reads. A copy sends all of it, in the way of the frontier on a slow network.
 const COPIED_PAGE_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 8 << 20;
+/// A copy stops short after about this many tables' worth. Its asker commits that much, and asks for the rest
+/// at a new snapshot. So a failure loses little, and neither side holds on to anything for long.
+const TABLES_A_COPY: u64 = 4;
+
+/// Who has asked, and the survey's id.
+type Asker = (Peer, u64);
+
+/// What an asker wants gone through.
+pub struct Question {
+    pub spans: Vec<Span>,
+    pub snapshot: Time,
+    pub purpose: Purpose,
+}
 
 /// How far a survey has come. It goes to a worker and back for each page.
 struct Walk {
     purpose: Purpose,
     page_bytes: usize,
     engine: Arc<Engine>,
+    /// The spans as they were asked for, and the indexes of those that a comparison leaves out.
+    asked: Vec<Span>,
+    lacking: Vec<u32>,
     /// What the export is to be made of, until the first page.
     start: Option<(Rows, Backlog)>,
     export: Option<Export>,
+    /// How much more a copy may send.
+    bytes_left: u64,
 }
 
 /// What came of reading a page.
 pub struct Paged {
-    asker: (Peer, u64),
+    asker: Asker,
     /// `None` if the rows were found damaged.
     content: Option<Content>,
     /// `None` after the last page.
     walk: Option<Box<Walk>>,
 }
 
+struct Open {
+    /// `None` while a worker is reading it.
+    page: Option<Paged>,
+    is_asked_for: bool,
+    heard: Moment,
+}
+
 /// The surveys that a store is answering.
 #[derive(Default)]
 pub struct Surveys {
-    /// Those that wait for their asker, and since when.
-    paused: BTreeMap<(Peer, u64), (Box<Walk>, Moment)>,
-    running: usize,
+    open: BTreeMap<Asker, Open>,
 }
 
 impl Surveys {
     /// Starts on the first page.
     pub fn begin(
         &mut self,
-        asker: (Peer, u64),
-        (spans, snapshot, purpose): (Spans, Time, Purpose),
+        asker: Asker,
+        question: Question,
         (engine, history): (&Arc<Engine>, &mut History),
         copy_bytes: usize,
         workers: &mut Workers,
         now: Moment,
     ) -> Result<(), Unable> {
-        spans.iter().try_for_each(|span| history.at(snapshot, span).map(drop))?;
-        let generation = history.covering(snapshot).filter(|_| !spans.is_empty()).ok_or(Unable::NotHere)?;
-        if self.paused.len() + self.running >= MOST_SURVEYS {
-            let idlest = self.paused.iter().min_by_key(|(_, (_, since))| *since);
-            let (&idle, _) =
-                idlest.filter(|(_, (_, since))| now.since(*since) > IDLE).ok_or(Unable::Behind)?;
-            workers.discard(self.paused.remove(&idle));
+        let (spans, lacking) = question.answerable(history)?;
+        let Question { spans: asked, snapshot, purpose } = question;
+        let generation = history.covering(snapshot).ok_or(Unable::Expired)?;
+        if self.open.contains_key(&asker) {
+            return Ok(());
+        }
+        if self.open.len() >= MAX_SURVEYS {
+            let idle = self.open.iter().find(|(_, open)| open.is_quiet_for(IDLE, now));
+            let (&idle, _) = idle.ok_or(Unable::Behind)?;
+            workers.discard(self.open.remove(&idle));
         }
         let records = generation.records(generation.base, snapshot).to_vec();
         let walk = Walk {
             purpose,
             page_bytes: copy_bytes.min(if purpose == Purpose::Copy { COPIED_PAGE_BYTES } else { PAGE_BYTES }),
             engine: engine.clone(),
+            asked,
+            lacking,
             start: Some((generation.rows.clone(), Backlog { spans, records })),
             export: None,
+            bytes_left: TABLES_A_COPY * engine.sizes.table,
         };
-        self.run(asker, Box::new(walk), workers);
+        self.open.insert(asker, Open { page: None, is_asked_for: true, heard: now });
+        read_page(asker, Box::new(walk), workers);
         Ok(())
     }
 
-    /// Starts on the next page.
-    pub fn next(&mut self, asker: (Peer, u64), workers: &mut Workers) -> Result<(), Unable> {
-        let (walk, _) = self.paused.remove(&asker).ok_or(Unable::Expired)?;
-        self.run(asker, walk, workers);
-        Ok(())
+    /// Notes that the next page is wanted.
+    pub fn next(&mut self, asker: Asker) -> Result<(), Unable> {
+        self.open.get_mut(&asker).map(|open| open.is_asked_for = true).ok_or(Unable::Expired)
     }
 
-    fn run(&mut self, asker: (Peer, u64), mut walk: Box<Walk>, workers: &mut Workers) {
-        self.running += 1;
-        workers.run(Lane::Bulk, move || {
-            let page = walk.page();
-            let (content, last) = walk.engine.unless_damaged(page)?.unzip();
-            Ok(Done::Paged(Paged { asker, content, walk: (last == Some(false)).then_some(walk) }))
+    /// Takes a page that a worker has read.
+    pub fn paged(&mut self, paged: Paged, workers: &mut Workers) {
+        match self.open.get_mut(&paged.asker) {
+            Some(open) => open.page = Some(paged),
+            None => workers.discard(paged),
+        }
+    }
+
+    /// Ends the surveys of a peer whose connection has broken.
+    pub fn lost(&mut self, peer: Peer, workers: &mut Workers) {
+        self.open.extract_if(.., |asker, _| asker.0 == peer).for_each(|survey| workers.discard(survey));
+    }
+
+    /// Sends the pages that are ready and wanted, and ends abandoned surveys. `frontier` is the store's.
+    pub fn poll(&mut self, frontier: Time, workers: &mut Workers, io: &mut dyn Io) {
+        let now = io.now();
+        let abandoned = self.open.extract_if(.., |_, open| open.is_quiet_for(ABANDONED, now));
+        abandoned.for_each(|survey| workers.discard(survey));
+        self.open.retain(|&(peer, id), open| {
+            let Some(Paged { asker, content, walk }) = open.page.take_if(|_| open.is_asked_for) else {
+                return true;
+            };
+            let (last, refusal) = (walk.is_none(), Survey::Refused { id, why: Unable::NotHere, frontier });
+            io.send(peer, content.map_or(refusal, |content| Survey::Page { id, content, last }).into());
+            open.is_asked_for = false;
+            open.heard = now;
+            walk.map(|walk| read_page(asker, walk, workers)).is_some()
         });
     }
+}
 
-    /// Sends a page that a worker has read. `frontier` is the store's.
-    pub fn paged(&mut self, Paged { asker, content, walk }: Paged, frontier: Time, io: &mut dyn Io) {
-        self.running -= 1;
-        let (id, last) = (asker.1, walk.is_none());
-        let refusal = Survey::Refused { id, why: Unable::NotHere, frontier };
-        io.send(asker.0, content.map_or(refusal, |content| Survey::Page { id, content, last }).into());
-        self.paused.extend(walk.map(|walk| (asker, (walk, io.now()))));
+impl Open {
+    fn is_quiet_for(&self, span: Duration, now: Moment) -> bool {
+        !self.is_asked_for && now.since(self.heard) > span
     }
+}
 
-    /// Ends the surveys that have been abandoned, and those of a peer that is `lost`.
-    pub fn prune(&mut self, lost: Option<Peer>, now: Moment, workers: &mut Workers) {
-        let over = self
-            .paused
-            .extract_if(.., |asker, (_, since)| Some(asker.0) == lost || now.since(*since) > ABANDONED);
-        over.for_each(|survey| workers.discard(survey));
+impl Question {
+    /// The spans to go through, and the indexes of those that the store lacks. Only a comparison may lack any.
+    fn answerable(&self, history: &mut History) -> Result<(Spans, Vec<u32>), Unable> {
+        let is_sound = self.spans.iter().all(|span| span.first <= span.last)
+            && self.spans.is_sorted_by(|a, b| a.last < b.first);
+        let (mut spans, mut lacking) = (Vec::new(), Vec::new());
+        for (index, &span) in (0..).zip(&self.spans).filter(|_| is_sound) {
+            match (history.at(self.snapshot, span), self.purpose) {
+                (Ok(_), Purpose::Compare(sample)) => spans.push(sample.of(span)),
+                (Ok(_), _) => spans.push(span),
+                (Err(Unable::NotHere), Purpose::Compare(_)) => lacking.push(index),
+                (Err(why), _) => return Err(why),
+            }
+        }
+        if spans.is_empty() { Err(Unable::NotHere) } else { Ok((Spans::from_iter(spans), lacking)) }
     }
+}
+
+fn read_page(asker: Asker, mut walk: Box<Walk>, workers: &mut Workers) {
+    workers.run(Lane::Bulk, move || {
+        let page = walk.page();
+        let (content, last) = walk.engine.unless_damaged(page)?.unzip();
+        Ok(Done::Paged(Paged { asker, content, walk: (last == Some(false)).then_some(walk) }))
+    });
+}
+
+/// Roughly what it costs to go through a row.
+fn weigh(key: RowKey, cell: Cell) -> usize {
+    16 + key.id.len() + cell.length() as usize
 }
 
 impl Walk {
     /// The next page, and whether it is the last.
     fn page(&mut self) -> Result<(Content, bool)> {
-        if let Some((rows, backlog)) = self.start.take() {
-            self.export = Some(Export::new(&self.engine, rows, backlog)?);
-        }
-        let export = self.export.as_mut().expect("it was made for the first page");
-        let (mut sum, mut keys, mut ids) = (0u128, 0, Vec::new());
-        let (mut bytes, mut has_more) = (0, true);
-        let weigh = |key: RowKey, cell: Cell| 16 + key.id.len() + cell.length() as usize;
-        let content = match self.purpose {
-            Purpose::Copy => {
-                let (frame, last) = export.page(self.page_bytes)?;
-                let imports = if last { self.engine.version().imports.to_vec() } else { Vec::new() };
-                return Ok((Content::Rows { format: FORMAT, frame: frame.into(), imports }, last));
-            }
-            Purpose::Compare => {
-                while has_more && bytes < self.page_bytes {
-                    has_more = export.step_inline(&mut |key, cell| {
-                        bytes += weigh(key, cell);
-                        sum = sum.wrapping_add(layout::hash(key, cell));
-                        keys += u64::from(layout::is_key(key));
-                        Ok(())
-                    })?;
-                }
-                Content::Digest { sum, keys }
-            }
-            Purpose::List(family) => {
-                while has_more && bytes < self.page_bytes {
-                    has_more = export.step(&mut |key, cell| {
-                        bytes += weigh(key, if let Cell::Blob(_) = cell { Cell::Tombstone } else { cell });
-                        if key.family == family && layout::is_key(key) {
-                            ids.push(text(key.id)?.into());
-                        }
-                        Ok(())
-                    })?;
-                }
-                Content::Ids(ids)
-            }
+        let mut export = match (self.start.take(), self.export.take()) {
+            (Some((rows, backlog)), _) => Export::new(&self.engine, rows, backlog)?,
+            (None, export) => export.expect("it was made for the first page"),
         };
-        Ok((content, !has_more))
+        let page = match self.purpose {
+            Purpose::Copy => self.rows(&mut export),
+            Purpose::Compare(_) => self.digests(&mut export),
+            Purpose::List(family) => self.ids(&mut export, family),
+        };
+        self.export = Some(export);
+        page
+    }
+
+    fn rows(&mut self, export: &mut Export) -> Result<(Content, bool)> {
+        let (frame, has_ended) = export.page(self.page_bytes, self.bytes_left == 0)?;
+        let stops_before = export.boundary().filter(|_| self.bytes_left == 0 && !has_ended);
+        self.bytes_left = self.bytes_left.saturating_sub(frame.len() as u64);
+        let last = has_ended || stops_before.is_some();
+        let imports = if last { self.engine.version().imports.to_vec() } else { Vec::new() };
+        Ok((Content::Rows { format: FORMAT, frame: frame.into(), stops_before, imports }, last))
+    }
+
+    fn digests(&mut self, export: &mut Export) -> Result<(Content, bool)> {
+        let (mut digests, mut bytes, mut has_more) = (Vec::<(u32, Digest)>::new(), 0, true);
+        while has_more && bytes < self.page_bytes {
+            has_more = export.step_inline(&mut |key, cell| {
+                bytes += weigh(key, cell);
+                if digests.last().is_none_or(|(index, _)| self.asked[*index as usize].last < key.place) {
+                    let index = self.asked.partition_point(|span| span.last < key.place);
+                    digests.push((index as u32, Digest::default()));
+                }
+                let (_, digest) = digests.last_mut().expect("the row's span has one");
+                digest.sum = digest.sum.wrapping_add(layout::hash(key, cell));
+                digest.keys += u64::from(layout::is_key(key));
+                Ok(())
+            })?;
+        }
+        Ok((Content::Digests { digests, lacking: std::mem::take(&mut self.lacking) }, !has_more))
+    }
+
+    fn ids(&self, export: &mut Export, family: Family) -> Result<(Content, bool)> {
+        let (mut ids, mut bytes, mut has_more) = (Vec::new(), 0, true);
+        while has_more && bytes < self.page_bytes {
+            has_more = export.step(&mut |key, cell| {
+                bytes += weigh(key, if let Cell::Blob(_) = cell { Cell::Tombstone } else { cell });
+                if key.family == family && layout::is_key(key) {
+                    ids.push(text(key.id)?.into());
+                }
+                Ok(())
+            })?;
+        }
+        Ok((Content::Ids(ids), !has_more))
     }
 }

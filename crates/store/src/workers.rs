@@ -28,6 +28,8 @@ pub enum Lane {
     Merge,
     /// Writing and merging what is staged for an import.
     Import,
+    /// Writing what is copied from other stores.
+    Copy,
     /// Long scans, and freeing memory.
     Bulk,
     /// Reads that a request waits for.
@@ -36,10 +38,11 @@ pub enum Lane {
     LargeRead,
 }
 
-const THREADS: [(&str, usize); 6] = [
+const THREADS: [(&str, usize); 7] = [
     ("store-write", 1),
     ("store-merge", 1),
     ("store-import", 2),
+    ("store-copy", 4),
     ("store-bulk", 2),
     ("store-read", 8),
     ("store-large", 2),

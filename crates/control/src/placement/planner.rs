@@ -19,7 +19,7 @@ use super::moves::planned;
 use super::sightings::Sightings;
 use super::{COPIES, LEAST_ZONES};
 
-/// How many ranges one store may be joining. It copies fewer at a time; the rest are queued.
+/// How many ranges one store may be joining, which is as many as it copies at a time.
 const JOINS: f64 = 8.0;
 /// How many copies one store may be the source of. It has reads to answer too.
 const SENDS: f64 = 4.0;

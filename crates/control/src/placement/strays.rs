@@ -12,7 +12,7 @@
 //!    listed as `leaving`, so that it answers reads and is copied from.
 //!
 //! Neither step gives up a copy, so a report that is out of date costs only time. Ranges never merge, so
-//! the first step does nothing unless the map has gone back.
+//! the first step does nothing unless the map has gone back, or a store has restarted halfway through a copy.
 
 use std::collections::BTreeSet;
 

@@ -56,8 +56,7 @@ enum Command {
     Down,
     Status(status::Status),
     Console(crate::watch::console::Console),
-    /// Compares the copies of every key and ledger; fails unless all are there and identical
-    Verify,
+    Verify(verify::Verify),
     Settings(apps::Settings),
     /// Starts a dead node, or forgets one
     #[command(subcommand)]
@@ -96,7 +95,7 @@ impl Hence {
             Command::Down => up::down(&dir),
             Command::Status(status) => status.run(&cluster()?),
             Command::Console(console) => console.run(&cluster()?),
-            Command::Verify => verify::run(&cluster()?),
+            Command::Verify(verify) => verify.run(&cluster()?),
             Command::Settings(settings) => settings.run(&cluster()?),
             Command::Node(node) => node.run(&dir),
             Command::Storage(storage) => storage.run(&dir),

@@ -3,31 +3,71 @@
 use anyhow::{Result, ensure};
 use wire::message::admin::Status;
 use wire::message::control::Detail;
+use wire::message::survey::Sample;
 
 use crate::cluster::{Cluster, mixed_builds, warnings};
 use crate::terminal::{print, spinner};
 
-pub fn run(cluster: &Cluster) -> Result<()> {
-    let (spinner, status) = (spinner("Comparing the stores and the ledgers"), cluster.status()?);
-    let map = status.map.clone();
-    let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
-    // At the same time, so that the verdict is about one moment however long the stores take.
-    let (findings, audit) = std::thread::scope(|scope| {
-        let audit = scope.spawn(|| cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()));
-        (cluster.run(store::Verify::new(status), |it| it.outcome()), audit.join().expect("a panic aborts"))
-    });
-    let (findings, audit) = (findings?, audit?);
-    let problems = [findings.problems, audit].concat();
-    drop(spinner);
-    warnings.iter().for_each(|what| print(format!("Warning: {what}")));
-    problems.iter().for_each(print);
-    ensure!(
-        problems.is_empty(),
-        "copies are missing or differ; `hence status` says if a repair is under way"
-    );
-    let (keys, ranges, ledgers) = (findings.keys, findings.ranges, map.ledgers.len());
-    print(format!("Three identical copies of {keys} keys in {ranges} ranges, and of {ledgers} ledgers"));
-    Ok(())
+/// Compares the copies of every key and ledger; fails unless all are there and identical
+#[derive(clap::Args)]
+pub struct Verify {
+    /// Checks that every copy is there, but compares only this percentage of the keys, and no ledger
+    #[arg(long, value_name = "PERCENT", num_args = 0..=1, default_missing_value = "1", value_parser = percentage)]
+    quick: Option<f64>,
+}
+
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0001..=100.0).contains(share)).ok_or("give one from 0.0001 to 100")
+}
+
+impl Verify {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let (spinner, status) = (spinner("Comparing the stores and the ledgers"), cluster.status()?);
+        let map = status.map.clone();
+        let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
+        let sample =
+            self.quick.map_or(Sample::ALL, |percent| Sample::new(percent / 100.0, crate::random_seed()));
+        let in_need = ledger_in_need(&status);
+        let audit = || match self.quick {
+            Some(_) => Ok(Vec::from_iter(in_need)),
+            None => cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()),
+        };
+        let compare = |stores: &mut store::Verify| {
+            spinner.set_message(format!(
+                "Comparing the stores and the ledgers: {:.0}%",
+                100.0 * stores.progress()
+            ));
+            stores.outcome()
+        };
+        // At the same time, so that the verdict is about one moment however long the stores take.
+        let (findings, audit) = std::thread::scope(|scope| {
+            let audit = scope.spawn(audit);
+            let findings = cluster.run_with(|_| store::Verify::sampling(status, sample), compare);
+            (findings, audit.join().expect("a panic aborts"))
+        });
+        let (findings, audit) = (findings?, audit?);
+        let problems = [findings.problems, audit].concat();
+        drop(spinner);
+        warnings.iter().for_each(|what| print(format!("Warning: {what}")));
+        problems.iter().for_each(print);
+        ensure!(
+            problems.is_empty(),
+            "copies are missing or differ; `hence status` says if a repair is under way"
+        );
+
+        let (keys, ranges, ledgers) = (findings.keys, findings.ranges, map.ledgers.len());
+        print(match self.quick {
+            None => {
+                format!("Three identical copies of {keys} keys in {ranges} ranges, and of {ledgers} ledgers")
+            }
+            Some(percent) => format!(
+                "Each of {ranges} ranges and {ledgers} ledgers has three copies that say they are whole.\n\
+                 Compared, and identical: {keys} keys, which are a random {percent}% of each range.\n\
+                 Not compared: all other keys, and what the ledgers hold."
+            ),
+        });
+        Ok(())
+    }
 }
 
 /// A ledger with a member that has not reported a whole copy, if there is one.

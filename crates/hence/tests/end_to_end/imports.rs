@@ -235,4 +235,8 @@ fn readers_see_all_or_none_through_crashes_and_a_lost_disk() {
         outcome.and(reading.join()).unwrap();
     });
     assert!(cluster.run("verify").contains(&format!("of {} keys", 2 * KEYS)));
+    let quick = cluster.run("verify --quick 10");
+    let compared: usize =
+        quick.split("identical: ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+    assert!((KEYS / 10..3 * KEYS / 10).contains(&compared) && quick.contains("Not compared"), "{quick}");
 }

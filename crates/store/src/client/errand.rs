@@ -38,9 +38,15 @@ pub struct Errand {
 }
 
 impl Errand {
-    pub fn new(store: Address, span: Span, snapshot: Time, purpose: Purpose, io: &mut dyn Io) -> Errand {
+    pub fn new(
+        store: Address,
+        spans: Vec<Span>,
+        snapshot: Time,
+        purpose: Purpose,
+        io: &mut dyn Io,
+    ) -> Errand {
         let (id, now) = (io.random(), io.now());
-        let begin = Survey::Begin { id, spans: vec![span], snapshot, purpose };
+        let begin = Survey::Begin { id, spans, snapshot, purpose };
         Errand { store: Peer::At(store), id, begin, begun: now, asked: false, due: now, end: None }
     }
 

@@ -68,7 +68,7 @@ impl Machine for List {
         while !self.is_done() {
             let range = &self.map.ranges[self.range];
             let store = self.map.address(range.replicas[self.attempt % range.replicas.len()], Role::Store);
-            let begin = |at| Errand::new(at, range.span, self.snapshot, Purpose::List(self.family), io);
+            let begin = |at| Errand::new(at, vec![range.span], self.snapshot, Purpose::List(self.family), io);
             self.errand = self.errand.take().or_else(|| store.map(begin));
             let next = self.errand.as_mut().map_or(Moment::NEVER, |errand| errand.poll(io));
             match self.errand.as_ref().map_or(Some(Err(Failure::Silent)), |errand| errand.end) {

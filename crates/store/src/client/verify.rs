@@ -1,50 +1,66 @@
 //! `hence verify`: every replica of every range hashes its rows at one snapshot.
+//!
+//! Each store is asked once, at the start, about all its ranges. It holds on to that snapshot's files until it
+//! has been through them, so the comparison may take far longer than the history lasts.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causal::Time;
 use wire::map::{Map, NodeId, Range, Role};
 use wire::message::admin::Status;
-use wire::message::survey::{Content, Purpose};
+use wire::message::survey::{Content, Digest, Purpose, Sample};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::{Errand, Failure};
 
 const COPIES: usize = 3;
-/// How many ranges one store is asked about at once.
-const AT_ONCE: usize = 2;
-const ATTEMPTS: u32 = 5;
+/// How often all stores are asked again at a later snapshot, because one no longer had the last.
+const MAX_RESTARTS: u32 = 5;
 
+/// What a comparison has shown.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Findings {
-    /// If the comparison outlasts the stores' history, later ranges are compared at later snapshots,
-    /// and this is the last.
+    /// All ranges were compared at this one.
     pub snapshot: Time,
-    /// The ranges whose replicas are identical, and the keys in them.
+    /// The ranges whose replicas are identical as far as they were compared, and the keys that were.
     pub ranges: usize,
     pub keys: u64,
     pub problems: Vec<String>,
 }
 
-struct Comparison {
-    range: usize,
-    attempt: u32,
-    /// For each replica, its survey, and the sum and count so far.
-    replicas: Vec<(NodeId, Errand, (u128, u64))>,
+/// One store's part in a comparison.
+struct Replica {
+    /// `None` if the store is known to be down.
+    survey: Option<Errand>,
+    /// The indexes of its ranges in the map, in order.
+    ranges: Vec<usize>,
+    /// For each of those, what it has hashed so far, or `None` if it has no whole copy.
+    digests: Vec<Option<Digest>>,
+    /// How many of its ranges it has been through.
+    passed: usize,
 }
 
+/// Compares the stores.
 pub struct Verify {
     map: Arc<Map>,
+    sample: Sample,
     down: BTreeSet<NodeId>,
-    /// Each range, and how often it has been tried.
-    waiting: VecDeque<(usize, u32)>,
-    running: Vec<Comparison>,
-    findings: Findings,
+    snapshot: Time,
+    restarts: u32,
+    /// Empty until the first turn.
+    stores: BTreeMap<NodeId, Replica>,
+    problems: Vec<String>,
 }
 
 impl Verify {
+    /// Compares every key at the frontier that `status` has.
     pub fn new(status: Status) -> Verify {
+        Verify::sampling(status, Sample::ALL)
+    }
+
+    /// Checks that every replica has all of its ranges, but compares only a part of each.
+    pub fn sampling(status: Status, sample: Sample) -> Verify {
         let mut problems = ledger_problems(&status);
         if status.map.ranges.is_empty() {
             problems.push("the cluster has no ranges yet".into());
@@ -52,109 +68,135 @@ impl Verify {
         let down = status.roles.iter().filter(|role| role.role == Role::Store && !role.up);
         Verify {
             down: down.map(|role| role.node).collect(),
-            waiting: (0..status.map.ranges.len()).map(|range| (range, 0)).collect(),
-            running: Vec::new(),
-            findings: Findings { snapshot: status.frontier, problems, ..Findings::default() },
             map: status.map,
+            sample,
+            snapshot: status.frontier,
+            restarts: 0,
+            stores: BTreeMap::new(),
+            problems,
         }
     }
 
+    /// The share of the ranges that the slowest store has been through.
+    pub fn progress(&self) -> f64 {
+        let running = self.stores.values().filter(|store| store.is_running());
+        running.map(|store| store.passed as f64 / store.ranges.len() as f64).reduce(f64::min).unwrap_or(0.0)
+    }
+
+    /// `None` while it goes on.
     pub fn outcome(&self) -> Option<Findings> {
-        (self.waiting.is_empty() && self.running.is_empty()).then(|| self.findings.clone())
+        let has_begun = !self.stores.is_empty() || self.map.ranges.is_empty();
+        (has_begun && !self.stores.values().any(Replica::is_running)).then(|| self.judge())
     }
 
-    fn begin(&mut self, index: usize, attempt: u32, io: &mut dyn Io) {
-        let range = &self.map.ranges[index];
-        let mut replicas = Vec::new();
-        for &node in &range.replicas {
-            match self.map.address(node, Role::Store).filter(|_| !self.down.contains(&node)) {
-                Some(at) => {
-                    let errand = Errand::new(at, range.span, self.findings.snapshot, Purpose::Compare, io);
-                    replicas.push((node, errand, (0, 0)));
+    fn begin(&mut self, io: &mut dyn Io) {
+        let mut held = BTreeMap::<NodeId, Vec<usize>>::new();
+        for (index, range) in self.map.ranges.iter().enumerate() {
+            BTreeSet::from_iter(&range.replicas)
+                .iter()
+                .for_each(|&&node| held.entry(node).or_default().push(index));
+        }
+        let ask = |(node, ranges): (NodeId, Vec<usize>)| {
+            let address = self.map.address(node, Role::Store).filter(|_| !self.down.contains(&node));
+            let spans = ranges.iter().map(|&index| self.map.ranges[index].span).collect();
+            let survey =
+                address.map(|at| Errand::new(at, spans, self.snapshot, Purpose::Compare(self.sample), io));
+            (
+                node,
+                Replica { survey, digests: vec![Some(Digest::default()); ranges.len()], ranges, passed: 0 },
+            )
+        };
+        self.stores = held.into_iter().map(ask).collect();
+    }
+
+    fn judge(&self) -> Findings {
+        let (map, problems) = (&self.map, self.problems.clone());
+        let mut findings = Findings { snapshot: self.snapshot, problems, ..Findings::default() };
+        let mut answers = vec![Vec::new(); map.ranges.len()];
+        for (&node, store) in &self.stores {
+            let why = match store.survey.as_ref().map(|survey| survey.end) {
+                None => "is down".into(),
+                Some(Some(Err(failure))) => failure.to_string(),
+                Some(_) => {
+                    let own = store.ranges.iter().zip(&store.digests);
+                    own.for_each(|(&index, &digest)| answers[index].push((node, digest)));
+                    continue;
                 }
-                None => {
-                    return self.findings.problems.push(format!(
-                        "{}: {} is down",
-                        label(range),
-                        name(&self.map, node)
-                    ));
-                }
+            };
+            findings.problems.push(format!("{} ranges: {} {why}", store.ranges.len(), name(map, node)));
+        }
+        for (range, answers) in map.ranges.iter().zip(answers) {
+            let digests = Vec::from_iter(answers.iter().filter_map(|&(node, digest)| Some((node, digest?))));
+            let lacking = answers.iter().filter(|(_, digest)| digest.is_none());
+            let lacking = Vec::from_iter(lacking.map(|&(node, _)| name(map, node))).join(", ");
+            if digests.iter().any(|(_, digest)| *digest != digests[0].1) {
+                let told = |&(node, Digest { sum, keys }): &(NodeId, Digest)| {
+                    format!("{} has {keys} keys with digest {:08x}", name(map, node), sum as u32)
+                };
+                let all = Vec::from_iter(digests.iter().map(told)).join(", ");
+                findings.problems.push(format!("{}: the replicas differ: {all}", label(range)));
+            } else if !lacking.is_empty() {
+                findings.problems.push(format!("{}: there is no whole copy on {lacking}", label(range)));
+            } else if !spread(map, &range.replicas) {
+                findings
+                    .problems
+                    .push(format!("{}: it lacks three copies in two failure domains", label(range)));
+            } else if digests.len() == range.replicas.len() {
+                findings.ranges += 1;
+                findings.keys += digests[0].1.keys;
             }
         }
-        self.running.push(Comparison { range: index, attempt, replicas });
+        findings
+    }
+}
+
+impl Replica {
+    fn is_running(&self) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.end.is_none())
     }
 
-    fn judge(&mut self, Comparison { range: index, attempt, replicas }: Comparison) {
-        let (range, findings) = (&self.map.ranges[index], &mut self.findings);
-        let failed = replicas.iter().find_map(|(node, errand, _)| Some((*node, errand.end?.err()?)));
-        let problem = match failed {
-            Some((_, Failure::Expired(frontier))) if attempt < ATTEMPTS => {
-                findings.snapshot = findings.snapshot.max(frontier);
-                return self.waiting.push_front((index, attempt + 1));
+    fn add(&mut self, digests: &[(u32, Digest)], lacking: &[u32]) {
+        for &index in lacking {
+            self.digests.get_mut(index as usize).map(Option::take);
+        }
+        for &(index, more) in digests {
+            if let Some(Some(digest)) = self.digests.get_mut(index as usize) {
+                digest.sum = digest.sum.wrapping_add(more.sum);
+                digest.keys += more.keys;
+                self.passed = index as usize;
             }
-            Some((node, failure)) => {
-                self.down.extend((failure == Failure::Silent).then_some(node));
-                format!("{} {failure}", name(&self.map, node))
-            }
-            None if !spread(&self.map, &range.replicas) => {
-                "it lacks three copies in two failure domains".into()
-            }
-            None if replicas.iter().any(|(.., digest)| *digest != replicas[0].2) => {
-                let told = |(node, _, (sum, keys)): &(NodeId, Errand, (u128, u64))| {
-                    format!("{} has {keys} keys with digest {:08x}", name(&self.map, *node), *sum as u32)
-                };
-                format!("the replicas differ: {}", replicas.iter().map(told).collect::<Vec<_>>().join(", "))
-            }
-            None => {
-                findings.ranges += 1;
-                findings.keys += replicas[0].2.1;
-                return;
-            }
-        };
-        findings.problems.push(format!("{}: {problem}", label(range)));
+        }
     }
 }
 
 impl Machine for Verify {
     fn receive(&mut self, _from: Peer, message: Message, io: &mut dyn Io) {
-        for (_, errand, digest) in self.running.iter_mut().flat_map(|comparison| &mut comparison.replicas) {
-            if let Some(Content::Digest { sum, keys }) = errand.receive(&message, io) {
-                *digest = (digest.0.wrapping_add(*sum), digest.1 + keys);
+        for store in self.stores.values_mut() {
+            let page = store.survey.as_mut().and_then(|survey| survey.receive(&message, io));
+            if let Some(Content::Digests { digests, lacking }) = page {
+                store.add(digests, lacking);
             }
         }
     }
 
     fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
-        self.running
-            .iter_mut()
-            .flat_map(|comparison| &mut comparison.replicas)
-            .for_each(|(_, errand, _)| errand.lost(peer));
+        self.stores.values_mut().flat_map(|store| &mut store.survey).for_each(|survey| survey.lost(peer));
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let ended =
-            |comparison: &Comparison| comparison.replicas.iter().all(|(_, errand, _)| errand.end.is_some());
-        for comparison in self.running.extract_if(.., |comparison| ended(comparison)).collect::<Vec<_>>() {
-            self.judge(comparison);
+        let ends = self.stores.values().filter_map(|store| store.survey.as_ref()?.end?.err());
+        let later =
+            ends.filter_map(|end| if let Failure::Expired(frontier) = end { Some(frontier) } else { None });
+        if let Some(frontier) = later.max().filter(|_| self.restarts < MAX_RESTARTS) {
+            self.snapshot = self.snapshot.max(frontier);
+            self.restarts += 1;
+            self.stores.clear();
         }
-        let mut asked = wire::Table::<NodeId, usize>::default();
-        for (node, ..) in self.running.iter().flat_map(|comparison| &comparison.replicas) {
-            *asked.entry(*node).or_default() += 1;
+        if self.stores.is_empty() {
+            self.begin(io);
         }
-        let map = self.map.clone();
-        for (index, attempt) in std::mem::take(&mut self.waiting) {
-            let replicas = &map.ranges[index].replicas;
-            if replicas.iter().any(|node| asked.get(node) >= Some(&AT_ONCE)) {
-                self.waiting.push_back((index, attempt));
-            } else {
-                replicas.iter().for_each(|&node| *asked.entry(node).or_default() += 1);
-                self.begin(index, attempt, io);
-            }
-        }
-        let errands = self.running.iter_mut().flat_map(|comparison| &mut comparison.replicas);
-        let next = errands.map(|(_, errand, _)| errand.poll(io)).min().unwrap_or(Moment::NEVER);
-        let idle = self.running.is_empty() && !self.waiting.is_empty();
-        if idle || self.running.iter().any(ended) { io.now() } else { next }
+        let surveys = self.stores.values_mut().flat_map(|store| &mut store.survey);
+        surveys.map(|survey| survey.poll(io)).min().unwrap_or(Moment::NEVER)
     }
 }
 

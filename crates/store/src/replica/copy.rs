@@ -3,13 +3,16 @@
 //! The store already follows the range in the ledgers. It asks a peer for the rows at its own
 //! frontier, writes them to new tables as they come, and meanwhile keeps the records above that. The
 //! next fold commits those tables together with those records, and from then on the spans are whole.
+//!
+//! The peer stops short after a few tables' worth, and the rest is another copy. So a large range comes in
+//! installments, each of which outlasts a crash of either side.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use causal::Time;
-use lattice::{Place, Record};
+use lattice::{Place, Record, Span};
 use wire::map::{Map, NodeId, Role};
 use wire::message::read::Unable;
 use wire::message::survey::{Content, Purpose, Survey};
@@ -126,27 +129,39 @@ impl Copy {
         self.transfer.is_none() && now.since(self.begun) > SNAPSHOT_TRIED
     }
 
-    /// Returns whether it was a page of this copy.
-    pub fn receive(&mut self, from: Peer, message: &Survey, now: Moment) -> bool {
+    /// Whether a message answers its last question.
+    pub fn expects(&self, from: Peer, message: &Survey) -> bool {
         let (Survey::Page { id, .. } | Survey::Refused { id, .. }) = message else { return false };
-        let expected =
-            |transfer: &&mut Transfer| transfer.asked && (transfer.source, transfer.id) == (from, *id);
-        let Some(transfer) = self.transfer.as_mut().filter(expected) else { return false };
-        let Survey::Page { content: Content::Rows { format: FORMAT, frame, imports }, last, .. } = message
+        self.transfer.as_ref().is_some_and(|it| it.asked && (it.source, it.id) == (from, *id))
+    }
+
+    /// Takes a message that it [expects](Copy::expects), and returns whether that was a page.
+    pub fn receive(&mut self, message: Survey, now: Moment) -> bool {
+        let Some(transfer) = &mut self.transfer else { return false };
+        let id = transfer.id;
+        let is_lacking = matches!(message, Survey::Refused { why: Unable::NotHere, .. });
+        let Survey::Page {
+            content: Content::Rows { format: FORMAT, frame, stops_before, imports },
+            last,
+            ..
+        } = message
         else {
             (self.transfer, self.due) = (None, now + RETRY);
             // Other replicas may be damaged too, each in some of these spans.
-            if matches!(message, Survey::Refused { why: Unable::NotHere, .. }) && self.asked > PLANNED_TRIES {
+            if is_lacking && self.asked > PLANNED_TRIES {
                 let spans = Vec::from_iter(self.spans.iter());
                 let halves = Vec::from_iter(spans.chunks(spans.len().div_ceil(2)));
-                self.spans = halves[*id as usize % halves.len()].iter().copied().collect();
+                self.spans = halves[id as usize % halves.len()].iter().copied().collect();
             }
             return false;
         };
+        if let Some(first) = stops_before {
+            self.spans = self.spans.difference(&Span { first, ..Span::ALL }.into());
+        }
         self.imports.extend(imports);
         transfer.bytes += frame.len();
-        transfer.pages.push(Bytes::copy_from_slice(frame));
-        (transfer.asked, transfer.ended) = (false, *last);
+        transfer.pages.push(frame.into_vec().into());
+        (transfer.asked, transfer.ended) = (false, last);
         transfer.patience = LONGEST_SILENCE.min(transfer.patience + Duration::from_millis(50));
         true
     }
@@ -174,7 +189,7 @@ impl Copy {
             pages.into_iter().try_for_each(|page| ingest.add(page))?;
             if ended { ingest.finish().map(Tables::Finished) } else { Ok(Tables::Open(ingest)) }
         };
-        workers.run(Lane::Bulk, move || match write() {
+        workers.run(Lane::Copy, move || match write() {
             Err(fault @ Fault::Failed(_)) => Err(fault),
             tables => Ok(Done::Ingested(Ingested { id, tables })),
         });

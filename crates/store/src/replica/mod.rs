@@ -35,7 +35,8 @@ use crate::history::{Generation, History};
 use crate::spans::Spans;
 use crate::workers::Workers;
 
-const MOST_COPIES: usize = 4;
+/// How many ranges a store copies at once, each from whichever peer has it.
+const MAX_COPIES: usize = 8;
 /// A frontier that has stood for this long is worth telling an operator about.
 const STALLED: Duration = Duration::from_secs(2);
 
@@ -69,6 +70,8 @@ pub struct Replica {
     engine: Arc<Engine>,
     /// The spans that were lost to damage, and have not been copied since.
     damaged: Spans,
+    /// Spans that are being copied a part at a time, in ranges that are not whole yet.
+    in_installments: Spans,
     load: Load,
     /// When the frontier last moved. Until it has, the rows may be too old to catch up.
     advanced: Option<Moment>,
@@ -107,6 +110,7 @@ impl Replica {
             writer: Writer::new(engine.clone(), cluster),
             engine,
             damaged: version.damaged(),
+            in_installments: Spans::default(),
             load: Load::default(),
             advanced: None,
             stranded: None,
@@ -193,13 +197,18 @@ impl Replica {
         }
     }
 
-    pub fn copied(&mut self, from: Peer, message: &Survey, now: Moment) {
-        for copy in &mut self.copies {
-            let is_first = !copy.has_pages();
-            if copy.receive(from, message, now) && is_first {
-                self.stranded = None;
-                self.writer.supersede(&copy.spans);
-            }
+    pub fn copied(&mut self, from: Peer, message: Survey, now: Moment) {
+        let Some(copy) = self.copies.iter_mut().find(|copy| copy.expects(from, &message)) else { return };
+        let (is_first, asked) = (!copy.has_pages(), copy.spans.clone());
+        if !copy.receive(message, now) {
+            return;
+        }
+        if is_first {
+            self.stranded = None;
+            self.writer.supersede(&copy.spans);
+        }
+        if copy.spans != asked {
+            self.in_installments = self.in_installments.union(&asked);
         }
     }
 
@@ -319,6 +328,11 @@ impl Replica {
     pub fn written(&mut self, written: Written, now: Moment) {
         self.writer.written(written, self.history.as_mut(), now);
         self.damaged = self.damaged.intersection(&self.held).difference(&self.whole());
+        if !self.in_installments.is_empty() {
+            let whole = self.whole();
+            let finished = spans(&self.map, |range| whole.covers(range.span));
+            self.in_installments = self.in_installments.intersection(&self.held).difference(&finished);
+        }
         self.committed();
     }
 
@@ -389,8 +403,7 @@ impl Replica {
     fn plan_copies(&mut self, now: Moment) {
         let Some(history) = &self.history else { return };
         self.copies.retain(|copy| !copy.is_stale(now));
-        if self.copies.len() >= MOST_COPIES
-            || self.needed.iter().all(|span| history.newest.whole.covers(span))
+        if self.copies.len() >= MAX_COPIES || self.needed.iter().all(|span| history.newest.whole.covers(span))
         {
             return;
         }
@@ -402,7 +415,7 @@ impl Replica {
         // In turn, so that ranges with no source left do not keep the others waiting.
         let turn = now.0 as usize / 1000 % wanted.len().max(1);
         wanted.rotate_left(turn);
-        for spans in wanted.into_iter().take(MOST_COPIES - self.copies.len()) {
+        for spans in wanted.into_iter().take(MAX_COPIES - self.copies.len()) {
             self.copies.push(Copy::new(spans, history.frontier(), now));
         }
     }
@@ -466,7 +479,8 @@ impl Replica {
         // A range that lacks only what is damaged is no stray: it is being repaired where it is.
         let ours = newest.whole.union(&self.damaged);
         let listed: Spans = reports.iter().map(|it| it.span).filter(|&span| ours.covers(span)).collect();
-        let unlisted = newest.whole.intersection(&listed.complement());
+        // Nor are the first installments of a copy, at whose ends the range would be cut.
+        let unlisted = newest.whole.difference(&listed).difference(&self.in_installments);
         let elsewhere = unlisted.complement();
         reports.retain(|report| elsewhere.covers(report.span));
         let durable = Some(newest.base);

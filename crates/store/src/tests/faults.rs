@@ -6,14 +6,14 @@ use std::time::Duration;
 use lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
 use wire::Message;
 use wire::message::read::Want;
-use wire::message::survey::{Content, Survey};
+use wire::message::survey::{Content, Sample, Survey};
 use world::Fate;
 
 use super::cluster::Cluster;
 use super::model::family;
 use super::rows::open;
 use crate::engine::{Cell, RowKey};
-use crate::{List, Lookup};
+use crate::{List, Lookup, Verify};
 
 const NONE: [String; 0] = [];
 
@@ -57,6 +57,69 @@ fn verify_finds_a_replica_that_differs_or_is_down() {
     cluster.start(0);
     cluster.run(seconds(1));
     assert!(matches!(&cluster.problems()[..], [problem] if problem.contains("differ")));
+}
+
+/// A cluster whose stores have so little memory that a survey takes many pages.
+fn with_small_pages(stores: usize) -> Cluster {
+    let mut clusters = (11..).map(|seed| Cluster::new(seed, stores, stores));
+    clusters.find(|cluster| cluster.map().settings.store_memory_bytes < 1 << 20).unwrap()
+}
+
+#[test]
+fn verify_keeps_to_one_snapshot_for_longer_than_the_history_lasts() {
+    let mut cluster = with_small_pages(6);
+    cluster.run(seconds(3));
+    cluster.world.set_filter(|envelope| match envelope.message {
+        Message::Survey(Survey::Next { .. }) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    let (status, host) = (cluster.status(), cluster.world.add_host("verify"));
+    let (snapshot, ranges) = (status.frontier, status.map.ranges.len());
+    cluster.world.start(host, host.address(1), Verify::new(status));
+    let outcome = |cluster: &Cluster| cluster.world.inspect(host.address(1)).and_then(Verify::outcome);
+    // Meanwhile the history moves on, and the runs of that snapshot are merged away.
+    cluster.run(seconds(12));
+    assert_eq!(outcome(&cluster), None);
+    cluster.world.set_filter(|_| Fate::Deliver);
+    cluster.run(seconds(2));
+    let findings = outcome(&cluster).unwrap();
+    assert_eq!((findings.snapshot, findings.ranges), (snapshot, ranges));
+
+    let half = Verify::sampling(cluster.status(), Sample::new(0.5, 7));
+    let half = cluster.operate(half, Verify::outcome);
+    assert!(half.ranges == ranges && (findings.keys / 4..findings.keys * 3 / 4).contains(&half.keys));
+}
+
+#[test]
+fn a_copy_goes_on_after_crashes_from_what_it_has_committed() {
+    let mut cluster = with_small_pages(3);
+    let ids = Vec::from_iter((0..600).map(|id| id.to_string()));
+    put_extra(&mut cluster, &Vec::from_iter(ids.iter().map(String::as_str)));
+    cluster.run(seconds(8));
+    cluster.world.kill(cluster.stores[0].0);
+    cluster.stores[0].1.wipe();
+
+    // No run of the store is sent a whole range.
+    let allowance = Rc::new(std::cell::Cell::new(0));
+    let left = allowance.clone();
+    cluster.world.set_filter(move |envelope| match envelope.message {
+        Message::Survey(Survey::Page { content: Content::Rows { frame, .. }, .. }) => {
+            left.set(left.get() - frame.len() as i64);
+            if left.get() > 0 { Fate::Deliver } else { Fate::Break }
+        }
+        _ => Fate::Deliver,
+    });
+    let ranges = cluster.map().ranges.len() as i64;
+    for _ in 0..12 {
+        allowance.set(ranges * 40_000);
+        cluster.start(0);
+        cluster.run(Duration::from_millis(500));
+        cluster.world.kill(cluster.stores[0].0);
+    }
+    allowance.set(0);
+    cluster.start(0);
+    cluster.run(seconds(1));
+    assert_eq!(cluster.problems(), NONE);
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let (mut ingest, mut is_last) = (Ingest::new(&copied, all.clone()), false);
     while !is_last {
         let page;
-        (page, is_last) = export.page(random.pick(&[5, 5000])).unwrap();
+        (page, is_last) = export.page(random.pick(&[5, 5000]), false).unwrap();
         ingest.add(page.into()).unwrap();
     }
     copied.commit(|version| version.ingest(&all, ingest.finish().unwrap())).unwrap();

@@ -1,7 +1,7 @@
 //! Going through all that a store holds in some spans, at one snapshot, a page at a time.
 
 use causal::Time;
-use lattice::{Family, Span, Text};
+use lattice::{Family, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 pub use serde_bytes::ByteBuf;
 
@@ -9,7 +9,8 @@ use super::read::Unable;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Survey {
-    /// Answered with the first page. The store holds on to the snapshot while the asker goes on.
+    /// Answered with the first page. The store holds on to the snapshot while the asker goes on. The spans
+    /// must be in order, and disjoint.
     Begin {
         id: u64,
         spans: Vec<Span>,
@@ -36,8 +37,42 @@ pub enum Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Purpose {
     Copy,
-    Compare,
+    Compare(Sample),
     List(Family),
+}
+
+/// Picks the same part of a span on every replica. Places are hashes, so the keys in it are a random sample.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// The part's width, where `u32::MAX` is the whole span's.
+    share: u32,
+    seed: u64,
+}
+
+impl Sample {
+    /// Leaves nothing out.
+    pub const ALL: Sample = Sample { share: u32::MAX, seed: 0 };
+
+    /// `share` is from zero to one, and `seed` decides where the part lies.
+    pub fn new(share: f64, seed: u64) -> Sample {
+        Sample { share: (share * f64::from(u32::MAX)) as u32, seed }
+    }
+
+    /// The part of `span` that it picks.
+    pub fn of(self, span: Span) -> Span {
+        let room = span.last.0 - span.first.0;
+        let width = (u128::from(room) * u128::from(self.share) / u128::from(u32::MAX)) as u64;
+        let first = span.first.0 + ((u128::from(room - width) * u128::from(self.seed)) >> 64) as u64;
+        Span { first: Place(first), last: Place(first + width) }
+    }
+}
+
+/// What some rows add up to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    /// The wrapping sum of their hashes.
+    pub sum: u128,
+    pub keys: u64,
 }
 
 /// A page, as its survey's purpose needs it.
@@ -47,13 +82,17 @@ pub enum Content {
     Rows {
         format: u8,
         frame: ByteBuf,
+        /// In the last page: the place from which the rest must be asked for anew, if there is any.
+        stops_before: Option<Place>,
         /// In the last page: the id and the time of each import so far, which rows may refer to.
         imports: Vec<(Time, Time)>,
     },
-    /// The wrapping sum of the rows' hashes, and how many keys they make up.
-    Digest {
-        sum: u128,
-        keys: u64,
+    /// Spans are named by their indexes in the question.
+    Digests {
+        /// What this page adds to each.
+        digests: Vec<(u32, Digest)>,
+        /// In the first page: those of which the store has no whole copy.
+        lacking: Vec<u32>,
     },
     Ids(Vec<Text>),
 }
