@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use causal::Time;
 use wire::map::NodeId;
 use wire::message::replicate::{Batch, Step};
 use wire::{Moment, Peer};
@@ -11,8 +12,14 @@ use crate::context::Context;
 use crate::replica::Replica;
 
 /// The longest that a leader goes without sending a batch.
-pub fn heartbeat(cx: &Context) -> Duration {
+pub fn batch_interval(cx: &Context) -> Duration {
     cx.map.settings.suspect_after / 3
+}
+
+/// The longest that a leader goes without a word. It speaks more often while writes are likely to depend on
+/// it, which is while its log's `last` entry is recent.
+pub fn heartbeat_interval(last: Time, cx: &Context) -> Duration {
+    batch_interval(cx) / if cx.time().since(last) < cx.tuning.calm { 5 } else { 1 }
 }
 
 /// A connection that breaks is made again. This many losses in a row mean that nobody is there.
@@ -30,13 +37,15 @@ pub struct Backup {
     /// The connection that batches come on.
     leader: Option<Peer>,
     heard: Moment,
+    /// How long the leader has said that it may be silent for.
+    timeout: Option<Duration>,
     /// Connections with the leader that have broken or failed since then.
     losses: u32,
 }
 
 impl Backup {
     pub fn new(now: Moment) -> Backup {
-        Backup { leader: None, heard: now, losses: 0 }
+        Backup { leader: None, heard: now, timeout: None, losses: 0 }
     }
 
     pub fn sync(
@@ -47,8 +56,14 @@ impl Backup {
         cx: &mut Context,
     ) -> io::Result<()> {
         acknowledge(from, batch, replica, cx)?;
-        *self = Backup { leader: Some(from), ..Backup::new(cx.now()) };
+        *self = Backup { leader: Some(from), timeout: self.timeout, ..Backup::new(cx.now()) };
         Ok(())
+    }
+
+    /// Takes the leader's word for how long it may now be silent.
+    pub fn expect_within(&mut self, timeout: Duration, now: Moment) {
+        self.heard = now;
+        self.timeout = Some(timeout);
     }
 
     /// Calls the leader back, to tell a broken connection from a dead process.
@@ -65,8 +80,13 @@ impl Backup {
         self.losses >= LOSSES
     }
 
-    /// When to give up on the leader.
-    pub fn deadline(&self, patience: Duration, cx: &Context) -> Moment {
-        if self.leader_is_gone() { self.heard } else { self.heard + heartbeat(cx) + patience }
+    /// When to give up on the leader. `default` holds until the leader has named a timeout.
+    pub fn deadline(&self, default: Duration, cx: &Context) -> Moment {
+        match self.timeout {
+            _ if self.leader_is_gone() => self.heard,
+            Some(timeout) if self.losses == 0 => self.heard + timeout,
+            // A heartbeat may have been lost with the connection.
+            timeout => self.heard + batch_interval(cx) + timeout.unwrap_or(default),
+        }
     }
 }

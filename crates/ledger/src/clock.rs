@@ -127,9 +127,6 @@ pub fn on_tick(time: Time, tick: Duration) -> Time {
     Time(time.0 - time.0 % (tick.as_micros() as u64).max(1))
 }
 
-/// Longer than a busy virtual machine stalls.
-const VERY_SLOW: Duration = Duration::from_millis(150);
-
 /// How long the last few of something took.
 #[derive(Default)]
 pub struct Timings([Duration; 5]);
@@ -142,12 +139,6 @@ impl Timings {
 
     pub fn quickest(&self) -> Duration {
         self.0.into_iter().min().unwrap_or_default()
-    }
-
-    /// How long the next is likely to take. It takes all of the last few to show that it has become
-    /// slow, but only two to show that it has become very slow, as writes cannot wait for more.
-    pub fn expected(&self) -> Duration {
-        Some(self.0[0].min(self.0[1])).filter(|&both| both > VERY_SLOW).unwrap_or_else(|| self.quickest())
     }
 
     pub fn slowest(&self) -> Duration {

@@ -7,7 +7,6 @@ use wire::{Io, Moment, Peer};
 use crate::Tuning;
 use crate::clock::Clock;
 use crate::knock::Knock;
-use crate::patience::Patience;
 use crate::replica::Files;
 
 /// What a node's ledgers share, lent to one of them for the length of an event.
@@ -17,7 +16,6 @@ pub struct Context<'a> {
     pub io: &'a mut dyn Io,
     pub files: &'a mut Files,
     pub clock: &'a mut Clock,
-    pub patience: &'a mut Patience,
     pub knock: &'a mut Knock,
     pub uplink: &'a Uplink,
     pub map: &'a Map,

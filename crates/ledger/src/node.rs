@@ -20,7 +20,6 @@ use crate::context::Context;
 use crate::detours::Detours;
 use crate::knock::Knock;
 use crate::leader::Asker;
-use crate::patience::Patience;
 use crate::patrol::Patrol;
 use crate::replica::{Files, Replica};
 use crate::seat::Seat;
@@ -34,7 +33,6 @@ pub struct LedgerNode {
     uplink: Uplink,
     tuning: Tuning,
     clock: Clock,
-    patience: Patience,
     knock: Knock,
     detours: Detours,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
@@ -60,7 +58,6 @@ impl LedgerNode {
             uplink: Uplink::new(identity, Role::Ledger),
             tuning,
             clock: Clock::default(),
-            patience: Patience::default(),
             knock: Knock::default(),
             detours: Detours::default(),
             digests: VecDeque::new(),
@@ -88,15 +85,8 @@ impl LedgerNode {
         io: &mut dyn Io,
         act: impl FnOnce(&mut Seat, &mut Context) -> io::Result<T>,
     ) -> Option<T> {
-        let LedgerNode {
-            uplink,
-            tuning,
-            clock,
-            patience,
-            knock,
-            state: State::Running { run, files, seats },
-            ..
-        } = self
+        let LedgerNode { uplink, tuning, clock, knock, state: State::Running { run, files, seats }, .. } =
+            self
         else {
             return None;
         };
@@ -109,7 +99,6 @@ impl LedgerNode {
                 io,
                 files,
                 clock,
-                patience,
                 knock,
                 uplink,
                 map: uplink.map()?,
@@ -135,11 +124,9 @@ impl LedgerNode {
         let mut seats = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut patience, ref mut knock, .. } =
-                *self;
+            let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut knock, .. } = *self;
             let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run };
-            let mut cx =
-                Context { ledger, me, io, files: &mut files, clock, patience, knock, uplink, map, tuning };
+            let mut cx = Context { ledger, me, io, files: &mut files, clock, knock, uplink, map, tuning };
             seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
         }
         self.patrol = Patrol::first_due(io.now() + map.settings.scrub_rest);
@@ -275,14 +262,12 @@ impl Machine for LedgerNode {
                     let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
                     self.clock.hear_date(io.now(), date, probation);
                 }
-                self.patience.note_down(&self.uplink.pulse().down, io.now());
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));
                     self.each_seat(io, |seat, cx| seat.learn(&cx.map.ledgers[usize::from(cx.ledger)], cx));
                 }
             }
             Message::Replicate(Replicate { ledger, from: node, step }) => {
-                self.patience.heard(node, io.now());
                 self.with_seat(ledger, io, |seat, cx| seat.receive(from, node, step, cx));
             }
             Message::Append(message) => self.append(from, message, io),

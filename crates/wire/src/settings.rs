@@ -15,7 +15,8 @@ pub struct Settings {
     pub receipt_life: Duration,
     /// How long a gateway may start requests without hearing from most controllers.
     pub lease: Duration,
-    /// How long a ledger member or a relay may be silent before it is replaced.
+    /// How long a node may be silent before it is given up on. A ledger that has three whole copies waits
+    /// two fifths of this for a member, and one that is making a copy waits twice this.
     pub suspect_after: Duration,
     /// How long a store may be down before its ranges are copied elsewhere.
     pub repair_after: Duration,

@@ -81,7 +81,7 @@ flags! {
     history_s: history in SECONDS, 2.., "How long stores keep a snapshot readable";
     receipt_life_s: receipt_life in SECONDS, 1.., "How long an idempotency key is remembered";
     lease_ms: lease in MILLISECONDS, 100.., "How long a gateway serves without hearing from most controllers";
-    suspect_after_ms: suspect_after in MILLISECONDS, 3.., "How long a ledger member or relay may be silent before it is replaced";
+    suspect_after_ms: suspect_after in MILLISECONDS, 3.., "How long a node may be silent before it is given up on; a whole ledger waits two fifths of this";
     repair_after_s: repair_after in SECONDS, 1.., "How long a store may be down before its ranges are copied elsewhere";
     recover_after_s: recover_after in SECONDS, 0.., "How long two restarted members of a ledger wait for the third; 0 is for ever. Only for disks that cannot roll back";
     scrub_rest_s: scrub_rest in SECONDS, 1.., "How long a storage node rests between scrubs of its files";

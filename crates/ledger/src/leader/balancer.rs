@@ -13,14 +13,15 @@ use wire::map::{Epoch, Member, NodeId};
 use wire::message::replicate::{Batch, Health, Standing, Step};
 
 use crate::context::Context;
+use crate::detector::Detector;
 use crate::laggards::laggards;
 use crate::placement::{self, Trio};
 use crate::replica::Replica;
 
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
 const TURN: Duration = Duration::from_millis(500);
-/// A move that only evens the load waits this many times the usual calm after any node has come or
-/// gone. Every move is a pause.
+/// A move that only evens the load waits this many times the usual calm after a failover, or after any
+/// node has come or gone. Every move is a pause.
 const SETTLING: u32 = 15;
 /// A ledger that has had no write for this many times the usual calm has nobody to pause. That is how
 /// it is while a new cluster's machines are still joining, and its ledgers are all on the first few.
@@ -60,6 +61,7 @@ impl Balancer {
         &mut self,
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
+        detector: &Detector,
         replica: &Replica,
         cx: &mut Context,
     ) -> Option<Vec<Member>> {
@@ -68,7 +70,7 @@ impl Balancer {
         }
         self.next_look = cx.now() + LOOK;
         let apprentice = self.apprentice.as_ref().and_then(|it| it.standing).map(|it| it.member);
-        let mut trio = self.look(epoch, health, replica, cx)?;
+        let mut trio = self.look(epoch, health, detector, replica, cx)?;
         // Only a whole member can lead at once.
         trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
         let process = |node| epoch.members.iter().copied().chain(apprentice).find(|it| it.node == node);
@@ -79,6 +81,7 @@ impl Balancer {
         &mut self,
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
+        detector: &Detector,
         replica: &Replica,
         cx: &mut Context,
     ) -> Option<Trio> {
@@ -86,12 +89,12 @@ impl Balancer {
         let disks = health.iter().map(|(&node, &health)| (node, health));
         let slow = unfit(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
-        let calm = health.values().all(|health| health.whole) && !cx.patience.is_troubled(now);
+        let calm = health.values().all(|health| health.whole);
         // A slow or full member holds up every write, so unlike a laggard it waits neither for a turn nor for the copying.
         let urgent = !placement::slow_or_full(disks.clone()).is_empty();
         let may_act = urgent || (calm && has_the_turn(cx));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
-        let for_balance = idle || cx.patience.is_settled(SETTLING * cx.tuning.calm, now);
+        let for_balance = idle || detector.is_settled(SETTLING * cx.tuning.calm, now);
 
         if self.apprentice.is_none() && may_act {
             self.shunned.retain(|_, until| now < *until);

@@ -31,6 +31,7 @@ use wire::{Moment, Peer, Room};
 
 use crate::clock::{Timings, on_tick};
 use crate::context::Context;
+use crate::detector::Detector;
 use crate::replica::Replica;
 use crate::reprieve::Pledges;
 use crate::{backup, expiry};
@@ -67,6 +68,14 @@ pub struct Leader {
     /// Whether the last batch came to enough without waiting for its time.
     filled: bool,
     rounds: Timings,
+    /// The round in flight is late if it is saved after this.
+    late_at: Moment,
+    /// Whether the last round was.
+    was_late: bool,
+    /// When the backups are next owed a word, if no batch has been sent by then.
+    next_heartbeat: Moment,
+    /// When it asked for its next turn.
+    due: Moment,
     /// The reservation that is on three disks.
     reserved: Time,
     pub closed: Time,
@@ -102,13 +111,20 @@ pub enum Turn {
 }
 
 impl Leader {
-    pub fn new(epoch: &Epoch, pledges: &Pledges, replica: &Replica, cx: &mut Context) -> Leader {
+    pub fn new(
+        epoch: &Epoch,
+        pledges: &Pledges,
+        detector: &Detector,
+        replica: &Replica,
+        cx: &mut Context,
+    ) -> Leader {
         // The last leader may have closed all that it reserved, and left a batch in flight.
         let above = epoch.start.max(replica.marks().reserved).max(pledges.terms.above);
         cx.hear(above);
         let (reprieved, guests) = (pledges.terms.above > Time::ZERO, pledges.terms.guests.clone());
+        let timeout = detector.cautious_timeout(cx.files.sync_estimate.timeout(), cx);
         let round = (reprieved || epoch.is_handed_over(replica.marks().reserved))
-            .then(|| Round::new(replica.tail(Time::ZERO), epoch, &guests));
+            .then(|| Round::new(replica.tail(Time::ZERO), epoch, &guests, timeout, cx.now()));
         let unsaved = round.as_ref().and_then(Round::first);
         let closable = unsaved.map_or(Time::MAX, |first| on_tick(Time(first.0 - 1), cx.map.settings.tick));
         let closed = epoch.start.max(pledges.closed).min(closable);
@@ -134,6 +150,10 @@ impl Leader {
             next_paced: Time::ZERO,
             filled: false,
             rounds: Timings::default(),
+            late_at: Moment::NEVER,
+            was_late: false,
+            due: cx.now(),
+            next_heartbeat: cx.now() + backup::batch_interval(cx),
             reserved: epoch.start,
             closed,
             health: epoch.members.iter().map(|member| (member.node, Health::default())).collect(),
@@ -181,13 +201,14 @@ impl Leader {
     ) -> io::Result<()> {
         self.health.insert(backup, health);
         if last == replica.log.last && reserved >= replica.marks().reserved {
-            self.round.iter_mut().for_each(|round| round.synced(backup));
+            self.round.iter_mut().for_each(|round| round.synced(backup, cx.now()));
         }
         let Some(round) = self.round.take_if(|round| round.is_saved()) else { return Ok(()) };
         if let Some(plan) = self.plan.as_mut().filter(|_| round.includes(&self.guests)) {
             plan.propose(&self.epoch, self.closed, cx);
         }
         self.rounds.add(cx.now().since(self.last_began));
+        self.was_late = cx.now() > self.late_at;
         self.reserved = replica.marks().reserved;
         self.to_overtake.take_if(|above| replica.log.last > *above);
         if self.to_overtake.is_some() {
@@ -203,9 +224,12 @@ impl Leader {
         self.round.iter_mut().for_each(|round| round.lost(peer, cx));
     }
 
-    /// `patience` is how long a backup may take over a small batch.
-    pub fn poll(&mut self, patience: Duration, replica: &mut Replica, cx: &mut Context) -> io::Result<Turn> {
+    pub fn poll(&mut self, detector: &Detector, replica: &mut Replica, cx: &mut Context) -> io::Result<Turn> {
         let tick = cx.map.settings.tick;
+        // Time for which this node was stalled, and not listening, does not count against the backups.
+        let stalled = cx.now().since(self.due + tick);
+        self.round.iter_mut().for_each(|round| round.progressed = cx.now().min(round.progressed + stalled));
+        self.send_heartbeat(replica.log.last, detector, cx);
         if self.epoch.start == Time::ZERO {
             cx.clock.found(cx.now());
         }
@@ -214,7 +238,7 @@ impl Leader {
         self.assert_closed_time(replica);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
         if self.plan.is_none()
-            && let Some(members) = self.balancer.poll(&self.epoch, &self.health, replica, cx)
+            && let Some(members) = self.balancer.poll(&self.epoch, &self.health, detector, replica, cx)
         {
             tracing::info!(ledger = cx.ledger, epoch = self.epoch.number, "moving");
             self.guests.extend(members.iter().filter(|member| !self.epoch.members.contains(member)));
@@ -224,22 +248,47 @@ impl Leader {
         self.round.iter_mut().for_each(|round| round.send(&self.epoch, cx));
         if let Some(round) = &self.round {
             let gone = round.unreachable();
-            if (!gone.is_empty() || cx.now() >= self.deadline(round, patience)) && cx.registry_answers() {
+            if (!gone.is_empty() || cx.now() >= round.deadline()) && cx.registry_answers() {
                 return Ok(if gone.is_empty() { Turn::Silent(round.awaited()) } else { Turn::Gone(gone) });
             }
         } else if cx.now() >= self.next_commit(cx) {
-            self.commit(replica, cx)?;
+            self.commit(detector, replica, cx)?;
         }
 
         let next = self.round.as_ref().map_or_else(
             || self.next_commit(cx),
-            |round| self.deadline(round, patience).clamp(cx.now() + tick, cx.now() + tick.max(REDIAL)),
+            |round| round.deadline().clamp(cx.now() + tick, cx.now() + tick.max(REDIAL)),
         );
         // A tick that must wait for the batch in flight needs no turn of its own.
         let next_tick = on_tick(time, tick) + tick;
         let held_up = self.round.as_ref().and_then(Round::first).is_some_and(|first| first <= next_tick);
         let next_close = if held_up { Moment::NEVER } else { cx.clock.when(next_tick) };
-        Ok(Turn::Until(next.min(next_publication).min(next_close)))
+        self.due = next.min(next_publication).min(next_close).min(self.next_heartbeat).max(cx.now());
+        Ok(Turn::Until(self.due))
+    }
+
+    /// Tells the backups that it is alive, if no batch is about to. It falls silent once a round is overdue,
+    /// so that a leader which can send and not receive is replaced too.
+    fn send_heartbeat(&mut self, last: Time, detector: &Detector, cx: &mut Context) {
+        let now = cx.now();
+        match &self.round {
+            _ if now < self.next_heartbeat => return,
+            None if now >= self.next_commit(cx) => return,
+            Some(round) if now >= round.deadline() => {
+                self.next_heartbeat = now + REDIAL;
+                return;
+            }
+            _ => {}
+        }
+        let pause = backup::heartbeat_interval(last, cx);
+        let timeout =
+            pause + self.round.as_ref().map_or_else(|| self.timeout(detector, cx), |round| round.timeout);
+        self.next_heartbeat = now + pause;
+        for backup in &self.epoch.members[1..] {
+            cx.send(backup.node, Step::Heartbeat { epoch: self.epoch.number, timeout });
+        }
+        // The rest of this turn may be long.
+        cx.io.flush();
     }
 
     fn close(&mut self, mut time: Time, tick: Duration) {
@@ -287,8 +336,22 @@ impl Leader {
         );
     }
 
-    fn deadline(&self, round: &Round, patience: Duration) -> Moment {
-        self.last_began + patience + Duration::from_millis(round.bytes as u64 / BYTES_PER_MILLISECOND)
+    /// The longest that a sync should take on the median member's disk.
+    fn sync_timeout(&self) -> Duration {
+        let health = |place: usize| self.health[&self.epoch.members[place].node];
+        let mut timeouts = [0, 1, 2].map(|place| health(place).sync_timeout);
+        timeouts.sort_unstable();
+        timeouts[1]
+    }
+
+    /// How late a member may be with a small batch.
+    fn timeout(&self, detector: &Detector, cx: &Context) -> Duration {
+        let is_changing = !self.all_whole() || self.plan.is_some();
+        if !is_changing || self.was_late {
+            detector.timeout(self.sync_timeout(), cx)
+        } else {
+            detector.cautious_timeout(self.sync_timeout(), cx)
+        }
     }
 
     fn next_commit(&self, cx: &Context) -> Moment {
@@ -310,11 +373,11 @@ impl Leader {
 
     /// When a batch is due even if it is empty: as a heartbeat, or to renew the reservation.
     fn next_renewal(&self, cx: &Context) -> Moment {
-        (self.last_began + backup::heartbeat(cx))
+        (self.last_began + backup::batch_interval(cx))
             .min(cx.clock.when(self.reserved - cx.tuning.reservation / 3))
     }
 
-    fn commit(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
+    fn commit(&mut self, detector: &Detector, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
         let (docket, verdicts) = self.gather(replica, cx)?;
         if docket.entries.is_empty() && cx.now() < self.next_renewal(cx) {
             return Ok(());
@@ -330,10 +393,17 @@ impl Leader {
         let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };
         self.assert_batch(&batch, replica, cx);
 
-        let mut round = Round::new(batch.clone(), &self.epoch, &self.guests);
-        (round.bytes, round.verdicts) = (docket.bytes, verdicts);
-        self.round.insert(round).send(&self.epoch, cx);
+        let transfer = Duration::from_millis(docket.bytes as u64 / BYTES_PER_MILLISECOND);
+        let timeout = self.timeout(detector, cx) + transfer;
+        self.late_at = self.last_began + detector.timeout(self.sync_timeout(), cx) + transfer;
+
+        let round =
+            self.round.insert(Round::new(batch.clone(), &self.epoch, &self.guests, timeout, cx.now()));
+        round.verdicts = verdicts;
+        round.send(&self.epoch, cx);
         replica.append(&batch, cx)?;
+        round.progressed = cx.now();
+        self.next_heartbeat = self.last_began + backup::heartbeat_interval(replica.log.last, cx);
         self.health.insert(cx.me.node, replica.health(cx.files));
         Ok(())
     }

@@ -10,7 +10,7 @@ use wire::message::replicate::{Batch, Step};
 use wire::{Moment, Peer};
 
 use super::Asker;
-use crate::backup::LOSSES;
+use crate::backup::{self, LOSSES};
 use crate::context::Context;
 
 /// Between calls to a backup that seems to be gone, but cannot be replaced yet.
@@ -18,7 +18,10 @@ pub const REDIAL: Duration = Duration::from_millis(50);
 
 pub struct Round {
     batch: Batch,
-    pub bytes: usize,
+    /// How long after the last member to sync it the next may take.
+    pub timeout: Duration,
+    /// When it was sent, or a member last finished syncing it.
+    pub progressed: Moment,
     pub verdicts: Vec<(Asker, Verdict)>,
     guests: Vec<Member>,
     /// The backups that have not synced it yet.
@@ -32,18 +35,24 @@ struct Delivery {
 }
 
 impl Round {
-    pub fn new(batch: Batch, epoch: &Epoch, guests: &[Member]) -> Round {
+    pub fn new(batch: Batch, epoch: &Epoch, guests: &[Member], timeout: Duration, now: Moment) -> Round {
         let backups = epoch.members[1..].iter().chain(guests);
         let awaited = backups.map(|backup| (backup.node, Delivery::default())).collect();
-        Round { batch, bytes: 0, verdicts: Vec::new(), guests: guests.to_vec(), awaited }
+        Round { batch, timeout, progressed: now, verdicts: Vec::new(), guests: guests.to_vec(), awaited }
     }
 
     pub fn first(&self) -> Option<Time> {
         self.batch.entries.first().map(|entry| entry.time())
     }
 
+    /// The time of the log's last entry, once it has this batch.
+    fn last(&self) -> Time {
+        self.batch.entries.last().map_or(self.batch.after, |entry| entry.time())
+    }
+
     /// Sends the batch to whoever is due it.
     pub fn send(&mut self, epoch: &Epoch, cx: &mut Context) {
+        let timeout = backup::heartbeat_interval(self.last(), cx) + self.timeout;
         for (&node, delivery) in &mut self.awaited {
             if cx.now() < delivery.due {
                 continue;
@@ -55,6 +64,7 @@ impl Round {
             if let Some(&member) = self.guests.iter().find(|guest| guest.node == node) {
                 cx.send(node, Step::Enlist { epoch: epoch.number, member });
             }
+            cx.send(node, Step::Heartbeat { epoch: epoch.number, timeout });
             cx.send(node, Step::Batch(self.batch.clone()));
         }
     }
@@ -66,8 +76,16 @@ impl Round {
         }
     }
 
-    pub fn synced(&mut self, backup: NodeId) {
-        self.awaited.remove(&backup);
+    pub fn synced(&mut self, backup: NodeId, now: Moment) {
+        if self.awaited.remove(&backup).is_some() {
+            self.progressed = now;
+        }
+    }
+
+    /// When those that are still awaited are to be suspected. Time runs from the others' syncs, so a stall
+    /// that all three share counts against none.
+    pub fn deadline(&self) -> Moment {
+        self.progressed + self.timeout
     }
 
     pub fn is_saved(&self) -> bool {

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::LedgerId;
 use serde::{Deserialize, Serialize};
+use wire::flow::Hop;
 use wire::message::replicate::{Batch, Receipt};
 use wire::{Io, Room};
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,7 +68,10 @@ pub struct Files {
     done: Ticket,
     /// Files that are still waiting their turn are read from here.
     unwritten: VecDeque<(Ticket, Name, Arc<Vec<u8>>)>,
+    /// The last few syncs. A disk is slow only if all of them were, as one may have met a pause.
     pub syncs: Timings,
+    /// The mean and spread of the syncs, for the failure detector.
+    pub sync_estimate: Hop,
     pub slowest: Slowest,
     /// How often this process has found a file damaged.
     pub damaged: u64,
@@ -106,6 +111,7 @@ impl Files {
             done: Ticket(0),
             unwritten: VecDeque::new(),
             syncs: Timings::default(),
+            sync_estimate: Hop::new(Duration::ZERO),
             slowest: Slowest::default(),
             damaged: 0,
             to_keep: BTreeSet::new(),
@@ -203,6 +209,7 @@ impl Files {
         self.disk.commit(&name.to_string(), offset, bytes)?;
         let now = io.now();
         self.syncs.add(now.since(began));
+        self.sync_estimate.measure(now.since(began));
         self.slowest.add(now.since(began), now);
         Ok(())
     }

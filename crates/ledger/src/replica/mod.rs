@@ -40,6 +40,8 @@ pub struct Replica {
     /// The chore that writes the last piece that was copied here.
     last_copy: Ticket,
     next_tidy: Moment,
+    /// How many batches have been appended since this was last taken.
+    pub batches: u64,
 }
 
 impl Replica {
@@ -65,6 +67,7 @@ impl Replica {
         assert_rule!(7, batch.after >= saved, "the log is cut at {:?}, and {saved:?} was saved", batch.after);
         assert_rule!(2, is_in_order(batch.after, &batch.entries), "a time is stamped twice, or out of order");
         self.log.append(batch, cx)?;
+        self.batches += 1;
         cx.files.measure_room(cx.map.settings.disk_reserve_bytes);
         self.mark_saved(batch.marks.saved, cx)?;
         // Files go only now, when the marks that excuse them are on disk.
@@ -177,7 +180,8 @@ impl Replica {
     pub fn health(&mut self, files: &Files) -> Health {
         Health {
             whole: self.gap().is_none() && !self.is_writing_a_copy(files),
-            sync: files.syncs.expected(),
+            sync: files.syncs.quickest(),
+            sync_timeout: files.sync_estimate.timeout(),
             stalls: files.slowest.best(),
             room: files.room,
         }

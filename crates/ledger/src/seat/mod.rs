@@ -16,6 +16,7 @@ use wire::{Moment, Peer};
 
 use crate::backup::Backup;
 use crate::context::Context;
+use crate::detector::Detector;
 use crate::knock;
 use crate::leader::{Leader, Turn};
 use crate::recovery::Recovery;
@@ -38,6 +39,7 @@ pub struct Seat {
     pledges: Pledges,
     pub replica: Replica,
     refill: Refill,
+    detector: Detector,
 }
 
 enum Duty {
@@ -88,6 +90,7 @@ impl Seat {
             pledges: Pledges::default(),
             replica,
             refill: Refill::default(),
+            detector: Detector::default(),
         }
     }
 
@@ -140,6 +143,8 @@ impl Seat {
             return Ok(());
         }
         self.replica.enter(epoch, cx)?;
+        let batches = std::mem::take(&mut self.replica.batches);
+        self.epoch.iter().for_each(|last| self.detector.epoch_changed(last, epoch, batches, cx));
         let (now, last_leader) = (cx.now(), self.leading_node());
         self.take_up(Duty::aside(cx), cx);
         (self.epoch, self.refill) = (Some(epoch.clone()), Refill::default());
@@ -168,7 +173,7 @@ impl Seat {
         let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
         tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, "leading");
         (self.led, self.heir_of) = (Some(epoch.number), None);
-        Duty::Leading(Box::new(Leader::new(epoch, &self.pledges, &self.replica, cx)))
+        Duty::Leading(Box::new(Leader::new(epoch, &self.pledges, &self.detector, &self.replica, cx)))
     }
 
     /// Stops acknowledging. After `delay`, if there is no next epoch, it will make one.
@@ -184,7 +189,6 @@ impl Seat {
     }
 
     fn suspect(&mut self, silent: Vec<NodeId>, cx: &mut Context) {
-        cx.patience.suspect(&silent, cx.now());
         self.seal("a member is silent", Duration::ZERO, silent, cx);
     }
 
@@ -269,15 +273,15 @@ impl Seat {
 
     fn work(&mut self, cx: &mut Context) -> io::Result<Moment> {
         self.assert_not_sealed_if_at_work(cx);
-        // Where this node's own disk is slow, the others' may be too.
-        let patience = cx.patience.of(cx.map.settings.suspect_after, cx.now()) + 2 * cx.files.syncs.slowest();
+        self.detector.note_down(&cx.uplink.pulse().down, cx.now());
+        let timeout = self.detector.cautious_timeout(cx.files.sync_estimate.timeout(), cx);
         match &mut self.duty {
-            Duty::Leading(leader) => match leader.poll(patience, &mut self.replica, cx)? {
+            Duty::Leading(leader) => match leader.poll(&self.detector, &mut self.replica, cx)? {
                 Turn::Until(next) => return Ok(next),
                 Turn::Silent(silent) => self.suspect(silent, cx),
                 Turn::Gone(gone) => self.seal("a backup is gone", Duration::ZERO, gone, cx),
             },
-            Duty::Backing(backup) => match backup.deadline(patience, cx) {
+            Duty::Backing(backup) => match backup.deadline(timeout, cx) {
                 deadline if cx.now() < deadline => return Ok(deadline),
                 _ if !cx.registry_answers() => return Ok(cx.now() + knock::AGAIN),
                 _ if backup.leader_is_gone() => {
@@ -286,7 +290,7 @@ impl Seat {
                 _ => self.suspect(Vec::from_iter(self.leading_node()), cx),
             },
             Duty::Pleading(_) => return Ok(self.plead(cx)),
-            &mut Duty::Heir { since, .. } if cx.now() >= since + patience && cx.registry_answers() => {
+            &mut Duty::Heir { since, .. } if cx.now() >= since + timeout && cx.registry_answers() => {
                 self.suspect(Vec::from_iter(self.heir_of), cx);
             }
             Duty::Heir { next_claim, .. } => {

@@ -46,6 +46,11 @@ impl Seat {
                 self.epoch.iter().for_each(|epoch| cx.reply(peer, Step::Epoch(epoch.clone())));
             }
             Step::Batch(batch) => self.back(peer, batch, cx)?,
+            Step::Heartbeat { epoch, timeout } => {
+                if let (true, Duty::Backing(backup)) = (self.is_in(epoch), &mut self.duty) {
+                    backup.expect_within(timeout, cx.now());
+                }
+            }
             Step::Synced { epoch, last, reserved, health } => {
                 if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
                     leader.synced(node, (last, reserved), health, &mut self.replica, cx)?;
@@ -138,7 +143,7 @@ impl Seat {
             // While it is still copying, a sync in the same place is enough to time the disk.
             self.replica
                 .extend(if before.health.whole { saved } else { self.replica.tail(before.last) }, cx)?;
-            let health = Health { sync: cx.files.syncs.expected(), ..before.health };
+            let health = Health { sync: cx.files.syncs.quickest(), ..before.health };
             cx.reply(leader, Step::Standing(Standing { health, ..before }));
         }
         Ok(())

@@ -4,6 +4,7 @@ mod audits;
 mod client;
 mod clocks;
 mod cluster;
+mod detector;
 mod failures;
 mod malformed;
 mod moves;

@@ -28,7 +28,13 @@ pub enum Step {
     /// A new leader's clock, for the other ledgers to keep up with.
     Clock(Time),
 
-    /// From the leader, one at a time. An empty one is a heartbeat. It may come twice.
+    /// From the leader, before each batch and in the pauses between them. It is to be suspected if it is now
+    /// silent for this long.
+    Heartbeat {
+        epoch: u64,
+        timeout: Duration,
+    },
+    /// From the leader, one at a time. An empty one renews the reservation, and tests the disks. It may come twice.
     Batch(Batch),
     /// Says what the backup holds, so that an answer to one batch cannot pass for another's.
     Synced {
@@ -210,8 +216,10 @@ impl Horizon {
 pub struct Health {
     /// It holds every record and receipt above the horizon.
     pub whole: bool,
-    /// How long its next sync is likely to take.
+    /// The quickest of its last few syncs.
     pub sync: Duration,
+    /// How long its next sync may take without being unusual.
+    pub sync_timeout: Duration,
     pub stalls: Stalls,
     /// Which mutations its disk has room for.
     pub room: crate::Room,

@@ -1,0 +1,95 @@
+//! The failure detector: how long a member may be late before the others replace it.
+//!
+//! A false suspicion is safe, and pauses writes for less time than most stalls last. So the timeout is
+//! short, and only three things make it longer. None of them is the late member's own record, since a
+//! detector that learns from that comes to put up with a disk that is failing.
+//!
+//! - **Slow disks all round.** Each node estimates its syncs as TCP does its round trips, and the
+//!   median of the three members counts.
+//! - **Futile failovers.** One that ends with the same members, or with an epoch that saves next to nothing,
+//!   doubles the timeout, as a failed view change does in [PBFT]. One that replaced a stalled member has
+//!   helped, however soon that member is back.
+//! - **A copy or a move under way.** Replacing a second member before the first newcomer has the history could
+//!   leave nobody able to lead. One late round is forgiven then, but not two in a row.
+//!
+//! The leader works the timeout out, and tells the backups with each batch. It syncs on its own thread,
+//! so to them a leader with a slow disk is merely late, as a frozen one is.
+//!
+//! [PBFT]: https://pmg.csail.mit.edu/papers/osdi99.pdf
+
+use std::time::Duration;
+
+use wire::Moment;
+use wire::map::{End, Epoch, NodeId};
+
+use crate::context::Context;
+
+/// The most times that the timeout is doubled.
+const MAX_BACKOFF: u32 = 3;
+/// One doubling is undone after each such time without a failover.
+const BACKOFF_DECAY: Duration = Duration::from_secs(5);
+
+/// An epoch that saved fewer batches than this never really worked. An idle one saves as many in a second.
+const MIN_USEFUL_BATCHES: u64 = 10;
+
+/// What one node has seen of one ledger's recent failures.
+#[derive(Default)]
+pub struct Detector {
+    /// How often the timeout had been doubled at the last failover.
+    backoff: u32,
+    last_failover: Option<Moment>,
+    /// The nodes that the controllers call down, and when that last changed.
+    down: Vec<NodeId>,
+    down_changed: Option<Moment>,
+}
+
+impl Detector {
+    /// Returns how late a member may be. `sync` is the longest that a sound disk's sync should take.
+    pub fn timeout(&self, sync: Duration, cx: &Context) -> Duration {
+        // A batch may have to wait for the sync of another ledger on the same node.
+        (cx.map.settings.suspect_after * 2 / 5 + 2 * sync) * (1 << self.backoff(cx.now()))
+    }
+
+    /// Returns how late a member may be while the ledger is moving, or is not known to have three whole copies.
+    pub fn cautious_timeout(&self, sync: Duration, cx: &Context) -> Duration {
+        self.timeout(sync, cx).max(2 * cx.map.settings.suspect_after)
+    }
+
+    fn backoff(&self, now: Moment) -> u32 {
+        let decayed = self.last_failover.map_or(0.0, |last| now.since(last).div_duration_f32(BACKOFF_DECAY));
+        self.backoff.saturating_sub(decayed as u32)
+    }
+
+    /// Takes note that `next` has followed `last`, in which this node wrote so many `batches`.
+    pub fn epoch_changed(&mut self, last: &Epoch, next: &Epoch, batches: u64, cx: &Context) {
+        if last.number == 0 || next.ends.first() == Some(&End::OPEN) {
+            return;
+        }
+        let now = cx.now();
+        let is_futile = next.members.iter().all(|member| last.members.contains(member))
+            || (last.members.contains(&cx.me) && batches < MIN_USEFUL_BATCHES);
+        self.backoff = MAX_BACKOFF.min(self.backoff(now) + u32::from(is_futile));
+        self.last_failover = Some(now);
+        if is_futile && next.members.first() == Some(&cx.me) {
+            let timeout = self.timeout(Duration::ZERO, cx);
+            tracing::info!(
+                ledger = cx.ledger,
+                ?timeout,
+                "waiting longer for members, as failovers are not helping"
+            );
+        }
+    }
+
+    /// Takes the controllers' list of the nodes that are down.
+    pub fn note_down(&mut self, down: &[NodeId], now: Moment) {
+        if self.down != down {
+            self.down = down.to_vec();
+            self.down_changed = Some(now);
+        }
+    }
+
+    /// Whether, for this long, the ledger has not failed over and no node has gone down or come back.
+    pub fn is_settled(&self, span: Duration, now: Moment) -> bool {
+        self.down_changed.max(self.last_failover).is_none_or(|changed| now.since(changed) >= span)
+    }
+}

@@ -1,0 +1,171 @@
+//! When a late member is replaced, and when it is waited for. Times here are simulated, and so exact.
+
+use std::time::Duration;
+
+use hence_ledger::Tuning;
+use wire::map::NodeId;
+use wire::message::replicate::Step;
+
+use crate::cluster::{millis, seconds};
+use crate::script::Script;
+
+/// A ledger that is kept busy, one write after another.
+struct Writer {
+    script: Script,
+    writes: u64,
+}
+
+impl Writer {
+    fn new(nodes: u32) -> Writer {
+        let mut writer = Writer { script: Script::new(nodes, Tuning::default()), writes: 0 };
+        writer.write_for(seconds(1));
+        writer
+    }
+
+    /// Returns the longest that any write waited.
+    fn write_for(&mut self, span: Duration) -> Duration {
+        let (end, mut longest) = (self.script.world.now() + span, Duration::ZERO);
+        while self.script.world.now() < end {
+            let began = self.script.world.now();
+            self.writes += 1;
+            self.script.write(self.writes);
+            longest = longest.max(self.script.world.now() - began);
+        }
+        longest
+    }
+
+    /// Takes the cores from some nodes for a while, with a write under way.
+    fn stall(&mut self, nodes: &[NodeId], span: Duration) {
+        let hosts: Vec<_> = nodes.iter().map(|&node| self.script.host(node)).collect();
+        self.writes += 1;
+        let (leader, attempt) = (self.script.members()[0], self.script.attempt(self.writes));
+        self.script.submit(leader, attempt);
+        self.script.wait(Duration::from_micros(300));
+        hosts.iter().for_each(|&host| self.script.world.pause(host));
+        self.script.wait(span);
+        for host in hosts {
+            self.script.world.resume(host);
+            self.script.wait(millis(3));
+        }
+    }
+
+    /// A node syncs on its only thread, so a slow disk makes for long turns.
+    fn slow_down(&mut self, node: NodeId, turn: Duration) {
+        let address = self.script.address(node);
+        self.script.world.set_turn_time(address, turn..turn + millis(1));
+    }
+
+    /// Replaces a backup, and keeps the newcomer from copying the history.
+    fn begin_an_endless_copy(&mut self) {
+        self.script.hold(|_, step| matches!(step, Step::Copy(..)));
+        let backup = self.script.members()[2];
+        self.script.kill(backup);
+        self.write_for(seconds(3));
+        assert_eq!(self.script.epoch().number, 2);
+    }
+}
+
+#[test]
+fn writes_resume_within_250_ms_of_a_freeze_or_a_very_slow_disk() {
+    for (place, turn) in (0..3).flat_map(|place| [200, 600, 60_000].map(|turn| (place, millis(turn)))) {
+        let mut writer = Writer::new(6);
+        let victim = writer.script.members()[place];
+        writer.slow_down(victim, turn);
+        let longest = writer.write_for(seconds(3));
+        assert!(longest < millis(250), "{longest:?}, with turns of {turn:?} at place {place}");
+        assert!(!writer.script.members().contains(&victim));
+    }
+}
+
+#[test]
+fn false_suspicions_do_not_shelter_a_slow_disk() {
+    for place in 0..3 {
+        let mut writer = Writer::new(6);
+        for _ in 0..6 {
+            writer.stall(&[writer.script.members()[place]], millis(450));
+            writer.write_for(millis(300));
+        }
+        writer.slow_down(writer.script.members()[place], millis(400));
+        assert!(writer.write_for(seconds(3)) < millis(250));
+    }
+}
+
+#[test]
+fn a_stall_that_all_members_share_counts_against_none() {
+    let mut writer = Writer::new(6);
+    for _ in 0..20 {
+        writer.stall(&writer.script.members(), millis(500));
+        writer.write_for(millis(100));
+    }
+    assert_eq!(writer.script.epoch().number, 1);
+}
+
+#[test]
+fn an_idle_leader_is_not_suspected() {
+    let mut writer = Writer::new(6);
+    for pause in (0..400).step_by(7) {
+        writer.script.wait(millis(pause));
+        writer.write_for(millis(1));
+    }
+    assert_eq!(writer.script.epoch().number, 1);
+}
+
+#[test]
+fn a_leader_that_hears_nothing_is_replaced() {
+    let mut writer = Writer::new(6);
+    let leader = writer.script.host(writer.script.members()[0]);
+    let mut others = writer.script.hosts.clone();
+    others.retain(|&host| host != leader);
+    others.push(writer.script.controller);
+    writer.script.world.cut_one_way(&others, &[leader]);
+    assert!(writer.write_for(seconds(1)) < millis(400));
+}
+
+#[test]
+fn during_a_copy_one_late_round_is_forgiven_and_two_are_not() {
+    for place in 0..2 {
+        let mut writer = Writer::new(6);
+        writer.begin_an_endless_copy();
+        let victim = writer.script.members()[place];
+        for _ in 0..5 {
+            writer.stall(&[victim], millis(500));
+            writer.write_for(millis(300));
+        }
+        assert_eq!(writer.script.epoch().number, 2);
+
+        writer.slow_down(victim, millis(400));
+        let longest = writer.write_for(seconds(3));
+        assert!(longest < millis(750), "{longest:?} at place {place}");
+        assert!(!writer.script.members().contains(&victim));
+    }
+}
+
+#[test]
+fn failovers_that_do_not_help_are_soon_given_up_and_later_tried_again() {
+    let mut writer = Writer::new(6);
+    for node in 0..6 {
+        writer.slow_down(node, millis(130));
+    }
+    writer.script.wait(seconds(10));
+    let epoch = writer.script.epoch().number;
+    assert!(epoch <= 6, "{epoch}");
+    writer.write_for(seconds(2));
+
+    for node in 0..6 {
+        writer.slow_down(node, Duration::ZERO);
+    }
+    writer.write_for(seconds(16));
+    writer.slow_down(writer.script.members()[0], seconds(60));
+    assert!(writer.write_for(seconds(1)) < millis(250));
+}
+
+#[test]
+fn a_slow_disk_is_put_up_with_if_its_only_replacement_is_as_slow() {
+    let mut writer = Writer::new(4);
+    let members = writer.script.members();
+    for node in (0..4).filter(|node| !members[..2].contains(node)) {
+        writer.slow_down(node, millis(150));
+    }
+    writer.write_for(seconds(10));
+    assert!(writer.script.epoch().number <= 8, "{:?}", writer.script.epoch());
+}
