@@ -1,14 +1,20 @@
-//! What one store spends on each kind of work, without the network:
+//! What one store spends on each kind of work, on the disk that holds the temporary folder and without
+//! the network. Every value that is read is checked.
 //!
 //! ```text
-//! cargo run --release -p hence-store --example costs -- social|hot|large [USERS] [MEMORY_MB]
+//! cargo run --release -p hence-store --example costs -- posts [MINUTES] [MEMORY_MB]
+//! cargo run --release -p hence-store --example costs -- pages [MEGABYTES] [MEMORY_MB]
+//! cargo run --release -p hence-store --example costs -- large [MEGABYTES] [MEMORY_MB]
+//! cargo run --release -p hence-store --example costs -- hot
 //! ```
 
 #![allow(clippy::disallowed_methods)]
 
 mod rig;
 
-use lattice::{Count, Family, Json, Key, Kind, Op, Selector, Text, Write};
+use std::time::Instant;
+
+use lattice::{Count, Family, Json, Key, Kind, Op, Selector, Text, Value, Write};
 use rig::Rig;
 use wire::message::read::Want;
 use world::Random;
@@ -25,8 +31,9 @@ fn main() {
     Rig::print_heading();
     match std::env::args().nth(1).as_deref() {
         Some("hot") => hot(rig, random),
-        Some("large") => large(rig, random, number(3, 1024) << 20),
-        _ => social(rig, random, number(2, 12_500)),
+        Some("large") => large(rig, random, number(2, 2000) * 1_000_000),
+        Some("pages") => pages(rig, random, number(2, 4000) * 1_000_000),
+        _ => posts(rig, random, number(2, 15)),
     }
 }
 
@@ -43,80 +50,121 @@ fn user(index: usize) -> Text {
 }
 
 fn post(index: usize) -> Text {
-    format!("{:032x}", (index as u128).wrapping_mul(0x2545_f491_4f6c_dd1d_9e37_79b9_7f4a_7c15)).into()
+    format!("{:021x}", (index as u128).wrapping_mul(0x2545_f491_4f6c_dd1d_9e37_79b9_7f4a_7c15) >> 44).into()
 }
 
-fn text(random: &mut Random, bytes: usize) -> Json {
-    let words: String = (0..bytes / 8).map(|_| format!("{:07x} ", random.bits() >> 36)).collect();
-    format!("\"{words}\"").as_str().into()
+/// A value that only this post has.
+fn text(index: usize, bytes: usize) -> Json {
+    format!("\"{}\"", format!("{index:09} ").repeat(bytes / 10)).as_str().into()
 }
 
-/// One of six stores under a social app that fans out on write, at 16,000 requests a second.
-fn social(rig: &mut Rig, random: &mut Random, users: usize) {
-    let family = |name, kind| Family::new("social", name, kind);
-    let (posts, feeds) = (family("posts", Kind::Register), family("feeds", Kind::Feed));
-    let (reactions, replies) = (family("reactions", Kind::Counter), family("replies", Kind::Counter));
-    let (following, followers) = (family("following", Kind::Set), family("followers", Kind::Set));
-    let follow = |random: &mut Random, count| {
-        let (who, targets) =
-            (user(random.below(users)), Vec::from_iter((0..count).map(|_| user(random.below(users)))));
-        let each = targets.iter().map(|target| write(following, Op::Insert(target.clone()), [who.clone()]));
-        each.chain([write(followers, Op::Insert(who.clone()), targets.clone())]).collect::<Vec<_>>()
-    };
-    let mut made = 0;
-    let mut publish = |random: &mut Random, readers| {
-        made += 1;
-        let entry = format!(r#"{{"id":"{}","author":"{}"}}"#, post(made), user(random.below(users)));
-        let append = Op::Append { entry: entry.as_str().into(), keep: 800 };
-        let readers = Vec::from_iter((0..readers).map(|_| user(random.below(users))));
-        vec![write(posts, Op::Assign(Some(text(random, 200))), [post(made)]), write(feeds, append, readers)]
-    };
-    let react =
-        |random: &mut Random| vec![write(reactions, Op::Add(Count(1)), [post(random.below(users * 20))])];
+fn family(name: &str, kind: Kind) -> Family {
+    Family::new("social", name, kind)
+}
 
-    rig.measure("load a follow (2 inserts)", users * 100, |rig| {
-        (0..users / 20).for_each(|_| rig.tick((0..20).map(|_| follow(random, 100))));
+fn append(index: usize) -> Op {
+    Op::Append { entry: format!("\"{}\"", post(index)).as_str().into(), keep: 200 }
+}
+
+/// One of six stores, when 500,000 users with 100 followers each make 260 posts a second. It holds half
+/// of all keys, so what a post costs the cluster is six times what it costs here.
+fn posts(rig: &mut Rig, random: &mut Random, minutes: usize) {
+    const USERS_HERE: usize = 250_000;
+    let (posts, last_posted) = (family("posts", Kind::Register), family("lastPosted", Kind::Max));
+    let (inbox, outbox) = (family("inbox", Kind::Feed), family("outbox", Kind::Feed));
+    let (ticks, mut appended) = (minutes * 6000, vec![Vec::new(); USERS_HERE / 10]);
+    let mut publish = |random: &mut Random, index: usize| {
+        let readers = Vec::from_iter((0..50 + index % 2).map(|_| random.below(USERS_HERE)));
+        for reader in readers.iter().filter(|&&reader| reader < USERS_HERE / 10) {
+            appended[*reader].push(index as u32);
+        }
+        let mut writes = vec![write(inbox, append(index), readers.into_iter().map(user))];
+        if index.is_multiple_of(2) {
+            writes.push(write(posts, Op::Assign(Some(text(index, 200))), [post(index)]));
+        } else {
+            let author = user(random.below(USERS_HERE));
+            writes.push(write(outbox, append(index), [author.clone()]));
+            writes.push(write(last_posted, Op::Raise(index as f64), [author]));
+        }
+        writes
+    };
+    let made = |tick: usize| tick * 26 / 10;
+    rig.measure("a post, on all six stores", made(ticks) as f64 / 6.0, |rig| {
+        (0..ticks)
+            .for_each(|tick| rig.tick((made(tick)..made(tick + 1)).map(|index| publish(random, index))));
         rig.settle();
     });
-    rig.measure("load a post (3 appends)", users * 20, |rig| {
-        (0..users / 20).for_each(|_| rig.tick((0..400).map(|_| publish(random, 3))));
+    rig.measure("the newest 25 of a feed", appended.len() as f64, |rig| {
+        for (reader, entries) in appended.iter().enumerate() {
+            let values = rig.get(vec![want(inbox, user(reader), Selector::Newest(25))]);
+            let [Value::Feed(feed)] = &values[..] else { panic!("{values:?}") };
+            let newest = entries.iter().rev().take(25).map(|&index| format!("\"{}\"", post(index as usize)));
+            assert!(newest.eq(feed.newest(25)) && feed.size() == entries.len().min(200) as u64);
+        }
+    });
+}
+
+/// Loads posts of 2 KB, and reads timelines of them: a user's keys, then 20 posts and their counters.
+fn pages(rig: &mut Rig, random: &mut Random, bytes: usize) {
+    const POST_BYTES: usize = 2000;
+    const POSTS_A_TICK: usize = 100;
+    let (count, posts, inbox) =
+        (bytes / POST_BYTES, family("posts", Kind::Register), family("inbox", Kind::Feed));
+    let counters = ["reactions", "replies"].map(|name| family(name, Kind::Counter));
+    let sets = ["pulled", "unfollowed", "hidden", "blocking"].map(|name| family(name, Kind::Set));
+    let (users, mut reactions) = (count / 20, vec![0; count]);
+    let mut publish = |random: &mut Random, index: usize| {
+        // Most reactions are to recent posts, but some come long after.
+        let age =
+            if random.one_in(10) { random.below(index + 1) } else { random.below(index.min(50_000) + 1) };
+        reactions[index - age] += 1;
+        vec![
+            write(posts, Op::Assign(Some(text(index, POST_BYTES))), [post(index)]),
+            write(inbox, append(index), [user(random.below(users))]),
+            write(counters[0], Op::Add(Count(1)), [post(index - age)]),
+        ]
+    };
+    rig.measure("loading, for each KB of posts", bytes as f64 / 1e3, |rig| {
+        for first in (0..count).step_by(POSTS_A_TICK) {
+            rig.tick((first..count.min(first + POSTS_A_TICK)).map(|index| publish(random, index)));
+        }
         rig.settle();
     });
-    // In a tick the cluster takes 160 requests, and this store has half of their writes.
-    let mut evening = |rig: &mut Rig, random: &mut Random, tick: usize| {
-        let mut requests = Vec::from_iter((0..7).map(|_| react(random)));
-        requests.push(follow(random, 1));
-        requests.extend((0..1 + usize::from(tick % 5 < 2)).map(|_| publish(random, 100)));
-        rig.tick(requests);
+
+    let mut pages = |rig: &mut Rig, total: usize, at_once: usize| {
+        for _ in 0..total / at_once {
+            let mut ask_user = |_| {
+                let reader = user(random.below(users));
+                let members =
+                    sets.map(|set| want(set, reader.clone(), Selector::Page { after: None, limit: 1000 }));
+                rig.ask(members.into_iter().chain([want(inbox, reader, Selector::Newest(25))]).collect())
+            };
+            let asked = Vec::from_iter((0..at_once).map(&mut ask_user));
+            let ask_posts = |read| {
+                assert_eq!(rig.answer(read).len(), 5);
+                let shown = Vec::from_iter((0..20).map(|_| random.below(count)));
+                let all = |family| shown.iter().map(move |&index| want(family, post(index), Selector::Whole));
+                (rig.ask([posts, counters[0], counters[1]].into_iter().flat_map(all).collect()), shown)
+            };
+            for (read, shown) in Vec::from_iter(asked.into_iter().map(ask_posts)) {
+                let values = rig.answer(read);
+                for (at, index) in shown.into_iter().enumerate() {
+                    assert_eq!(values[at], Value::Register(Some(text(index, POST_BYTES))));
+                    assert_eq!(values[20 + at], Value::Counter(Count(reactions[index])));
+                }
+            }
+        }
     };
-    rig.measure("a request's writes, on 6 stores", 24_000 * 160 / 6, |rig| {
-        (0..24_000).for_each(|tick| evening(rig, random, tick));
-        rig.finish_compacting();
-    });
-    rig.measure("the newest 40 of a feed", 50_000, |rig| {
-        for _ in 0..50_000 {
-            rig.get(vec![want(feeds, user(random.below(users)), Selector::Newest(40))]);
-        }
-    });
-    let mut pages = |rig: &mut Rig, count| {
-        for _ in 0..count {
-            let ids = Vec::from_iter((0..20).map(|_| post(random.below(users * 20))));
-            let all = |family| ids.iter().map(move |id| want(family, id.clone(), Selector::Whole));
-            rig.get([posts, reactions, replies].into_iter().flat_map(all).collect());
-        }
-    };
-    rig.measure("20 x (a post and 2 counters)", 50_000, |rig| pages(rig, 50_000));
-    rig.evict();
-    rig.measure("the same, from the disk", 200, |rig| pages(rig, 200));
-    rig.measure("a set of 100 members", 50_000, |rig| {
-        for _ in 0..50_000 {
-            rig.get(vec![want(
-                followers,
-                user(random.below(users)),
-                Selector::Page { after: None, limit: 1000 },
-            )]);
-        }
-    });
+    pages(rig, 10_000, 1);
+    // A quarter cached stands for a store that holds four times its machine's memory.
+    for (cached, at_once) in [(100, 1), (25, 1), (25, 8), (0, 8)] {
+        rig.evict(f64::from(cached) / 100.0);
+        let began = Instant::now();
+        rig.measure(&format!("a page, {cached}% cached, {at_once} at once"), 2000.0, |rig| {
+            pages(rig, 2000, at_once)
+        });
+        println!("  and each took {:.0?}", began.elapsed() * at_once as u32 / 2000);
+    }
 }
 
 /// Keys that are small or huge, each taking 10,000 writes a second while it is read.
@@ -132,7 +180,7 @@ fn hot(rig: &mut Rig, random: &mut Random) {
             let member = user(random.below(members));
             change(if random.one_in(4) { Op::Remove(member) } else { Op::Insert(member) })
         };
-        rig.measure(&format!("{members} members: add or remove"), 350_000, |rig| {
+        rig.measure(&format!("{members} members: add or remove"), 350_000.0, |rig| {
             (0..3500).for_each(|_| rig.tick((0..100).map(|_| churn(random))));
         });
         type Select = fn(Text) -> Selector;
@@ -142,7 +190,7 @@ fn hot(rig: &mut Rig, random: &mut Random) {
             ("a page of 50", |after| Selector::Page { after: Some(after), limit: 50 }),
         ];
         for (name, selector) in selectors {
-            rig.measure(&format!("{members} members: {name}"), 20_000, |rig| {
+            rig.measure(&format!("{members} members: {name}"), 20_000.0, |rig| {
                 (0..20_000).for_each(|_| {
                     _ = rig.get(vec![want(set, id.clone(), selector(user(random.below(members))))])
                 });
@@ -152,25 +200,51 @@ fn hot(rig: &mut Rig, random: &mut Random) {
     for adds in [0, 100] {
         (0..700)
             .for_each(|_| rig.tick((0..adds).map(|_| vec![write(counter, Op::Add(Count(1)), [user(0)])])));
-        rig.measure(&format!("a counter with {} adds a second", adds * 100), 20_000, |rig| {
+        rig.measure(&format!("a counter with {} adds a second", adds * 100), 20_000.0, |rig| {
             (0..20_000).for_each(|_| _ = rig.get(vec![want(counter, user(0), Selector::Whole)]));
         });
     }
 }
 
-/// Ten times the store's memory, in large values.
-fn large(rig: &mut Rig, random: &mut Random, memory: usize) {
+/// Loads large values among small ones, and reads the small ones while others read the large.
+fn large(rig: &mut Rig, random: &mut Random, total: usize) {
+    const SMALL_VALUES: usize = 200_000;
+    let small = family("small", Kind::Register);
+    let put = |family, index, bytes| vec![write(family, Op::Assign(Some(text(index, bytes))), [post(index)])];
+    (0..SMALL_VALUES)
+        .step_by(1000)
+        .for_each(|first| rig.tick((first..first + 1000).map(|at| put(small, at, 200))));
     for bytes in [42_000, 1_000_000] {
-        let family = Family::new("large", &bytes.to_string(), Kind::Register);
-        let (count, value) = (5 * memory / bytes, text(random, bytes));
-        let put = |index| vec![write(family, Op::Assign(Some((*value).into())), [post(index)])];
-        rig.measure(&format!("put {bytes} bytes"), count, |rig| {
-            (0..count).for_each(|index| rig.tick([put(index)]));
+        let (large, count) = (family(&bytes.to_string(), Kind::Register), total / 2 / bytes);
+        rig.measure(&format!("put {} KB", bytes / 1000), count as f64, |rig| {
+            (0..count).for_each(|index| rig.tick([put(large, index, bytes)]));
             rig.settle();
         });
-        rig.measure(&format!("get {bytes} bytes"), 2000, |rig| {
-            (0..2000)
-                .for_each(|_| _ = rig.get(vec![want(family, post(random.below(count)), Selector::Whole)]));
+        rig.evict(0.0);
+        rig.measure(&format!("get {} KB from the disk", bytes / 1000), 300.0, |rig| {
+            for index in (0..300).map(|_| random.below(count)) {
+                let values = rig.get(vec![want(large, post(index), Selector::Whole)]);
+                assert!(values == [Value::Register(Some(text(index, bytes)))]);
+            }
         });
+        for beside in [0, 12] {
+            let mut waits = Vec::from_iter((0..200).map(|_| {
+                rig.evict(0.0);
+                let mut ask =
+                    |family, count| rig.ask(vec![want(family, post(random.below(count)), Selector::Whole)]);
+                let others = Vec::from_iter((0..beside).map(|_| ask(large, count)));
+                let (began, index) = (Instant::now(), random.below(SMALL_VALUES));
+                let values = rig.get(vec![want(small, post(index), Selector::Whole)]);
+                let wait = began.elapsed();
+                assert!(values == [Value::Register(Some(text(index, 200)))]);
+                others.into_iter().for_each(|read| _ = rig.answer(read));
+                wait
+            }));
+            waits.sort();
+            println!(
+                "  a small read behind {beside} of those: median {:.0?}, p99 {:.0?}",
+                waits[100], waits[198]
+            );
+        }
     }
 }

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use causal::{Stamp, Time, View};
 use follow::Identity;
 use hence_store::Store;
-use lattice::{Origin, Record, Span, Write};
+use lattice::{Origin, Record, Span, Value, Write};
 use wire::map::{Epoch, Member, Node, Range, Role};
 use wire::message::control::{Control, Detail};
 use wire::message::publish::Publish;
@@ -26,7 +27,8 @@ struct Wire {
     stream: u64,
     durable: Time,
     gauges: BTreeMap<String, f64>,
-    fills: Option<Vec<Fill>>,
+    /// The answers that have come, by the number of their read.
+    answers: BTreeMap<u64, Vec<Fill>>,
 }
 
 impl Io for Wire {
@@ -45,8 +47,8 @@ impl Io for Wire {
     fn send(&mut self, _to: Peer, message: Message) {
         match message {
             Message::Publish(Publish::Follow { stream, .. }) => self.stream = stream,
-            Message::Read(Read::Got { results, .. }) => {
-                self.fills = Some(results.into_iter().map(|fill| fill.expect("the store answers")).collect());
+            Message::Read(Read::Got { id, results }) => {
+                self.answers.insert(id, results.into_iter().flatten().collect());
             }
             Message::Control(Control::Heartbeat(beat)) => {
                 self.gauges =
@@ -81,6 +83,7 @@ pub struct Rig {
     memory: usize,
     /// The CPU time of each turn of the store.
     turns: Vec<Duration>,
+    reads: u64,
 }
 
 impl Rig {
@@ -105,13 +108,18 @@ impl Rig {
             unfolded: Vec::new(),
             memory,
             turns: Vec::new(),
+            reads: 0,
         };
         rig.turn(Some(Control::Map(Arc::new(map)).into()));
         rig
     }
 
     fn turn(&mut self, message: Option<Message>) {
+        // Decoding a message is part of what it costs.
+        let mut frame = Vec::new();
+        message.into_iter().for_each(|message| wire::codec::encode(&message, &mut frame));
         let began = own_time();
+        let message = wire::codec::decode(&frame).expect("it was just encoded").map(|(message, _)| message);
         message.into_iter().for_each(|message| self.store.receive(Peer::Caller(0), message, &mut self.wire));
         self.store.poll(&mut self.wire);
         self.turns.push(own_time() - began);
@@ -126,12 +134,15 @@ impl Rig {
         let records: Vec<_> = records.collect();
         (self.closed, self.wire.now) = (after + TICK, self.wire.now + TICK);
         self.unfolded.push((self.closed, records.iter().map(|record| record.weight()).sum()));
-        let (stream, through) = (self.wire.stream, self.closed);
+        let (stream, through, durable) = (self.wire.stream, self.closed, self.wire.durable);
         self.turn(Some(
             Publish::Records { ledger: 0, stream, after, through, records: Vec::into(records) }.into(),
         ));
 
-        // A real store's fold does not lag because time flies, nor does a real ledger run far ahead.
+        // A real store's folds and merges do not lag because time flies, nor does a real ledger run far ahead.
+        if self.wire.durable > durable && self.unfolded.iter().any(|(_, weight)| *weight > 0) {
+            self.finish_compacting(Duration::from_millis(40));
+        }
         self.unfolded.retain(|(time, _)| *time > self.wire.durable);
         let unfolded: usize = self.unfolded.iter().map(|(_, weight)| weight).sum();
         let late = self.closed.since(self.wire.durable) > Duration::from_secs(26);
@@ -146,51 +157,77 @@ impl Rig {
         while self.wire.durable < written + Duration::from_secs(70) {
             self.tick([]);
         }
-        self.finish_compacting();
+        self.finish_compacting(Duration::from_secs(1));
     }
 
-    pub fn finish_compacting(&self) {
-        let mut compacting = 0.0;
-        while std::mem::replace(&mut compacting, thread_times()[1]) != compacting {
-            std::thread::sleep(Duration::from_secs(1));
+    /// Goes on until the store's other threads have been all but idle for this long.
+    fn finish_compacting(&mut self, quiet: Duration) {
+        let mut before = f64::MIN;
+        while background_times().iter().sum::<f64>() - before > quiet.as_micros() as f64 / 100.0 {
+            before = background_times().iter().sum();
+            let end = Instant::now() + quiet;
+            while let Some(left) = end.checked_duration_since(Instant::now()) {
+                std::thread::park_timeout(left);
+                self.turn(None);
+            }
         }
     }
 
-    /// Empties the kernel's cache of the store's files.
-    pub fn evict(&self) {
-        for table in fs::read_dir(self.folder.join("rows-1")).unwrap() {
-            let file = fs::File::open(table.unwrap().path()).unwrap();
+    /// Empties the kernel's cache of all the store's bytes but this part of them, the newest.
+    pub fn evict(&self, kept: f64) {
+        let mut files = files(&self.folder);
+        files.sort_by_key(|(_, metadata)| std::cmp::Reverse(metadata.modified().unwrap()));
+        let mut room = (kept * files.iter().map(|(_, metadata)| metadata.len()).sum::<u64>() as f64) as u64;
+        for (path, metadata) in files {
+            let start = room.min(metadata.len());
+            room -= start;
+            let file = fs::File::open(path).unwrap();
             // SAFETY: the descriptor is open, and no memory is passed.
-            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), start as i64, 0, libc::POSIX_FADV_DONTNEED) };
         }
     }
 
-    pub fn get(&mut self, wants: Vec<Want>) -> Vec<Fill> {
-        self.turn(Some(Read::Get { id: 0, snapshot: self.closed - TICK, wants }.into()));
+    /// Sends a read, and returns its number.
+    pub fn ask(&mut self, wants: Vec<Want>) -> u64 {
+        self.reads += 1;
+        self.turn(Some(Read::Get { id: self.reads, snapshot: self.closed - TICK, wants }.into()));
+        self.reads
+    }
+
+    /// Waits for the values that answer a read.
+    pub fn answer(&mut self, read: u64) -> Vec<Value> {
         loop {
-            if let Some(fills) = self.wire.fills.take() {
-                return fills;
+            if let Some(fills) = self.wire.answers.remove(&read) {
+                return fills.into_iter().map(|fill| fill.value).collect();
             }
             std::thread::park_timeout(TICK);
             self.turn(None);
         }
     }
 
-    /// Prints the microseconds that `work` took for each of `count`, by thread.
-    pub fn measure(&mut self, label: &str, count: usize, work: impl FnOnce(&mut Rig)) {
-        let (before, written) = (thread_times(), reading("io", "wchar"));
+    pub fn get(&mut self, wants: Vec<Want>) -> Vec<Value> {
+        let (count, read) = (wants.len(), self.ask(wants));
+        let values = self.answer(read);
+        assert_eq!(values.len(), count, "the store answers");
+        values
+    }
+
+    /// Prints what `work` cost for each of `count`. The disk's reads are counted for the whole machine.
+    pub fn measure(&mut self, label: &str, count: f64, work: impl FnOnce(&mut Rig)) {
+        let device = fs::metadata(&self.folder).unwrap().dev();
+        let disk = || [reading("io", "write_bytes"), reading("io", "read_bytes"), device_reads(device)];
+        let (threads_before, disk_before) = (background_times(), disk());
         self.turns.clear();
         work(self);
-        let after = thread_times();
-        let [fold, compact, bulk, read] = [0, 1, 2, 3].map(|at| (after[at] - before[at]) / count as f64);
-        let serve = self.turns.iter().sum::<Duration>().as_secs_f64() * 1e6 / count as f64;
-        self.turns.sort();
+        let (threads, disk) = (background_times(), disk());
+        let [fold, merge, other] = [0, 1, 2].map(|at| (threads[at] - threads_before[at]) / count);
+        let [written, read, reads] = [0, 1, 2].map(|at| (disk[at] - disk_before[at]) / count);
+        let serve = self.turns.iter().sum::<Duration>().as_secs_f64() * 1e6 / count;
         println!(
-            "{label:34} {:8.2} {serve:8.2} {fold:7.2} {compact:7.2} {:7.2} {:9.2} {:8.0} {:7.0} {:7.0}",
-            serve + fold + compact + bulk + read,
-            bulk + read,
-            self.turns[self.turns.len() * 999 / 1000].as_secs_f64() * 1e3,
-            (reading("io", "wchar") - written) / 1e6,
+            "{label:32} {:7.1} {serve:7.1} {fold:7.1} {merge:7.1} {other:7.1} {:8.1} {:7.1} {reads:5.1} {:7.0} {:7.0}",
+            serve + fold + merge + other,
+            written / 1e3,
+            read / 1e3,
             self.wire.gauges["disk_bytes"] / 1e6,
             reading("status", "RssAnon") / 1e3,
         );
@@ -198,19 +235,36 @@ impl Rig {
 
     pub fn print_heading() {
         println!(
-            "{:34} {:>8} {:>8} {:>7} {:>7} {:>7} {:>9} {:>8} {:>7} {:>7}",
-            "µs each",
-            "all",
+            "{:32} {:>7} {:>7} {:>7} {:>7} {:>7} {:>8} {:>7} {:>5} {:>7} {:>7}",
+            "",
+            "CPU µs",
             "serve",
             "fold",
-            "compact",
+            "merge",
             "other",
-            "p99.9 ms",
-            "wrote MB",
+            "wrote KB",
+            "read KB",
+            "reads",
             "disk MB",
             "heap MB"
         );
     }
+}
+
+fn files(folder: &Path) -> Vec<(PathBuf, fs::Metadata)> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let within = |path: PathBuf| match path.metadata().unwrap() {
+        metadata if metadata.is_dir() => files(&path),
+        metadata => vec![(path, metadata)],
+    };
+    entries.flat_map(within).collect()
+}
+
+/// How many reads a block device has done, or zero if it is not one.
+fn device_reads(device: u64) -> f64 {
+    let path = format!("/sys/dev/block/{}:{}/stat", libc::major(device), libc::minor(device));
+    let text = fs::read_to_string(path).unwrap_or_default();
+    text.split_whitespace().next().map_or(0.0, |reads| reads.parse().unwrap())
 }
 
 fn own_time() -> Duration {
@@ -226,12 +280,18 @@ fn reading(file: &str, name: &str) -> f64 {
     line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }
 
-/// Microseconds of CPU.
-fn thread_times() -> [f64; 4] {
-    ["store-write", "store-merge", "store-bulk", "store-read"].map(|name| {
-        let tasks = fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path());
-        let named = tasks.filter(|task| fs::read_to_string(task.join("comm")).unwrap().trim() == name);
-        let stats = named.map(|task| fs::read_to_string(task.join("schedstat")).unwrap());
-        stats.map(|stat| stat.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e3).sum()
-    })
+/// The microseconds of CPU of the store's threads that fold, that merge, and that do anything else.
+fn background_times() -> [f64; 3] {
+    let mut times = [0.0; 3];
+    for task in fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path()) {
+        let read = |name| fs::read_to_string(task.join(name)).unwrap();
+        let index = match read("comm").trim().strip_prefix("store-") {
+            None => continue,
+            Some("write") => 0,
+            Some("merge") => 1,
+            Some(_) => 2,
+        };
+        times[index] += read("schedstat").split(' ').next().unwrap().parse::<f64>().unwrap() / 1e3;
+    }
+    times
 }
