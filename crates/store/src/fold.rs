@@ -67,7 +67,7 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
         let all = layout::changed_ids(entry.write).map(|id| Touch { place: Place::of(id), entry: index, id });
         touches.extend(all.filter(|touch| entry.spans.contains(touch.place)));
     }
-    touches.sort_unstable_by_key(|touch| (touch.place, touch.entry));
+    touches.sort_unstable_by_key(|touch| u128::from(touch.place.0) << 64 | touch.entry as u128);
 
     let reader = Reader::new(rows, Mode::Waiting);
     let (feeds, due, visits) = Default::default();

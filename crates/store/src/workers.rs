@@ -2,10 +2,11 @@
 
 #![allow(clippy::disallowed_methods)]
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use wire::message::read::Read;
@@ -65,8 +66,38 @@ pub enum Done {
 type Job = Box<dyn FnOnce() -> Result<Done> + Send>;
 
 enum Pool {
-    Threads { lanes: Vec<Sender<Job>>, done: Receiver<Result<Done>> },
+    Threads { lanes: Vec<Arc<Queue>>, done: Receiver<Result<Done>> },
     Simulated(Vec<(Option<Moment>, Job)>),
+}
+
+/// A lane's jobs. A channel behind a lock would wake two threads for each.
+struct Queue {
+    /// `None` once the store is gone.
+    jobs: Mutex<Option<VecDeque<Job>>>,
+    has_changed: Condvar,
+}
+
+impl Queue {
+    fn add(&self, job: Job) {
+        self.jobs.lock().expect("no holder panics").get_or_insert_default().push_back(job);
+        self.has_changed.notify_one();
+    }
+
+    fn take(&self) -> Option<Job> {
+        let is_empty = |jobs: &mut Option<VecDeque<Job>>| jobs.as_ref().is_some_and(VecDeque::is_empty);
+        self.has_changed.wait_while(self.jobs.lock().ok()?, is_empty).ok()?.as_mut()?.pop_front()
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        if let Pool::Threads { lanes, .. } = self {
+            for lane in lanes {
+                _ = lane.jobs.lock().map(|mut jobs| jobs.take());
+                lane.has_changed.notify_all();
+            }
+        }
+    }
 }
 
 pub struct Workers {
@@ -81,8 +112,8 @@ impl Workers {
         let wake = Arc::new(wake);
         let reading_nanoseconds = Arc::new(AtomicU64::new(0));
         let lane = |(lane, (name, count)): (usize, (&str, usize))| {
-            let (sender, jobs) = mpsc::channel::<Job>();
-            let jobs = Arc::new(Mutex::new(jobs));
+            let jobs =
+                Arc::new(Queue { jobs: Mutex::new(Some(VecDeque::new())), has_changed: Condvar::new() });
             for _ in 0..count {
                 let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
                 let reading = reading_nanoseconds.clone();
@@ -98,14 +129,14 @@ impl Workers {
                     if lane < Lane::Read as usize {
                         leisure::give_way();
                     }
-                    let next = || leisure::idle(|| jobs.lock().ok()?.recv().ok());
+                    let next = || leisure::idle(|| jobs.take());
                     while next().is_some_and(|job| report.send(timed(job)).is_ok()) {
                         wake();
                     }
                 };
                 std::thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
             }
-            sender
+            jobs
         };
         let lanes = THREADS.into_iter().enumerate().map(lane).collect();
         Workers { pool: Pool::Threads { lanes, done }, reading_nanoseconds }
@@ -117,9 +148,7 @@ impl Workers {
 
     pub fn run(&mut self, lane: Lane, job: impl FnOnce() -> Result<Done> + Send + 'static) {
         match &mut self.pool {
-            Pool::Threads { lanes, .. } => {
-                lanes[lane as usize].send(Box::new(job)).expect("workers outlive their store");
-            }
+            Pool::Threads { lanes, .. } => lanes[lane as usize].add(Box::new(job)),
             Pool::Simulated(jobs) => jobs.push((None, Box::new(job))),
         }
     }

@@ -1,7 +1,7 @@
 //! Going through the rows of a table, or of a run, in order.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lattice::{Place, Span};
@@ -13,6 +13,60 @@ use super::reader::Reader;
 use super::row::{BlockDecoder, Cell, RowKey};
 use super::table::Table;
 use super::version::Slice;
+
+/// Where a table has the rows of one place. Finding that reads no block.
+pub struct Location {
+    pub table: Arc<Table>,
+    segment: Arc<Segment>,
+    segment_number: usize,
+    block: usize,
+    /// Whether the place goes on in later blocks.
+    is_split: bool,
+    /// The block, once it has been read and checked.
+    body: OnceLock<Bytes>,
+}
+
+impl Location {
+    /// Looks for a place in a table's index.
+    #[inline]
+    pub fn find(table: &Arc<Table>, place: Place, reader: &Reader) -> Result<Option<Location>> {
+        let segment_number = table.find(RowKey::first_at(place));
+        if !table.begins_by(segment_number, place) {
+            return Ok(None);
+        }
+        let segment = table.segment(segment_number, reader)?;
+        let Some(block) = segment.block_of(place) else { return Ok(None) };
+        let is_split = segment.begins_by(block + 1, place) || table.begins_by(segment_number + 1, place);
+        Ok(Some(Location {
+            table: table.clone(),
+            segment,
+            segment_number,
+            block,
+            is_split,
+            body: OnceLock::new(),
+        }))
+    }
+
+    /// Stands at the first row of its place that is not below `key`, if there is one.
+    pub fn seek(&self, key: RowKey, reader: &Reader) -> Result<Option<Cursor>> {
+        if self.is_split {
+            return Cursor::seek(&self.table, key, key.place, reader);
+        }
+        let mut cursor =
+            Cursor::before(&self.table, self.segment.clone(), (self.segment_number, self.block), key.place);
+        match self.body.get() {
+            Some(body) => {
+                cursor.block = BlockDecoder::new(body.clone());
+                cursor.ahead = self.block + 1..self.block + 1;
+            }
+            None => {
+                cursor.begin_block(reader)?;
+                self.body.get_or_init(|| cursor.block.body().clone());
+            }
+        }
+        cursor.skip_to(key, reader)
+    }
+}
 
 /// Stands at a row of a table. It never reads a block that has no row in its span, so damage
 /// elsewhere in the table is not in its way.
@@ -40,7 +94,17 @@ impl Cursor {
             return Ok(None);
         }
         let block = segment.find(key);
-        let mut cursor = Cursor {
+        Cursor::before(table, segment, (segment_number, block), last).skip_to(key, reader)
+    }
+
+    /// Stands before the first row of a block.
+    fn before(
+        table: &Arc<Table>,
+        segment: Arc<Segment>,
+        (segment_number, block): (usize, usize),
+        last: Place,
+    ) -> Cursor {
+        Cursor {
             table: table.clone(),
             last,
             segment,
@@ -48,10 +112,13 @@ impl Cursor {
             ahead: block..block,
             ahead_bytes: Bytes::new(),
             block: BlockDecoder::default(),
-        };
-        while cursor.advance(reader)? {
-            if cursor.place() >= key.place && cursor.key() >= key {
-                return Ok(Some(cursor));
+        }
+    }
+
+    fn skip_to(mut self, key: RowKey, reader: &Reader) -> Result<Option<Cursor>> {
+        while self.advance(reader)? {
+            if self.place() >= key.place && self.key() >= key {
+                return Ok(Some(self));
             }
         }
         Ok(None)

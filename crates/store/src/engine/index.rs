@@ -66,18 +66,19 @@ impl Segment {
 
     /// The index of the first mark that is not below `mark`.
     fn position(&self, mark: u32) -> usize {
-        let marks = self.marks();
-        let is_below = |own: &[u8; 4]| u32::from_le_bytes(*own) < mark;
-        let guess =
-            (u64::from(mark) * marks.len() as u64 / (u64::from(self.mark_of(self.places.last)) + 1)) as usize;
-        let mut reach = 8;
-        loop {
-            let (low, high) = (guess.saturating_sub(reach), marks.len().min(guess + reach));
-            if (low == 0 || is_below(&marks[low])) && (high == marks.len() || !is_below(&marks[high - 1])) {
-                return low + marks[low..high].partition_point(is_below);
-            }
-            reach *= 4;
-        }
+        let (marks, highest) = (self.marks(), self.mark_of(self.places.last));
+        let guess = u64::from(mark) * marks.len() as u64 / (u64::from(highest) + 1);
+        search_near(marks, guess as usize, |own| u32::from_le_bytes(*own) < mark)
+    }
+
+    /// The first block that may have rows at `place`, which lies within its own, if there is one.
+    #[inline]
+    pub fn block_of(&self, place: Place) -> Option<usize> {
+        let (mark, blocks) = (self.mark_of(place), self.blocks.as_chunks::<8>().0);
+        let position =
+            Some(self.position(mark)).filter(|&at| at < self.marks().len() && self.mark(at) == mark)?;
+        let guess = position * blocks.len() / self.marks().len();
+        Some(search_near(blocks, guess, |end| u64::from_le_bytes(*end) >> 32 <= position as u64))
     }
 
     /// Whether it may have rows in `span`, which overlaps its own.
@@ -115,6 +116,19 @@ impl Segment {
             Span { first: Place(first), last: self.places.last.min(Place(last)) }
         };
         (self.boundary(block).1..self.boundary(block + 1).1).map(span).collect()
+    }
+}
+
+/// Like `partition_point`, but it looks near `guess` first, and so touches little memory.
+#[inline]
+fn search_near<T>(items: &[T], guess: usize, is_below: impl Fn(&T) -> bool) -> usize {
+    let mut reach = 8;
+    loop {
+        let (low, high) = (guess.saturating_sub(reach), items.len().min(guess + reach));
+        if (low == 0 || is_below(&items[low])) && (high == items.len() || !is_below(&items[high - 1])) {
+            return low + items[low..high].partition_point(is_below);
+        }
+        reach *= 4;
     }
 }
 

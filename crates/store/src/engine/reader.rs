@@ -15,10 +15,9 @@ use causal::Stamp;
 use lattice::Place;
 use smallvec::SmallVec;
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Location};
 use super::files::{DataFile, read_together};
 use super::row::{Blob, RowKey};
-use super::table::Table;
 use super::version::Rows;
 use super::{Fault, Result};
 
@@ -29,7 +28,7 @@ const MAX_RECENT_BYTES: usize = 256 << 10;
 const MAX_FETCHED_BYTES: u64 = 4 << 20;
 /// To copy and check more than this takes as long as a read from the disk, so it counts as cold.
 const LONG_READ_BYTES: u64 = 64 << 10;
-const MAX_LOCATED: usize = 1024;
+const MAX_LOCATED: usize = 256;
 /// A lookup may need a segment, then a block, then a blob.
 pub const FETCH_ROUNDS: usize = 3;
 
@@ -51,8 +50,8 @@ type Address = (u64, u64, u64);
 pub struct Reader {
     rows: Rows,
     pub mode: Mode,
-    /// The tables that have each place, newest first. An id's keys are usually read together.
-    located: RefCell<wire::Table<Place, Arc<[Arc<Table>]>>>,
+    /// Where the tables have each place, newest first. An id's keys are usually read together.
+    located: RefCell<wire::Table<Place, Arc<[Location]>>>,
     extents: RefCell<Extents>,
 }
 
@@ -154,14 +153,14 @@ impl Reader {
         Ok(())
     }
 
-    fn locate(&self, place: Place) -> Result<Arc<[Arc<Table>]>> {
+    fn locate(&self, place: Place) -> Result<Arc<[Location]>> {
         if let Some(tables) = self.located.borrow().get(&place) {
             return Ok(tables.clone());
         }
-        let (mut tables, mut outcome) = (SmallVec::<[Arc<Table>; 16]>::new(), Ok(()));
+        let (mut tables, mut outcome) = (SmallVec::<[Location; 4]>::new(), Ok(()));
         for table in self.rows.tables_at(place) {
-            match table.has(place, self) {
-                Ok(has) => tables.extend(has.then(|| table.clone())),
+            match Location::find(table, place, self) {
+                Ok(location) => tables.extend(location),
                 Err(Fault::Cold) => outcome = Err(Fault::Cold),
                 Err(fault) => return Err(fault),
             }
@@ -175,8 +174,8 @@ impl Reader {
         Ok(tables)
     }
 
-    fn find_in(&self, table: &Arc<Table>, key: RowKey) -> Result<Option<Cursor>> {
-        Ok(Cursor::seek(table, key, key.place, self)?.filter(|cursor| cursor.key() == key))
+    fn find_in(&self, table: &Location, key: RowKey) -> Result<Option<Cursor>> {
+        Ok(table.seek(key, self)?.filter(|cursor| cursor.key() == key))
     }
 
     /// The newest row with this key, which may be a tombstone.
@@ -187,10 +186,12 @@ impl Reader {
     }
 
     /// Leaves out the tables that are older than the key's last reset.
-    fn since_reset<'t>(&self, tables: &'t [Arc<Table>], key: RowKey) -> Result<&'t [Arc<Table>]> {
+    fn since_reset<'t>(&self, tables: &'t [Location], key: RowKey) -> Result<&'t [Location]> {
         let head = RowKey::new(key.place, key.id, key.family);
-        for (at, table) in tables.iter().enumerate().take(tables.len().saturating_sub(1)) {
-            if table.footer.has_resets && self.find_in(table, head)?.is_some_and(|row| row.resets()) {
+        for (at, location) in tables.iter().enumerate().take(tables.len().saturating_sub(1)) {
+            if location.table.footer.has_resets
+                && self.find_in(location, head)?.is_some_and(|row| row.resets())
+            {
                 return Ok(&tables[..=at]);
             }
         }
@@ -233,8 +234,7 @@ impl Reader {
     pub fn parts(&self, from: RowKey, mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>) -> Result<()> {
         let mut cursors = Vec::new();
         for table in self.since_reset(&self.locate(from.place)?, from)? {
-            cursors
-                .extend(Cursor::seek(table, from, from.place, self)?.filter(|it| it.key().is_same_key(from)));
+            cursors.extend(table.seek(from, self)?.filter(|it| it.key().is_same_key(from)));
         }
         let mut name = Vec::new();
         while let Some(newest) = cursors.iter().min_by_key(|cursor| cursor.key().part) {

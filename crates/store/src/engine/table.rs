@@ -150,13 +150,6 @@ impl Table {
         self.footer.segments.get(segment).is_some_and(|handle| handle.places.first <= place)
     }
 
-    /// Whether it may have rows at `place`. This reads no block.
-    pub fn has(&self, place: Place, reader: &Reader) -> Result<bool> {
-        let number = self.find(RowKey::first_at(place));
-        let span = Span { first: place, last: place };
-        Ok(self.begins_by(number, place) && self.segment(number, reader)?.overlaps(span))
-    }
-
     /// A segment, from the cache or else from the file.
     pub fn segment(&self, number: usize, reader: &Reader) -> Result<Arc<Segment>> {
         if let Some(segment) = self.cache.get(&(self.file.number(), number)) {

@@ -11,6 +11,7 @@
 //! records, and old history is let go a generation at a time, with no work for each key.
 
 mod generation;
+mod index;
 mod read;
 
 use std::collections::VecDeque;

@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
 
-use lattice::{Adds, Count, Elements, Feed, Json, Kind, Op, Record, Selector, Text, Value};
+use lattice::{Adds, Count, Elements, Feed, Json, Kind, Op, Selector, Text, Value};
 use smallvec::SmallVec;
 
-use super::generation::Change;
+use super::index::Journal;
 use crate::engine::{Fault, Reader, RowKey};
 use crate::layout::collection::{Collection, Element};
 use crate::layout::{self, Delta, feed, scalar, versions};
@@ -32,7 +31,7 @@ fn spend(allowance: &mut usize, bytes: usize) -> Result<(), Unread> {
 }
 
 #[derive(Default)]
-pub(super) struct Memo {
+pub struct Memo {
     /// After each change: a counter's sum, which change is a max's highest, the most entries that a
     /// feed can have, or how much a set or map has grown.
     running: Vec<i128>,
@@ -57,15 +56,14 @@ impl Memo {
 /// One key's changes up to the snapshot, in order.
 #[derive(Clone, Copy)]
 pub(super) struct Changes<'a> {
-    pub records: &'a [Arc<Record>],
-    pub all: &'a [Change],
+    pub journal: &'a Journal,
     pub own: &'a [u32],
 }
 
 impl<'a> Changes<'a> {
     fn delta(self, change: u32) -> Delta<'a> {
-        let change = self.all[change as usize];
-        let record = &self.records[change.record as usize];
+        let change = self.journal.changes[change as usize];
+        let record = &self.journal.records[change.record as usize];
         Delta { op: &record.writes[change.write as usize].op, origin: &record.origin }
     }
 
@@ -76,7 +74,7 @@ impl<'a> Changes<'a> {
             Delta { op: Op::Assign(_) | Op::AssignField(..), .. } => earlier.len(),
             Delta { op, origin } => {
                 let covered = op.covered(origin).snapshot();
-                earlier.partition_point(|&change| self.all[change as usize].time <= covered)
+                earlier.partition_point(|&change| self.journal.changes[change as usize].time <= covered)
             }
         });
         changes[overruled..].iter().map(move |&change| self.delta(change))

@@ -33,8 +33,15 @@ pub struct Delta<'a> {
     pub origin: &'a Origin,
 }
 
-/// The ids that a write changes. It changes none if its op is of another kind than its family.
+/// The ids that a write changes.
 pub fn changed_ids(write: &Write) -> impl Iterator<Item = &Text> {
+    let counts = counts(write);
+    write.ids.iter().filter(move |id| counts && fits(id))
+}
+
+/// Whether a write changes those of its ids that [fit](fits). It does not if its op is of another kind
+/// than its family.
+pub fn counts(write: &Write) -> bool {
     let kind = match write.op {
         Op::Assign(_) => Kind::Register,
         Op::Revise(_) | Op::ReviseSeen(..) => Kind::Versions,
@@ -46,8 +53,7 @@ pub fn changed_ids(write: &Write) -> impl Iterator<Item = &Text> {
         Op::Append { .. } | Op::Import(_) => Kind::Feed,
     };
     // Executors refuse longer names. One that got through must not stop every replica at once.
-    let counts = kind == write.family.kind() && write.op.element().is_none_or(|name| fits(name));
-    write.ids.iter().filter(move |id| counts && fits(id))
+    kind == write.family.kind() && write.op.element().is_none_or(|name| fits(name))
 }
 
 /// Whether a store can hold an id, member or field of this length.
