@@ -25,18 +25,23 @@ static int REPLACES(expand_fast_array)(JSContext *ctx, JSObject *array, uint32_t
     return stock_expand_fast_array(ctx, array, room);
 }
 
-/* Destructuring and `for ... of`. */
-static JSValue REPLACES(js_array_iterator_next)(JSContext *ctx, JSValueConst iterator, int count,
-                                                JSValueConst *arguments, int *done, int magic) {
-    JSArrayIteratorData *walk = JS_GetOpaque(iterator, JS_CLASS_ARRAY_ITERATOR);
+/* Steps an iterator that is in the middle of an array's values. Otherwise it gives `JS_UNINITIALIZED`. */
+static INLINE JSValue next_element(JSArrayIteratorData *walk) {
     if (walk && walk->kind == JS_ITERATOR_KIND_VALUE && JS_IsObject(walk->obj)) {
         JSObject *array = JS_VALUE_GET_OBJ(walk->obj);
-        if (array->class_id == JS_CLASS_ARRAY && array->fast_array && walk->idx < array->u.array.count) {
-            *done = false;
+        if (array->class_id == JS_CLASS_ARRAY && array->fast_array && walk->idx < array->u.array.count)
             return js_dup(array->u.array.u.values[walk->idx++]);
-        }
     }
-    return stock_js_array_iterator_next(ctx, iterator, count, arguments, done, magic);
+    return JS_UNINITIALIZED;
+}
+
+static JSValue REPLACES(js_array_iterator_next)(JSContext *ctx, JSValueConst iterator, int count,
+                                                JSValueConst *arguments, int *done, int magic) {
+    JSValue element = next_element(JS_GetOpaque(iterator, JS_CLASS_ARRAY_ITERATOR));
+    if (JS_IsUninitialized(element))
+        return stock_js_array_iterator_next(ctx, iterator, count, arguments, done, magic);
+    *done = false;
+    return element;
 }
 
 /* Whether the arrays that its methods make are ordinary ones, with no code run to say so. */
@@ -73,4 +78,40 @@ static JSValue REPLACES(js_array_slice)(JSContext *ctx, JSValueConst source, int
         }
     }
     return stock_js_array_slice(ctx, source, count, arguments, splicing);
+}
+
+/* Whether `value` is a built-in whose code is `code`. */
+static INLINE bool is_native(JSValueConst value, void *code) {
+    JSObject *function = JS_IsObject(value) ? JS_VALUE_GET_OBJ(value) : NULL;
+    return function && function->class_id == JS_CLASS_C_FUNCTION && function->u.cfunc.c_function.generic == code;
+}
+
+/* Destructuring and `for ... of`. The stack has what is to be walked, and is left with its iterator and that one's `next`. */
+static __exception int REPLACES(js_for_of_start)(JSContext *ctx, JSValue *stack, bool is_async) {
+    JSObject *array = JS_IsObject(stack[-1]) ? JS_VALUE_GET_OBJ(stack[-1]) : NULL;
+    if (is_async || !array || array->class_id != JS_CLASS_ARRAY)
+        return stock_js_for_of_start(ctx, stack, is_async);
+    JSValue begin = peek(array, JS_ATOM_Symbol_iterator);
+    JSValue next = peek(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_ARRAY_ITERATOR]), JS_ATOM_next);
+    /* The same built-in walks strings, and then may run code to get one. */
+    if (!is_native(begin, js_create_array_iterator) || JS_VALUE_GET_OBJ(begin)->u.cfunc.magic & 4 || !JS_IsObject(next))
+        return stock_js_for_of_start(ctx, stack, is_async);
+    JSValue iterator = js_create_array_iterator(ctx, stack[-1], 0, NULL, JS_VALUE_GET_OBJ(begin)->u.cfunc.magic);
+    if (JS_IsException(iterator))
+        return -1;
+    set_value(ctx, &stack[-1], iterator);
+    stack[0] = js_dup(next);
+    return 0;
+}
+
+/* The iterator and its `next` lie at `offset`. It leaves the value, and whether the walk is done. */
+static INLINE __exception int REPLACES(js_for_of_next)(JSContext *ctx, JSValue *stack, int offset) {
+    JSObject *iterator = JS_IsObject(stack[offset]) ? JS_VALUE_GET_OBJ(stack[offset]) : NULL;
+    if (iterator && iterator->class_id == JS_CLASS_ARRAY_ITERATOR && is_native(stack[offset + 1], js_array_iterator_next)) {
+        stack[0] = next_element(iterator->u.array_iterator_data);
+        stack[1] = JS_FALSE;
+        if (likely(!JS_IsUninitialized(stack[0])))
+            return 0;
+    }
+    return stock_js_for_of_next(ctx, stack, offset);
 }

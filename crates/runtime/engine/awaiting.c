@@ -22,6 +22,11 @@ static JSValue new_pending_promise(JSContext *ctx) {
     return promise;
 }
 
+static JSPromiseData *state_of(JSValueConst value) {
+    bool is_promise = JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->class_id == JS_CLASS_PROMISE;
+    return is_promise ? JS_VALUE_GET_OBJ(value)->u.promise_data : NULL;
+}
+
 static bool may_be_thenable(JSValueConst value) {
     return JS_IsObject(value) && !JS_IsUninitialized(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then));
 }
@@ -81,6 +86,10 @@ static bool carry_on_when_settled(JSContext *ctx, JSAsyncFunctionData *call, JSV
 static bool await(JSContext *ctx, JSAsyncFunctionData *call, JSValueConst value) {
     if (!JS_IsPromise(value) && !may_be_thenable(value))
         return carry_on_soon(ctx, call, value);
+    JSPromiseData *known = state_of(value);
+    if (known && known->promise_state == JS_PROMISE_FULFILLED &&
+        is_object(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_constructor), JS_VALUE_GET_OBJ(ctx->promise_ctor)))
+        return carry_on_soon(ctx, call, known->promise_result);
     JSValue promise = js_promise_resolve(ctx, ctx->promise_ctor, 1, &value, false);
     if (JS_IsException(promise))
         return false;
@@ -143,20 +152,13 @@ void hence_settle(JSContext *ctx, JSValueConst promise, JSValueConst value, bool
 enum { JOIN_PROMISE, JOIN_PENDING_COUNT, JOIN_INPUTS };
 #define JOINS JS_NULL
 
-static JSPromiseData *state_of(JSValueConst value) {
-    bool is_promise = JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->class_id == JS_CLASS_PROMISE;
-    return is_promise ? JS_VALUE_GET_OBJ(value)->u.promise_data : NULL;
-}
-
 /* Whether waiting for a value runs none of the program's code, and cannot fail at once. */
 static bool can_join(JSValueConst value) {
     JSPromiseData *state = state_of(value);
     if (!state)
         return !may_be_thenable(value);
-    JSValue then = peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then);
-    return state->promise_state != JS_PROMISE_REJECTED && JS_IsObject(then) &&
-           JS_VALUE_GET_OBJ(then)->class_id == JS_CLASS_C_FUNCTION &&
-           JS_VALUE_GET_OBJ(then)->u.cfunc.c_function.generic == js_promise_then;
+    return state->promise_state != JS_PROMISE_REJECTED &&
+           is_native(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then), js_promise_then);
 }
 
 static JSValue results_of(JSContext *ctx, int count, const JSValue *inputs) {

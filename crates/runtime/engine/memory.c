@@ -12,6 +12,18 @@ static INLINE size_t bill(int class) {
     return arena_block_sizes[class] - sizeof(JSMallocBlockHeader) + MALLOC_OVERHEAD;
 }
 
+/* The engine's own takes four branches, which the lengths of strings would make it guess wrong. */
+static INLINE int REPLACES(arena_get_size_index)(size_t size) {
+    /* By the size in words. */
+    static const unsigned char classes[] = {
+        0,  0,  0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13, 14, 15, 15, 16, 16, 17,
+        17, 18, 18, 19, 19, 20, 20, 21, 21, 22, 22, 23, 23, 23, 23, 24, 24, 24, 24, 25, 25, 25,
+        25, 26, 26, 26, 26, 27, 27, 27, 27, 28, 28, 28, 28, 29, 29, 29, 29, 30, 30, 30, 30,
+    };
+    _Static_assert(sizeof(classes) == JS_ARENA_MAX_SMALL_SIZE / 8 + 1 && JS_ARENA_BLOCK_SIZE_COUNT == 31, "");
+    return size <= JS_ARENA_MAX_SMALL_SIZE ? classes[(size + 7) / 8] : JS_ARENA_BLOCK_SIZE_COUNT;
+}
+
 INLINE void *REPLACES(js_malloc_rt)(JSRuntime *rt, size_t size) {
     if (likely(size - 1 < LARGEST_SPARE)) {
         int class = arena_get_size_index(size + sizeof(JSMallocBlockHeader));
@@ -23,6 +35,13 @@ INLINE void *REPLACES(js_malloc_rt)(JSRuntime *rt, size_t size) {
         }
     }
     return stock_js_malloc_rt(rt, size);
+}
+
+INLINE void *REPLACES(js_malloc)(JSContext *ctx, size_t size) {
+    void *block = js_malloc_rt(ctx->rt, size);
+    if (unlikely(!block))
+        JS_ThrowOutOfMemory(ctx);
+    return block;
 }
 
 static INLINE void release(JSRuntime *rt, void *block) {
@@ -67,7 +86,7 @@ static INLINE void REPLACES(set_value)(JSContext *ctx, JSValue *slot, JSValue va
     drop(ctx->rt, old);
 }
 
-/* Of an ordinary object, an array or a promise, which nothing can reach while it is half gone. */
+/* Of an object that nothing can reach while it is half gone. */
 static INLINE void free_plain_object(JSRuntime *rt, JSObject *object) {
     JSShape *shape = object->shape;
     JSShapeProperty *keys = get_shape_prop(shape);
@@ -82,8 +101,8 @@ static INLINE void free_plain_object(JSRuntime *rt, JSObject *object) {
         for (uint32_t index = 0; index < object->u.array.count; index++)
             drop(rt, object->u.array.u.values[index]);
         release(rt, object->u.array.u.values);
-    } else if (object->class_id == JS_CLASS_PROMISE) {
-        js_promise_finalizer(rt, JS_MKPTR(JS_TAG_OBJECT, object));
+    } else if (rt->class_array[object->class_id].finalizer) {
+        rt->class_array[object->class_id].finalizer(rt, JS_MKPTR(JS_TAG_OBJECT, object));
     }
     release(rt, object->prop);
     release(rt, object);
@@ -91,10 +110,11 @@ static INLINE void free_plain_object(JSRuntime *rt, JSObject *object) {
 }
 
 /* The engine queues objects to be freed, so that none goes in the middle of another's finalizer. That is
-   left to it whenever it has begun. */
+   left to it whenever it has begun. The classes past its own are those of tokens and of lazy objects. */
 static no_inline void drop_object(JSRuntime *rt, JSObject *object) {
     int class = object->class_id;
-    bool is_plain = class == JS_CLASS_OBJECT || class == JS_CLASS_ARRAY || class == JS_CLASS_PROMISE;
+    bool is_plain = class == JS_CLASS_OBJECT || class == JS_CLASS_ARRAY || class == JS_CLASS_PROMISE ||
+                    class == JS_CLASS_ARRAY_ITERATOR || class >= JS_CLASS_INIT_COUNT;
     if (!is_plain || object->first_weak_ref || rt->gc_phase != JS_GC_PHASE_NONE ||
         rt->extras.freeing == DEEPEST_FREEING)
         return stock_js_free_value_rt(rt, JS_MKPTR(JS_TAG_OBJECT, object));

@@ -68,6 +68,21 @@ fn changes_to_arrays_and_their_prototype_are_heeded() {
 }
 
 #[test]
+fn changes_to_the_iterators_of_arrays_are_heeded() {
+    let answer = evaluate(
+        "const walk = (list) => { const seen = []; for (const element of list) seen.push(element); return seen };
+         const iterators = Object.getPrototypeOf([].values()), next = iterators.next, closed = [];
+         const keyed = Object.assign(['a', 'b'], { [Symbol.iterator]: Array.prototype.keys });
+         const before = [walk(keyed), walk(Object.freeze([1, 2])), walk([1, , 3]), [...(function* () { yield* [4, 5] })()]];
+         iterators.return = function () { closed.push(next.call(this).value); return {} };
+         const [first] = [6, 7];
+         iterators.next = () => ({ done: true });
+         return [before, first, closed, walk([8])];",
+    );
+    assert_eq!(answer, "[[[0,1],[1,2],[1,null,3],[4,5]],6,[7],[]]");
+}
+
+#[test]
 fn closures_have_their_own_names() {
     let answer = evaluate(
         "const make = () => { const named = (a, b) => {}; return [named, async function later(a) {}] };

@@ -40,6 +40,8 @@ pub(super) struct BuiltIns {
     pub all: Js,
     /// The prototype of every `ctx`.
     pub context: Js,
+    /// Keeps the shape of a `ctx`, which the engine would otherwise forget after each call.
+    pub _any_context: Js,
 }
 
 impl Declarations {

@@ -32,9 +32,7 @@ struct Merge {
     /// For as many of a feed's entries as could be in the result.
     question: Question,
     ids: Vec<Text>,
-    /// The entries that the caller gave, and then those read.
     entries: Entries,
-    given: usize,
 }
 
 /// Entries as JSON, each with what it is ranked by.
@@ -43,6 +41,8 @@ struct Entries {
     by: Option<String>,
     text: String,
     all: Vec<Entry>,
+    /// The entries that the caller gave as plain strings, which are handed back as they are.
+    strings: Vec<Js>,
     /// What the running call has been charged for them.
     charged: usize,
 }
@@ -50,6 +50,8 @@ struct Entries {
 #[derive(Clone)]
 struct Entry {
     json: Range<usize>,
+    /// Its place among [`Entries::strings`], if it is there.
+    string: Option<u32>,
     rank: Rank,
 }
 
@@ -67,7 +69,7 @@ impl Entries {
         self.text.push_str(json);
         let value = self.by.as_ref().map_or(Some(json), |by| json::field(json, by)).unwrap_or_default();
         let rank = match value.as_bytes().first() {
-            Some(b'"') if !value.contains('\\') => {
+            Some(b'"') if json::is_plain(&value[1..value.len() - 1]) => {
                 let at = start + (value.as_ptr().addr() - json.as_ptr().addr());
                 Rank::Text(at + 1..at + value.len() - 1)
             }
@@ -77,10 +79,31 @@ impl Entries {
             }
             _ => value.parse().map_or(Rank::Other, Rank::Number),
         };
-        let entry = Entry { json: start..start + json.len(), rank };
-        self.all.push(entry.clone());
-        let bytes = self.text.len() - start + size_of::<Entry>();
+        self.add(engine, Entry { json: start..start + json.len(), string: None, rank })
+    }
+
+    /// Adds an entry that the caller gave.
+    fn push_given(&mut self, engine: &Engine, value: Js) -> Attempt<Entry> {
+        let Some(plain) = value.get().as_ascii().filter(|text| self.by.is_none() && json::is_plain(text))
+        else {
+            let max_bytes = engine.app.limits.result_bytes;
+            let json = engine.codec.encode(&engine.vm, value.get(), max_bytes);
+            return self.push(engine, &json.map_err(|why| engine.unencodable("an entry", why, max_bytes))?);
+        };
+        let start = self.text.len();
+        self.text.push('"');
+        self.text.push_str(plain);
+        self.text.push('"');
+        let (end, string) = (self.text.len(), Some(self.strings.len() as u32));
+        self.strings.push(value);
+        self.add(engine, Entry { json: start..end, string, rank: Rank::Text(start + 1..end - 1) })
+    }
+
+    #[inline]
+    fn add(&mut self, engine: &Engine, entry: Entry) -> Attempt<Entry> {
+        let bytes = self.text.len() - entry.json.start + size_of::<Entry>();
         self.charged += bytes;
+        self.all.push(entry.clone());
         engine.vm.charge(bytes).map(|()| entry)
     }
 
@@ -123,7 +146,7 @@ impl Engine {
             entries.charged += BYTES_A_FEED + id.len();
             self.vm.charge(BYTES_A_FEED + id.len()).and_then(|()| self.depend_on(family, id))
         })?;
-        let mut merge = Merge { question, ids: names, given: entries.all.len(), entries };
+        let mut merge = Merge { question, ids: names, entries };
         if let Some(answer) = self.try_merge(&mut merge)? {
             return self.vm.fulfilled(answer);
         }
@@ -136,8 +159,13 @@ impl Engine {
         let by = self.option(options, "by")?;
         let by = (!by.get().is_nullish()).then(|| self.name("by", by.get())).transpose()?;
         let by = by.map(|by| json::escaped(&by));
-        let mut entries =
-            Entries { by, text: String::with_capacity(2048), all: Vec::with_capacity(64), charged: 0 };
+        let mut entries = Entries {
+            by,
+            text: String::with_capacity(1024),
+            all: Vec::with_capacity(48),
+            strings: Vec::with_capacity(32),
+            charged: 0,
+        };
 
         let given = self.option(options, "with")?;
         let count = match given.get().elements() {
@@ -146,20 +174,16 @@ impl Engine {
             None if given.get().is_array() => self.vm.length(given.get())?,
             None => return Err(self.must_be(ErrorKind::Type, "with", "an array")),
         };
-        let max_bytes = self.app.limits.result_bytes;
         for index in 0..count {
-            let json = self.codec.encode(&self.vm, self.vm.element(given.get(), index)?.get(), max_bytes);
-            entries.push(self, &json.map_err(|why| self.unencodable("an entry", why, max_bytes))?)?;
+            entries.push_given(self, self.vm.element(given.get(), index)?)?;
         }
         Ok(entries)
     }
 
     /// The result, or `None` if a feed has missed.
-    fn try_merge(&self, Merge { question, ids, entries, given }: &mut Merge) -> Attempt<Option<Js>> {
+    fn try_merge(&self, Merge { question, ids, entries }: &mut Merge) -> Attempt<Option<Js>> {
         let Selector::Newest(limit) = question.selector else { unreachable!("a merge reads entries") };
-        entries.all.truncate(*given);
         let Some(newest) = self.newest_of_each(question, ids, entries)? else { return Ok(None) };
-        let before_cut = entries.all[..*given].to_vec();
         entries.keep_greatest(limit as usize);
         let cut = entries.all.last().filter(|_| entries.all.len() == limit as usize).cloned();
         let makes_cut = |entries: &Entries, entry: &Entry| {
@@ -183,14 +207,18 @@ impl Engine {
             })?;
         }
         if has_missed {
-            entries.all = before_cut;
+            // The same entries will make the same cut next time. What was read of the feeds again counts once.
+            entries.all.truncate(kept);
             return Ok(None);
         }
         if entries.all.len() > kept {
             entries.keep_greatest(limit as usize);
         }
         self.vm.refund(entries.charged);
-        let decode = |entry: &Entry| self.codec.decode_frozen(&self.vm, &entries.text[entry.json.clone()]);
+        let decode = |entry: &Entry| match entry.string {
+            Some(place) => Ok(entries.strings[place as usize].clone()),
+            None => self.codec.decode_frozen(&self.vm, &entries.text[entry.json.clone()]),
+        };
         self.vm.array_of(entries.all.iter().map(decode)).map(Some)
     }
 

@@ -139,7 +139,9 @@ impl Engine {
         for (name, native) in [("call", Native::Call), ("uuid", Native::Uuid), ("now", Native::Now)] {
             self.install(context.get(), name, native)?;
         }
-        self.declarations.borrow_mut().built_ins = Some(declare::BuiltIns { promise, all, context });
+        let _any_context = vm.token(context.get(), 0)?;
+        self.declarations.borrow_mut().built_ins =
+            Some(declare::BuiltIns { promise, all, context, _any_context });
         Ok(())
     }
 

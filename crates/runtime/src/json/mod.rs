@@ -36,6 +36,12 @@ fn is_escaped(byte: u8) -> bool {
     (byte < 0x20) | (byte == b'"') | (byte == b'\\')
 }
 
+/// Whether text stands in a JSON string as it is, with no escapes.
+#[inline]
+pub fn is_plain(text: &str) -> bool {
+    plain_prefix::<false>(text.as_bytes()) == text.len()
+}
+
 /// How many bytes at the start need no escape and, if `ASCII_ONLY`, are ASCII.
 #[inline]
 fn plain_prefix<const ASCII_ONLY: bool>(bytes: &[u8]) -> usize {
