@@ -4,7 +4,7 @@
 // writer's clock, so reading the clocks tells which writes a snapshot holds. `src/plan.rs` has the
 // same types in Rust.
 
-import { counter, feed, map, max, mutation, query, register, set, versions } from "hence";
+import { counter, feed, map, max, memo, mutation, query, register, set, versions } from "hence";
 
 export * from "./errands";
 
@@ -97,6 +97,17 @@ async function answer(ctx: any, room: string, look: Look) {
   }
 }
 
+// A memo must give what a read would, so the judge need not know which values came through one.
+const remembered = memo(async (ctx, { room, look }: { room: string; look: Look }) => ({ value: await answer(ctx, room, look) }));
+const rememberedTwice = memo((ctx, asked: { room: string; look: Look }) => remembered.get(ctx, asked));
+const edition = memo(() => EDITION);
+
+/** Of every four looks, one goes through a memo and one through two. */
+async function answerSomehow(ctx: any, room: string, look: Look, index: number) {
+  if (index % 2 === 0) return answer(ctx, room, look);
+  return (await (index % 4 === 1 ? remembered : rememberedTwice).get(ctx, { room, look })).value;
+}
+
 function apply(ctx: any, room: string, mark: Mark, { family, id: number, element, amount, removes }: Change) {
   const [id, name] = [`${room}/${number}`, `${element}`];
   switch (family) {
@@ -128,9 +139,10 @@ export const look = query(async (ctx, args: { plan: Plan; hop: number }): Promis
   const { plan, hop } = args;
   const [marks, values, later] = await Promise.all([
     clocks.getMany(ctx, WRITERS.map((writer) => `${plan.room}/${writer}`)),
-    Promise.all(share(plan, hop, plan.looks).map((one) => answer(ctx, plan.room, one))),
+    Promise.all(share(plan, hop, plan.looks).map((one, index) => answerSomehow(ctx, plan.room, one, hop + index))),
     onward(ctx, look, args),
   ]);
+  if ((await edition.get(ctx, null)) !== EDITION) throw new Error("a memo was made by another deploy");
   const view = { clocks: marks.map((mark) => mark ?? null), edition: EDITION, now: ctx.now(), id: ctx.uuid(), values };
   return [view, ...(later as View[][]).flat()];
 });

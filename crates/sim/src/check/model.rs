@@ -3,7 +3,7 @@
 //! It shares no code with `lattice`. A value is defined by the whole list of edits in view, with no
 //! folding, windows or caching.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use causal::{Stamp, View};
 use lattice::Text;
@@ -147,6 +147,17 @@ impl<'a> Model<'a> {
         }
     }
 
+    /// Each feed is read until an entry is lower than `limit` of the feeds' newest.
+    fn merge(&self, ids: &[Text], limit: u32, seen: &Records, own: &[Edit<'a>]) -> Value {
+        let feeds = ids.iter().map(|id| self.read(Family::Feed, id, &Part::Newest { limit }, seen, own));
+        let feeds: Vec<Vec<String>> =
+            feeds.map(|feed| serde_json::from_value(feed).expect("it has strings")).collect();
+        let newest: BTreeSet<_> = feeds.iter().filter_map(|feed| feed.first()).collect();
+        let counts = |entry: &&String| newest.iter().filter(|other| *other > entry).count() < limit as usize;
+        let all: BTreeSet<_> = feeds.iter().flat_map(|feed| feed.iter().take_while(counts)).collect();
+        all.into_iter().rev().take(limit as usize).cloned().collect()
+    }
+
     /// A field has its last put. A member is there while some insert has been seen by no remove
     /// and no later insert.
     fn elements(&self, edits: &[&Edit<'a>]) -> BTreeMap<&'a str, Option<String>> {
@@ -205,6 +216,11 @@ impl<'a> Replay<'a, '_> {
                     reads.extend(self.reading.map(|(model, seen)| {
                         ids.iter().map(|id| model.read(*family, id, part, seen, &self.writes)).collect()
                     }))
+                }
+                Step::Merge { ids, limit } => {
+                    reads.extend(
+                        self.reading.map(|(model, seen)| model.merge(ids, *limit, seen, &self.writes)),
+                    );
                 }
                 &Step::Write { family, ref ids, ref change, tag } => {
                     let run = self.run;

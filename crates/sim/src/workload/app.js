@@ -76,6 +76,9 @@ async function perform(ctx, { run, steps }) {
       case "Memo":
         reads.push(await readThroughMemos(ctx, step));
         break;
+      case "Merge":
+        reads.push(await families.Feed.mergeNewest(ctx, step.ids, step.limit));
+        break;
       case "Write":
         if (step.change.kind === "Append" && step.ids.length > 1) family.appendMany(ctx, step.ids, value);
         else for (const id of step.ids) write(ctx, family, id, step.change, value, run.nonce);

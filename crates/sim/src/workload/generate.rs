@@ -163,6 +163,9 @@ impl Generator<'_> {
     fn read(&mut self, family: Family, ids: Vec<Text>) -> Step {
         let after = self.random.one_in(2).then(|| self.name());
         let limit = self.random.pick(&[1, 3, 10, 300]);
+        if family == Family::Feed && self.random.one_in(4) {
+            return Step::Merge { ids, limit };
+        }
         let part = match (family, self.random.below(3)) {
             (Family::Set | Family::Feed, 0) => Part::Size,
             (Family::Set, 1) => Part::Members { after, limit },

@@ -40,6 +40,11 @@ pub enum Step {
         nested: bool,
         looks_at_clock: bool,
     },
+    /// The greatest entries of some feeds, whose entries here are in no order.
+    Merge {
+        ids: Vec<Text>,
+        limit: u32,
+    },
     /// A value that it writes is the text `request.nonce.tag`, then `tag % 100_000` dashes.
     Write {
         family: Family,
