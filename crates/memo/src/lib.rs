@@ -8,6 +8,7 @@
 //! each key of its read set is unchanged between the two snapshots, as the "verifying traces" of
 //! [Build Systems à la Carte](https://doi.org/10.1145/3236774) are. So an executor needs no stream of
 //! changes, a write costs it nothing, and there is no message whose loss could leave a result stale.
+//! Mostly it is enough that the cache's index still leads to the rows that it led to the last time.
 //! Whatever the cache cannot vouch for is computed again.
 //!
 //! The runtime gathers a run's [`Inputs`], and the executor keeps [`Memos`]. Rules 35 to 40 are theirs.
