@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use cache::{Cache, Limits, Regions};
 use follow::{Identity, Uplink};
-use subscription::{Answer, Fed, Reads, Subscription};
+use subscription::Subscriptions;
 use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::miss::Miss;
@@ -21,8 +21,7 @@ const PATROL: Duration = Duration::from_millis(10);
 /// The role that writes a machine's cache. It must run in the same process as the machine's agent.
 pub struct CacheServer {
     uplink: Uplink,
-    subscription: Subscription,
-    fetches: Reads<()>,
+    subscriptions: Subscriptions,
     misses: Misses,
     apps: Apps,
     cache: Cache,
@@ -36,8 +35,7 @@ impl CacheServer {
     pub fn new(identity: Identity, regions: Regions) -> CacheServer {
         CacheServer {
             uplink: Uplink::new(identity, Role::Cache),
-            subscription: Subscription::default(),
-            fetches: Reads::default(),
+            subscriptions: Subscriptions::default(),
             misses: Misses::default(),
             apps: Apps::new(regions),
             cache: Cache::default(),
@@ -46,11 +44,11 @@ impl CacheServer {
         }
     }
 
-    fn learn_map(&mut self) {
+    fn learn_map(&mut self, io: &mut dyn Io) {
         let Some(map) = self.uplink.map() else { return };
         let (bytes, unread_changes) = (map.settings.cache_bytes as usize, map.settings.push_limit);
         self.cache.limits = Limits { bytes, unread_changes, probation: false };
-        self.subscription.prefer(nearest::relays(map, self.uplink.node()));
+        self.subscriptions.prefer(nearest::relays(map, self.uplink.node()), &mut self.cache, io);
     }
 
     /// `None` if no executor of this machine would send that.
@@ -58,7 +56,7 @@ impl CacheServer {
         match message {
             Miss::Attach { app, secret } => {
                 self.apps.attach(peer, app, secret, &mut self.cache)?;
-                if let Some(directory) = self.subscription.directory() {
+                if let Some(directory) = self.subscriptions.directory() {
                     io.send(peer, Miss::Ready(directory.clone()).into());
                 }
             }
@@ -76,7 +74,7 @@ impl CacheServer {
                 }
                 executor.reads += 1;
                 if snapshot > self.cache.frontier() {
-                    self.subscription.note_lag(io.now());
+                    self.subscriptions.note_lag(snapshot, io.now());
                 }
                 self.misses.begin(Request { peer, id, snapshot, wants, copies }, &self.cache);
                 self.send_fetches(io);
@@ -87,31 +85,23 @@ impl CacheServer {
     }
 
     fn watched(&mut self, from: Peer, message: Watch, io: &mut dyn Io) {
-        let (subscription, cache) = (&mut self.subscription, &mut self.cache);
-        if let Watch::Filled { id, watched_after, results } = message {
-            let answer =
-                self.fetches.filled((from, id, watched_after), results, subscription, cache, io.now());
-            if let Some(Answer { fills, .. }) = answer {
-                self.misses.fetched(id, fills, cache);
-            }
-            return;
-        }
-        let was_ready = subscription.directory().is_some();
-        let fed = subscription.receive(from, message, cache, io.now());
-        if was_ready && matches!(fed, Some(Fed::Gap)) {
-            tracing::info!("the relay at {from:?} cannot replay what was missed, so the cache starts empty");
-        }
-        if let Some(directory) =
-            subscription.directory().filter(|_| !was_ready || matches!(fed, Some(Fed::Directory(_))))
-        {
+        let was_ready = self.subscriptions.directory().is_some();
+        let is_news = self.subscriptions.receive(from, message, &mut self.cache, io);
+        if let Some(directory) = self.subscriptions.directory().filter(|_| is_news || !was_ready) {
             self.apps.executors.keys().for_each(|&peer| io.send(peer, Miss::Ready(directory.clone()).into()));
         }
-        subscription.forget(cache.take_dropped(), io);
+        self.take_fetched();
+    }
+
+    fn take_fetched(&mut self) {
+        for (id, fills) in self.subscriptions.answers.drain(..) {
+            self.misses.fetched(id, fills, &self.cache);
+        }
     }
 
     fn send_fetches(&mut self, io: &mut dyn Io) {
         for (id, snapshot, wants) in self.misses.unsent.drain(..) {
-            self.fetches.begin((id, ()), (snapshot, wants), &self.subscription, &mut self.cache, io);
+            self.subscriptions.read(id, snapshot, wants, &mut self.cache, io);
         }
     }
 
@@ -149,7 +139,7 @@ impl Machine for CacheServer {
             (Message::Control(message), Peer::At(_)) => {
                 let changed = self.uplink.receive(from, message, io);
                 if changed {
-                    self.learn_map();
+                    self.learn_map(io);
                 }
             }
             _ => {}
@@ -158,21 +148,17 @@ impl Machine for CacheServer {
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.apps.detach(peer, &self.cache, io.now());
-        self.subscription.lost(peer, io.now());
-        self.fetches.lost(peer, &mut self.cache, io.now());
+        self.subscriptions.lost(peer, &mut self.cache, io.now());
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
         let expiry = self.apps.expire(&mut self.cache, now);
-        if let Some(left) = self.subscription.poll(!self.apps.is_empty(), &mut self.cache, io) {
-            self.fetches.lost(left, &mut self.cache, now);
-        }
+        self.subscriptions.poll(!self.apps.is_empty(), &mut self.cache, io);
         if now >= self.next_patrol {
             self.next_patrol = now + PATROL;
-            for (id, ()) in self.fetches.patrol(&mut self.subscription, &mut self.cache, io) {
-                self.misses.fetched(id, Err(Unable::Behind), &self.cache);
-            }
+            self.subscriptions.patrol(&mut self.cache, io);
+            self.take_fetched();
             self.misses.patrol();
         }
         self.send_fetches(io);
@@ -180,6 +166,7 @@ impl Machine for CacheServer {
         let heartbeat = self.uplink.poll(io, || {
             let gauges = [
                 ("executors", self.apps.executors.len() as f64),
+                ("shards", self.subscriptions.shards() as f64),
                 ("cached_keys", self.cache.keys() as f64),
                 ("cache_bytes", self.cache.bytes() as f64),
                 ("keys_read_total", self.misses.keys_read as f64),
@@ -190,8 +177,11 @@ impl Machine for CacheServer {
                 ..Report::default()
             }
         });
-        let patrol =
-            if self.fetches.is_empty() && self.misses.is_empty() { Moment::NEVER } else { self.next_patrol };
-        heartbeat.min(patrol).min(expiry).min(self.subscription.deadline())
+        let patrol = if !self.subscriptions.is_reading() && self.misses.is_empty() {
+            Moment::NEVER
+        } else {
+            self.next_patrol
+        };
+        heartbeat.min(patrol).min(expiry).min(self.subscriptions.deadline())
     }
 }

@@ -302,11 +302,11 @@ impl Cache {
         if overlap == Overlap::Whole {
             return true;
         }
+        let lacking = if overlap == Overlap::None { change.first } else { change.last };
         assert!(
-            !rules::holds(11) || !rules::holds(12) || change.last > self.frontier,
-            "rules 11 and 12: an entry was served up to {:?} without a change at {:?}",
+            !rules::holds(11) || !rules::holds(12) || lacking > self.frontier,
+            "rules 11 and 12: an entry was served up to {:?} without a change at {lacking:?}",
             self.frontier,
-            change.last
         );
         let was_read = hint::take_read(&region.hints()[entry.place]);
         let unread_changes = if was_read { 0 } else { entry.row.head().unread_changes };
@@ -319,6 +319,20 @@ impl Cache {
         }
         rows.remove(region, entry);
         false
+    }
+
+    /// Removes every version of the keys whose tags are `doomed`. Their watches have already ended.
+    pub fn evict(&mut self, doomed: impl Fn(Tag) -> bool) {
+        for partition in self.partitions.all.values_mut() {
+            let tags: Vec<Tag> = partition.tags().filter(|&tag| doomed(tag)).collect();
+            let (Partition { region, seed, rows }, mut buffer) = (partition, Vec::new());
+            for tag in tags {
+                let hash = Hash::of(*seed, tag);
+                while let Some(entry) = Entry::with_tag(region, hash, tag, &mut buffer) {
+                    rows.remove(region, entry);
+                }
+            }
+        }
     }
 
     /// Starts again at `frontier` with no entries, after a gap in the changes.
@@ -369,9 +383,7 @@ impl Limits {
 
 impl Partition {
     fn has(&self, tag: Tag) -> bool {
-        let slots = index::candidates(&self.region, Hash::of(self.seed, tag));
-        let mut rows = slots.filter_map(|(_, slot)| Row::at(&self.region, slot.address()));
-        rows.any(|row| tag_of(&row, &mut Vec::new()) == tag)
+        Entry::with_tag(&self.region, Hash::of(self.seed, tag), tag, &mut Vec::new()).is_some()
     }
 
     fn tags(&self) -> impl Iterator<Item = Tag> {

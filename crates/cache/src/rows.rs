@@ -25,6 +25,14 @@ pub struct Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
+    /// Any entry with this tag. Only the writer may call it.
+    pub fn with_tag(region: &'a Region, hash: Hash, tag: Tag, buffer: &mut Vec<u8>) -> Option<Entry<'a>> {
+        index::candidates(region, hash).find_map(|(place, slot)| {
+            let row = Row::at(region, slot.address()).filter(|row| tag_of(row, buffer) == tag)?;
+            Some(Entry { place, hash, row })
+        })
+    }
+
     #[inline(always)]
     pub fn find(region: &'a Region, hash: Hash, family: Family, id: &str) -> Option<Entry<'a>> {
         for (place, slot) in index::candidates(region, hash) {

@@ -1,4 +1,4 @@
-use causal::{Time, View};
+use causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -40,6 +40,11 @@ impl Change {
     /// Its ops, in the order to fold them.
     pub fn ops(&self) -> impl DoubleEndedIterator<Item = &Op> + Clone {
         self.ops.iter().map(|(op, _)| op)
+    }
+
+    /// The stamps of the records that [add to the collection](Op::adds_to_collection).
+    pub fn additions(&self) -> impl Iterator<Item = Stamp> {
+        self.ops.iter().filter(|(op, _)| op.adds_to_collection()).map(|(_, origin)| origin.stamp)
     }
 
     pub fn apply_to(&self, value: &mut Value) {

@@ -82,10 +82,10 @@ const ID_BITS: u64 = u32::MAX as u64;
 impl Tag {
     #[inline]
     pub fn of(family: Family, id: &str) -> Tag {
-        Tag(Place::of(id).0 ^ (family.0 & !ID_BITS))
+        Tag(Place::of(id).0.rotate_left(32) ^ (family.0 & !ID_BITS))
     }
 
-    /// The part that all keys with one id share.
+    /// The part that all keys with one id share, which is the top half of their place.
     #[inline]
     pub fn of_id_alone(self) -> u64 {
         self.0 & ID_BITS

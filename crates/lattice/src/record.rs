@@ -61,6 +61,11 @@ impl Op {
         stamp == origin.stamp || self.covered(origin).contains(stamp)
     }
 
+    /// Whether this puts something in a feed, a set or a map.
+    pub fn adds_to_collection(&self) -> bool {
+        matches!(self, Op::Append { .. } | Op::Insert(_) | Op::AssignField(_, Some(_)))
+    }
+
     /// Whether this only takes data away. Such ops are still saved when storage is full.
     pub fn deletes(&self) -> bool {
         matches!(self, Op::Assign(None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None))

@@ -1,35 +1,41 @@
 //! Regroups records by key, leaving out the keys that nobody watches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use causal::Time;
 use hashbrown::HashTable;
-use lattice::{Change, Family, Key, Op, Record, Tag};
+use lattice::{Change, Family, Key, Record, Tag};
 
 use crate::watchers::{Audience, Slot, Watchers};
 
 /// How many of a fan-out's keys are looked for in memory at once.
 const AHEAD: usize = 32;
 
-/// One joined change for each watched key that some records wrote.
-#[derive(Default)]
+/// What some records did to watched keys, joined into one change for each key and tick. Caches with several
+/// relays can stop their frontier only between changes, and ticks are where all relays agree.
 pub struct Changes {
     changes: Vec<(Change, Audience)>,
+    tick: Duration,
+    /// Where the latest change to each key is.
     positions: HashTable<(Tag, usize)>,
     /// The one slot whose keys count, in a replay.
     only: Option<Slot>,
 }
 
 impl Changes {
-    /// Gathers only the changes that one slot watches.
-    pub fn only_for(slot: Slot) -> Changes {
-        Changes { only: Some(slot), ..Changes::default() }
+    /// Gathers the changes that any slot watches, or `only` one.
+    pub fn new(tick: Duration, only: Option<Slot>) -> Changes {
+        Changes { changes: Vec::new(), tick, positions: HashTable::new(), only }
     }
 
     /// Adds the next record by stamp. Returns the slots that watch a collection which it adds to.
     pub fn add(&mut self, record: &Record, watchers: &Watchers) -> Audience {
         let (mut told, mut tags) = (Audience::default(), [Tag(0); AHEAD]);
+        let (time, tick) = (record.stamp().time().0.saturating_sub(1), self.tick.as_micros().max(1) as u64);
+        let last_tick = Time(time - time % tick);
         for write in &record.writes {
-            let adds = matches!(write.op, Op::Append { .. } | Op::Insert(_) | Op::AssignField(_, Some(_)));
+            let adds = write.op.adds_to_collection();
             for ids in write.ids.chunks(AHEAD) {
                 tags.iter_mut().zip(ids).for_each(|(tag, id)| *tag = Tag::of(write.family, id));
                 if ids.len() > 1 {
@@ -43,30 +49,28 @@ impl Changes {
                     if adds {
                         told.include(&audience);
                     }
-                    if let Some(at) = self.position(tag, write.family, id) {
-                        self.changes[at].0.push(&write.op, &record.origin);
-                    } else {
-                        self.positions.insert_unique(tag.0, (tag, self.changes.len()), |(tag, _)| tag.0);
-                        let key = Key { family: write.family, id: id.clone() };
-                        self.changes.push((Change::new(key, &write.op, &record.origin), audience));
+                    let (next, changes) = (self.changes.len(), &mut self.changes);
+                    match self.positions.find_mut(tag.0, is_of(changes, tag, write.family, id)) {
+                        Some((_, at)) if changes[*at].0.first > last_tick => {
+                            changes[*at].0.push(&write.op, &record.origin);
+                            continue;
+                        }
+                        Some((_, at)) => *at = next,
+                        None => _ = self.positions.insert_unique(tag.0, (tag, next), |(tag, _)| tag.0),
                     }
+                    let key = Key { family: write.family, id: id.clone() };
+                    changes.push((Change::new(key, &write.op, &record.origin), audience));
                 }
             }
         }
         told
     }
 
-    fn position(&self, tag: Tag, family: Family, id: &str) -> Option<usize> {
-        let is_same = |&(other, at): &(Tag, usize)| {
-            let key = &self.changes[at].0.key;
-            other == tag && key.family == family && key.id == id
-        };
-        self.positions.find(tag.0, is_same).map(|&(_, at)| at)
-    }
-
-    /// What has happened to one key.
+    /// The latest change to one key.
     pub fn get(&self, key: &Key) -> Option<&Change> {
-        self.position(key.tag(), key.family, &key.id).map(|at| &self.changes[at].0)
+        let tag = key.tag();
+        let &(_, at) = self.positions.find(tag.0, is_of(&self.changes, tag, key.family, &key.id))?;
+        Some(&self.changes[at].0)
     }
 
     /// The changes, each with the slots that watch its key.
@@ -75,10 +79,20 @@ impl Changes {
     }
 }
 
+/// Tells whether a position is that of a change to this key.
+fn is_of(
+    changes: &[(Change, Audience)],
+    tag: Tag,
+    family: Family,
+    id: &str,
+) -> impl Fn(&(Tag, usize)) -> bool {
+    move |&(other, at)| other == tag && changes[at].0.key.family == family && changes[at].0.key.id == id
+}
+
 #[cfg(test)]
 mod tests {
-    use causal::{Stamp, Time, View};
-    use lattice::{Kind, Origin, Value, Write};
+    use causal::{Stamp, View};
+    use lattice::{Kind, Op, Origin, Value, Write};
 
     use super::*;
     use crate::watchers::OWN;
@@ -95,7 +109,7 @@ mod tests {
         };
         let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
         let record = Record { origin, writes: families.into_iter().zip(["1", "2"]).map(put).collect() };
-        let (mut watchers, mut changes) = (Watchers::new(0), Changes::default());
+        let (mut watchers, mut changes) = (Watchers::new(0), Changes::new(Duration::from_millis(10), None));
         watchers.watch(OWN, Tag::of(families[0], "id"));
         changes.add(&record, &watchers);
 

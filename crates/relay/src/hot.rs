@@ -20,6 +20,14 @@ pub const SMALL_BYTES: usize = 8 << 10;
 /// A cache that watches its keys like any other, in the slot [`OWN`].
 pub struct Hot {
     cache: Cache,
+    resets: u64,
+}
+
+/// When the relay's own cache began to watch a key.
+#[derive(Clone, Copy)]
+pub struct Began {
+    after: Time,
+    resets: u64,
 }
 
 /// The small registers that a record puts. Unlike any other op, a put says all that there is to know.
@@ -47,7 +55,7 @@ pub fn written(key: &Key, first: (&Json, Time), changes: &Changes, frontier: Tim
 impl Hot {
     /// An empty cache, which has no room until it is [resized](Hot::resize).
     pub fn new(seed: u64) -> Hot {
-        Hot { cache: Cache::new(seed) }
+        Hot { cache: Cache::new(seed), resets: 0 }
     }
 
     /// Fits it to the number of caches that the relay feeds.
@@ -66,6 +74,11 @@ impl Hot {
         self.cache.frontier()
     }
 
+    /// The beginning of any watch that begins now.
+    pub fn now(&self) -> Began {
+        Began { after: self.cache.frontier(), resets: self.resets }
+    }
+
     /// What is wanted in `snapshot`, which may be some ticks behind the frontier.
     pub fn get(&self, want: &Want, snapshot: Time) -> Option<Fill> {
         self.cache.share(want, snapshot)
@@ -77,9 +90,11 @@ impl Hot {
         self.cache.expect(key);
     }
 
-    /// Takes an expected key's value, if there is one, with the time after which the key has been watched.
-    pub fn fill(&mut self, key: &Key, answer: Option<(Fill, Time)>) {
-        self.cache.fill(key, answer);
+    /// Takes an expected key's value, if there is one.
+    pub fn fill(&mut self, key: &Key, fill: Option<Fill>, began: Began) {
+        // Rule 11: a reset ends every watch.
+        let fill = fill.filter(|_| began.resets == self.resets || !rules::holds(11));
+        self.cache.fill(key, fill.map(|fill| (fill, began.after)));
     }
 
     /// Moves the frontier, and stops watching the keys that it has dropped.
@@ -93,6 +108,7 @@ impl Hot {
     pub fn reset(&mut self, frontier: Time, watchers: &mut Watchers) {
         let mut tags: Vec<_> = self.cache.tags().collect();
         self.cache.reset(frontier);
+        self.resets += 1;
         tags.retain(|&tag| !self.cache.watches(tag));
         watchers.unwatch(OWN, &tags);
     }

@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Stamp, Time};
 use follow::Advance;
 use lattice::Record;
 
@@ -11,8 +11,6 @@ const MAX_BYTES: usize = 32 << 20;
 
 /// The last few seconds of records, for caches that come over from another relay.
 pub struct Recent {
-    /// Every record after this has passed through.
-    start: Time,
     /// It holds every record after this.
     after: Time,
     frontier: Time,
@@ -22,11 +20,7 @@ pub struct Recent {
 
 impl Recent {
     pub fn new(after: Time) -> Recent {
-        Recent { start: after, after, frontier: after, records: VecDeque::new(), bytes: 0 }
-    }
-
-    pub fn start(&self) -> Time {
-        self.start
+        Recent { after, frontier: after, records: VecDeque::new(), bytes: 0 }
     }
 
     pub fn frontier(&self) -> Time {
@@ -51,6 +45,12 @@ impl Recent {
             self.after = record.stamp().time();
             self.bytes -= weight;
         }
+    }
+
+    /// The record with this stamp, if it is still here.
+    pub fn get(&self, stamp: Stamp) -> Option<&Arc<Record>> {
+        let index = self.records.binary_search_by_key(&stamp, |(record, _)| record.stamp()).ok()?;
+        Some(&self.records[index].0)
     }
 
     /// Every record after `time`, if they are all still here.

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use causal::{Time, rules};
+use causal::{Stamp, Time, rules};
 use follow::{Advance, Identity, Uplink};
-use lattice::{Selector, Tag};
+use lattice::{Record, Selector, Span, Tag};
+use smallvec::SmallVec;
 use wire::map::{Map, Role};
 use wire::message::control::Report;
 use wire::message::read::{Fill, Read, Unable, Want};
@@ -13,7 +14,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::changes::Changes;
 use crate::companions::Companions;
-use crate::hot::{self, Hot, SMALL_BYTES};
+use crate::hot::{self, Began, Hot, SMALL_BYTES};
 use crate::reads::{Pending, Reads, Site};
 use crate::recent::Recent;
 use crate::source::Source;
@@ -34,8 +35,8 @@ enum Reader {
 /// What to do with a read's results.
 struct Purpose {
     reader: Reader,
-    /// If the relay's own cache expects what the stores say, the time after which it watches those keys.
-    kept_after: Option<Time>,
+    /// If the relay's own cache expects what the stores say, when it began to watch those keys.
+    kept: Option<Began>,
 }
 
 /// Totals for operators, in keys.
@@ -90,8 +91,12 @@ impl Relay {
         }
     }
 
-    fn subscribe(&mut self, peer: Peer, after: Option<Time>, tags: Vec<Tag>, io: &mut dyn Io) {
-        if let Some(start) = self.source.wake(after.is_some(), self.uplink.pulse().trim) {
+    fn subscribe(&mut self, peer: Peer, span: Span, after: Option<Time>, tags: Vec<Tag>, io: &mut dyn Io) {
+        if let Some(start) = self.source.widen(span, after.is_some(), self.uplink.pulse().trim) {
+            tracing::info!(
+                "following {:.0}% of the keys, for a cache that has subscribed",
+                100.0 * self.source.fraction()
+            );
             self.hot.reset(start, &mut self.watchers);
         }
         let Some((frontier, recent)) = self.source.frontier.zip(self.source.recent.as_ref()) else {
@@ -99,14 +104,14 @@ impl Relay {
         };
         io.send(peer, Watch::Directory(self.directory.clone()).into());
         let Some((after, gap)) = after.and_then(|after| Some((after, recent.after(after)?))) else {
-            self.watchers.add(peer, frontier);
+            self.watchers.add(peer, span, frontier);
             return io.send(peer, Watch::Subscribed { after: frontier, replayed: false }.into());
         };
         let frontier = recent.frontier();
-        let slot = self.watchers.add(peer, frontier.max(after));
+        let slot = self.watchers.add(peer, span, frontier.max(after));
         tags.into_iter().for_each(|tag| self.watchers.watch(slot, tag));
         // Rule 11: the cache's entries become valid past `after` only with the gap replayed.
-        let mut changes = Changes::only_for(slot);
+        let mut changes = Changes::new(self.directory.settings.tick, Some(slot));
         gap.filter(|_| rules::holds(11)).for_each(|record| _ = changes.add(record, &self.watchers));
         let changes = changes.finish().into_iter().map(|(change, _)| change).collect();
         io.send(peer, Watch::Subscribed { after, replayed: true }.into());
@@ -118,7 +123,7 @@ impl Relay {
             let results = vec![Err(Unable::Behind); wants.len()];
             return io.send(peer, Watch::Filled { id, watched_after: None, results }.into());
         }
-        let watcher = self.watchers.find(peer);
+        let watcher = self.watchers.find(peer, wants.iter().map(|want| want.key.id.as_str()));
         if let Some((slot, _)) = watcher {
             let tags: Vec<Tag> = wants.iter().map(|want| want.key.tag()).collect();
             self.watchers.prefetch(&tags[..tags.len().min(64)]);
@@ -128,7 +133,7 @@ impl Relay {
         self.totals.read += wants.len() as u64;
         let reader = Reader::Cache { peer, id, watched_after: watcher.map(|(_, frontier)| frontier) };
         // What the only cache misses, it will hold itself.
-        let keeps = self.watchers.peers().len() > 1;
+        let keeps = watcher.is_some() && self.watchers.peers().len() > 1;
         self.totals.shared += self.fetch(reader, keeps, snapshot, wants, io) as u64;
     }
 
@@ -142,7 +147,7 @@ impl Relay {
         io: &mut dyn Io,
     ) -> usize {
         let Some(map) = self.uplink.map() else { return 0 };
-        let purpose = Purpose { reader, kept_after: keeps.then(|| self.hot.frontier()) };
+        let purpose = Purpose { reader, kept: keeps.then(|| self.hot.now()) };
         let pending = Pending::new(purpose, snapshot, wants, |want| self.hot.get(want, snapshot), io.now());
         if keeps {
             pending.fetched().for_each(|(want, _)| self.hot.expect(&want.key, &mut self.watchers));
@@ -153,15 +158,17 @@ impl Relay {
     }
 
     fn finish(&mut self, pending: Pending<Purpose>, io: &mut dyn Io) {
-        if let Some(after) = pending.purpose.kept_after.map(|after| after.max(self.source.start())) {
+        if let Some(began) = pending.purpose.kept {
             for (want, result) in pending.fetched() {
-                self.hot.fill(&want.key, result.as_ref().ok().map(|fill| (fill.clone(), after)));
+                self.hot.fill(&want.key, result.clone().ok(), began);
             }
         }
         let (Purpose { reader, .. }, wants, results) = pending.into_parts();
         match reader {
             Reader::Cache { peer, id, watched_after } => {
-                if let Some(((slot, _), after)) = self.watchers.find(peer).zip(watched_after) {
+                if let Some(((slot, _), after)) =
+                    self.watchers.find(peer, std::iter::empty()).zip(watched_after)
+                {
                     // The cache cannot keep a fill that ends before its watch begins, and for a hot key
                     // that is every fill. So the key's current row follows.
                     let is_outdated = |fill: &Fill| fill.through < after && is_small(fill);
@@ -188,8 +195,10 @@ impl Relay {
             for pending in std::mem::take(&mut self.reads.finished) {
                 self.finish(pending, io);
             }
+            // Rule 46: a recent record may have rows of a span that the relay has since stopped following.
+            self.to_push.retain(|(want, _)| self.source.follows(&want.key.id) || !rules::holds(46));
             let (wants, audiences): (Vec<_>, _) = self.to_push.drain(..).unzip();
-            if !wants.is_empty() && self.source.recent.is_some() && self.reads.len() < MAX_READS {
+            if !wants.is_empty() && self.reads.len() < MAX_READS {
                 self.fetch(Reader::Push(audiences), true, self.hot.frontier(), wants.into(), io);
             }
         }
@@ -200,8 +209,12 @@ impl Relay {
         let now = io.now();
         if self.source.follower.trimmed() {
             self.start_over(io);
-        } else if self.source.rest_unless(self.watchers.peers().len() > 0, now) {
-            self.hot.reset(Time::ZERO, &mut self.watchers);
+        } else if let Some(frontier) = self.source.narrow(self.watchers.spans(), now) {
+            tracing::info!(
+                "following {:.0}% of the keys, as no cache needs more",
+                100.0 * self.source.fraction()
+            );
+            self.hot.reset(frontier, &mut self.watchers);
         }
         self.hot.resize(&self.directory.settings, self.watchers.peers().len());
         let advance = self.source.follower.advance();
@@ -223,24 +236,16 @@ impl Relay {
 
     /// Sends the changes in some records, keeps the rows that they put, and plans which of those to push.
     fn advance(&mut self, advance: Advance, io: &mut dyn Io) {
-        let (mut changes, mut puts) = (Changes::default(), Vec::new());
+        let (mut changes, mut puts) = (Changes::new(self.directory.settings.tick, None), Vec::new());
         for record in &advance.records {
-            let first = puts.len();
             for (key, json) in hot::small_puts(record).filter(|(key, _)| self.companions.is_read(key.family))
             {
                 self.hot.expect(&key, &mut self.watchers);
                 puts.push((key, json, record.stamp().time()));
             }
             let told = changes.add(record, &self.watchers).without(&Audience::of(OWN));
-            if told.is_empty() || puts.len() - first > MAX_PUSHED_PUTS {
-                continue;
-            }
-            for (key, ..) in &puts[first..] {
-                let register = Want { key: key.clone(), selector: Selector::Whole };
-                for want in self.companions.predict(key).into_iter().chain([register]) {
-                    let lacking = told.without(&self.watchers.audience(want.key.tag()));
-                    self.to_push.extend((!lacking.is_empty()).then_some((want, lacking)));
-                }
+            if !told.is_empty() {
+                self.plan_push(record, &told);
             }
         }
         let fills: Vec<_> = (puts.iter())
@@ -251,10 +256,35 @@ impl Relay {
         io.flush();
         self.hot.advance(advance.frontier, &changes, &mut self.watchers);
         for ((key, ..), fill) in puts.iter().zip(fills) {
-            self.hot.fill(key, fill.map(|fill| (fill, advance.frontier)));
+            self.hot.fill(key, fill, self.hot.now());
         }
         if let Some(recent) = &mut self.source.recent {
             recent.push(advance);
+        }
+    }
+
+    /// Plans to push a record's rows and their companions, to those of `audience` that do not watch them yet.
+    fn plan_push(&mut self, record: &Record, audience: &Audience) {
+        let read = hot::small_puts(record).filter(|(key, _)| self.companions.is_read(key.family));
+        let keys: SmallVec<[_; 2]> = read.map(|(key, _)| key).take(MAX_PUSHED_PUTS + 1).collect();
+        if keys.len() > MAX_PUSHED_PUTS {
+            return;
+        }
+        for key in keys {
+            let companions = self.companions.predict(&key);
+            for want in companions.into_iter().chain([Want { key, selector: Selector::Whole }]) {
+                let lacking = audience.without(&self.watchers.audience(want.key.tag()));
+                self.to_push.extend((!lacking.is_empty()).then_some((want, lacking)));
+            }
+        }
+    }
+
+    fn interested(&mut self, peer: Peer, stamps: &[Stamp]) {
+        let Some((slot, _)) = self.watchers.find(peer, std::iter::empty()) else { return };
+        for &stamp in stamps {
+            if let Some(record) = self.source.recent.as_ref().and_then(|recent| recent.get(stamp)).cloned() {
+                self.plan_push(&record, &Audience::of(slot));
+            }
         }
     }
 
@@ -283,7 +313,10 @@ impl Machine for Relay {
         match message {
             Message::Watch(Watch::Read { id, snapshot, wants }) => self.read(from, id, snapshot, wants, io),
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
-            Message::Watch(Watch::Subscribe { after, tags }) => self.subscribe(from, after, tags, io),
+            Message::Watch(Watch::Subscribe { span, after, tags }) if span.first <= span.last => {
+                self.subscribe(from, span, after, tags, io)
+            }
+            Message::Watch(Watch::Interested(stamps)) => self.interested(from, &stamps),
             Message::Watch(Watch::Probe) => {
                 io.send(from, Watch::Reached(self.source.frontier.unwrap_or_default()).into())
             }
@@ -323,6 +356,7 @@ impl Machine for Relay {
         next.min(self.uplink.poll(io, || {
             let gauges = [
                 ("executors", self.watchers.peers().len() as f64),
+                ("followed_fraction", self.source.fraction()),
                 ("watched_keys", self.watchers.tags() as f64),
                 ("cache_bytes", self.hot.bytes() as f64),
                 ("keys_read_total", self.totals.read as f64),
@@ -344,9 +378,5 @@ fn directory(map: &Map) -> Directory {
     let members = |epoch: &wire::map::Epoch| {
         epoch.members.iter().filter_map(|member| map.address(member.node, Role::Ledger)).collect()
     };
-    Directory {
-        settings: map.settings.clone(),
-        ledgers: map.ledgers.iter().map(members).collect(),
-        relays: map.with_role(Role::Relay).map(|(_, address)| address).collect(),
-    }
+    Directory { settings: map.settings.clone(), ledgers: map.ledgers.iter().map(members).collect() }
 }

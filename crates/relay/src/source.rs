@@ -1,65 +1,96 @@
 //! What the relay takes from the ledgers.
 //!
-//! Every record goes to every relay that has executors, which is the dearest product in the design.
-//! So one that has none follows only the frontier. It can still take over from another at a moment's
-//! notice, because the ledgers have the records that it skipped.
+//! Taking in records is the dearest thing that a relay does. So it follows only the spans that its
+//! caches have subscribed to, and with no caches only the frontier. It can still take over any span from
+//! another relay at a moment's notice, because the ledgers have the records that it skipped.
 
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Time, rules};
 use follow::Follower;
-use lattice::Span;
+use lattice::{Place, Span};
 use wire::Moment;
 
 use crate::recent::Recent;
 
-/// Executors that leave a failed relay have got about this far, at worst.
+/// Caches that leave a failed relay have got about this far, at worst.
 const LOOK_BACK: Duration = Duration::from_millis(700);
-const REST_AFTER: Duration = Duration::from_secs(5);
+/// How long a span is followed after its last cache has left.
+const LINGER: Duration = Duration::from_secs(5);
 
+/// The ledgers' streams, for some spans of the keys.
 pub struct Source {
     pub follower: Follower,
     /// The highest that it has known; `None` until every ledger has been heard from.
     pub frontier: Option<Time>,
-    /// `None` while it rests.
+    /// `None` while it follows no span.
     pub recent: Option<Recent>,
-    last_needed: Moment,
+    spans: Vec<Span>,
+    last_all_needed: Moment,
+}
+
+/// The same places, in sorted spans that do not touch.
+pub fn merged(mut spans: Vec<Span>) -> Vec<Span> {
+    spans.sort_unstable();
+    spans.dedup_by(|next, kept| {
+        let touches = next.first.0 <= kept.last.0.saturating_add(1);
+        if touches {
+            kept.last = kept.last.max(next.last);
+        }
+        touches
+    });
+    spans
 }
 
 impl Source {
+    /// Follows the frontier alone.
     pub fn resting(frontier: Option<Time>) -> Source {
-        Source {
-            follower: Follower::new(frontier, Vec::new()),
-            frontier,
-            recent: None,
-            last_needed: Moment(0),
-        }
+        let follower = Follower::new(frontier, Vec::new());
+        Source { follower, frontier, recent: None, spans: Vec::new(), last_all_needed: Moment(0) }
     }
 
-    /// Begins to follow the records, if it was resting, and says from when. `trim` is how far the
-    /// ledgers may have dropped them.
-    pub fn wake(&mut self, look_back: bool, trim: Time) -> Option<Time> {
-        let frontier = self.frontier.filter(|_| self.recent.is_none())?;
-        let start = if look_back { (frontier - LOOK_BACK).max(trim).min(frontier) } else { frontier };
-        (self.follower, self.recent) =
-            (Follower::new(Some(start), vec![Span::ALL]), Some(Recent::new(start)));
+    /// The share of all keys that it follows.
+    pub fn fraction(&self) -> f64 {
+        self.spans.iter().map(|span| span.fraction()).sum()
+    }
+
+    /// Whether it gets the changes to keys with this id.
+    pub fn follows(&self, id: &str) -> bool {
+        let place = Place::of(id);
+        self.spans.iter().any(|span| span.contains(place))
+    }
+
+    /// Follows a span too, unless it does already, and says from when it has started again. `trim` is how
+    /// far the ledgers may have dropped their records.
+    pub fn widen(&mut self, span: Span, look_back: bool, trim: Time) -> Option<Time> {
+        let is_covered = self.spans.iter().any(|held| held.contains(span.first) && held.contains(span.last));
+        let frontier = self.frontier.filter(|_| !is_covered)?;
+        let looks_back = look_back || self.recent.is_some();
+        let mut start = if looks_back { (frontier - LOOK_BACK).max(trim).min(frontier) } else { frontier };
+        // Rule 45: the caches that it feeds already must not be carried over records that it has yet to send.
+        if let Some(recent) = self.recent.as_ref().filter(|_| rules::holds(45)) {
+            start = start.min(recent.frontier());
+        }
+        self.spans = merged([&self.spans[..], &[span]].concat());
+        self.follower = Follower::new(Some(start), self.spans.clone());
+        self.recent = Some(Recent::new(start));
         Some(start)
     }
 
-    /// Returns whether it has now gone back to rest.
-    pub fn rest_unless(&mut self, needed: bool, now: Moment) -> bool {
-        if needed {
-            self.last_needed = now;
+    /// Stops following what has long been outside `needed`, which is [`merged`]. If it does, it returns the
+    /// time from which it follows the rest.
+    pub fn narrow(&mut self, needed: &[Span], now: Moment) -> Option<Time> {
+        if needed == self.spans {
+            self.last_all_needed = now;
         }
-        let rests = self.recent.is_some() && now.since(self.last_needed) > REST_AFTER;
-        if rests {
+        let recent = self.recent.as_ref().filter(|_| now.since(self.last_all_needed) > LINGER)?;
+        let frontier = recent.frontier();
+        if needed.is_empty() {
             *self = Source::resting(self.frontier);
+        } else {
+            self.spans = needed.to_vec();
+            self.follower = Follower::new(Some(frontier), self.spans.clone());
         }
-        rests
-    }
-
-    /// The time after which it sees every record.
-    pub fn start(&self) -> Time {
-        self.recent.as_ref().map_or(Time::MAX, Recent::start)
+        Some(frontier)
     }
 }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use cache::Shards;
 use causal::{Time, rules};
-use lattice::{Change, Tag};
+use lattice::{Change, Place, Span, Tag};
 use smallvec::SmallVec;
 use wire::message::watch::{Row, Watch};
 use wire::{Io, Peer, Table};
+
+use crate::source::merged;
 
 /// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
 const MAX_BACKLOG: usize = 32 << 20;
@@ -70,6 +72,7 @@ impl Audience {
 
 struct Watcher {
     peer: Peer,
+    span: Span,
     /// It has every change up to here.
     frontier: Time,
     /// How many `Forget` messages it has sent since it subscribed.
@@ -93,14 +96,21 @@ pub struct Watchers {
     slots: Table<Peer, Slot>,
     watchers: Vec<Option<Watcher>>,
     groups: Vec<Group>,
+    /// What all the watchers' spans cover.
+    spans: Vec<Span>,
     seed: u64,
 }
 
 impl Watchers {
     /// No watchers yet, but for the relay's [own](OWN) cache.
     pub fn new(seed: u64) -> Watchers {
-        let mut watchers =
-            Watchers { slots: Table::default(), watchers: Vec::new(), groups: Vec::new(), seed };
+        let mut watchers = Watchers {
+            slots: Table::default(),
+            watchers: Vec::new(),
+            groups: Vec::new(),
+            spans: Vec::new(),
+            seed,
+        };
         watchers.take_slot();
         watchers
     }
@@ -115,19 +125,30 @@ impl Watchers {
         self.groups.iter().map(|group| group.by_tag.len()).sum()
     }
 
-    /// A peer's slot and frontier, if it is subscribed.
-    pub fn find(&self, peer: Peer) -> Option<(Slot, Time)> {
+    /// The places that any cache has subscribed to, in sorted spans that do not touch.
+    pub fn spans(&self) -> &[Span] {
+        &self.spans
+    }
+
+    fn gather_spans(&mut self) {
+        self.spans = merged(self.watchers.iter().flatten().map(|watcher| watcher.span).collect());
+    }
+
+    /// A peer's slot and frontier, if it has subscribed to a span that has all these ids.
+    pub fn find<'a>(&self, peer: Peer, mut ids: impl Iterator<Item = &'a str>) -> Option<(Slot, Time)> {
         let slot = *self.slots.get(&peer)?;
-        Some((slot, self.watchers[slot].as_ref()?.frontier))
+        let watcher = self.watchers[slot].as_ref()?;
+        ids.all(|id| watcher.covers(id)).then_some((slot, watcher.frontier))
     }
 
     /// Subscribes a peer that has every change up to `frontier`.
-    pub fn add(&mut self, peer: Peer, frontier: Time) -> Slot {
+    pub fn add(&mut self, peer: Peer, span: Span, frontier: Time) -> Slot {
         self.remove(peer);
         let slot = self.take_slot();
         self.slots.insert(peer, slot);
         self.watchers[slot] =
-            Some(Watcher { peer, frontier, forgets: 0, changes: Vec::new(), rows: Vec::new() });
+            Some(Watcher { peer, span, frontier, forgets: 0, changes: Vec::new(), rows: Vec::new() });
+        self.gather_spans();
         slot
     }
 
@@ -148,6 +169,7 @@ impl Watchers {
     pub fn remove(&mut self, peer: Peer) {
         let Some(slot) = self.slots.remove(&peer) else { return };
         self.watchers[slot] = None;
+        self.gather_spans();
         let group = &mut self.groups[slot / GROUP];
         group.live &= !(1 << (slot % GROUP));
         group.departed |= 1 << (slot % GROUP);
@@ -200,7 +222,9 @@ impl Watchers {
     pub fn publish(&mut self, frontier: Time, changes: &[(Arc<Change>, Audience)], io: &mut dyn Io) {
         for (change, audience) in changes {
             for slot in audience.slots() {
-                self.watchers[slot].iter_mut().for_each(|watcher| watcher.changes.push(change.clone()));
+                // A relay that has gone back, to follow another span too, meets some changes again.
+                let lacking = self.watchers[slot].iter_mut().filter(|watcher| change.last > watcher.frontier);
+                lacking.for_each(|watcher| watcher.changes.push(change.clone()));
             }
         }
         let mut stuck = Vec::new();
@@ -226,7 +250,9 @@ impl Watchers {
         for (row, audience) in rows {
             let (tag, row) = (row.key.tag(), Arc::new(row));
             for slot in audience.slots() {
-                let Some(watcher) = &mut self.watchers[slot] else { continue };
+                let Some(watcher) = self.watchers[slot].as_mut().filter(|it| it.covers(&row.key.id)) else {
+                    continue;
+                };
                 watcher.rows.push(row.clone());
                 pushed += 1;
                 // Rule 41: a pushed row is watched from the moment that it is sent.
@@ -241,6 +267,13 @@ impl Watchers {
             io.send(watcher.peer, message.into());
         }
         pushed
+    }
+}
+
+impl Watcher {
+    /// Rule 46: the relay may not be following any other key, now or later.
+    fn covers(&self, id: &str) -> bool {
+        self.span == Span::ALL || !rules::holds(46) || self.span.contains(Place::of(id))
     }
 }
 
@@ -269,14 +302,15 @@ mod tests {
     #[test]
     fn a_slot_is_used_again_only_once_its_watches_are_swept_up() {
         let mut watchers = Watchers::new(0);
-        let slots: Vec<_> = (0..100).map(|peer| watchers.add(Peer::Caller(peer), Time::ZERO)).collect();
+        let slots: Vec<_> =
+            (0..100).map(|peer| watchers.add(Peer::Caller(peer), Span::ALL, Time::ZERO)).collect();
         slots.iter().for_each(|&slot| watchers.watch(slot, Tag(7)));
         assert_eq!(watchers.audience(Tag(7)).slots().collect::<Vec<_>>(), slots);
 
         watchers.remove(Peer::Caller(3));
-        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Time::ZERO)));
+        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Span::ALL, Time::ZERO)));
         watchers.groups.iter_mut().for_each(Group::sweep);
-        assert_eq!(watchers.add(Peer::Caller(101), Time::ZERO), slots[3]);
+        assert_eq!(watchers.add(Peer::Caller(101), Span::ALL, Time::ZERO), slots[3]);
         assert!(!watchers.audience(Tag(7)).contains(slots[3]));
     }
 }

@@ -18,8 +18,9 @@ pub struct Plan {
     pub controllers: usize,
     /// Whether controllers run on the storage nodes' computers, and so fail with them.
     pub shared_computers: bool,
-    /// Whether relays are nodes of their own, and so can fall far behind while stores keep up.
-    pub separate_relays: bool,
+    /// How many relays are nodes of their own, and so can fall far behind while stores keep up. With none,
+    /// each storage node has one.
+    pub separate_relays: usize,
     pub gateways: usize,
     pub ledgers: usize,
     pub settings: Settings,
@@ -71,6 +72,7 @@ impl Plan {
             range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
             disk_reserve_bytes: 2 << 10,
             purge_after: millis(random.pick(&[2000, 10_000, 86_400_000])),
+            shards: random.pick(&[0, 3]),
             routing: random.pick(&[Routing::Global, Routing::Local]),
             ..Settings::default()
         };
@@ -97,7 +99,7 @@ impl Plan {
             storage_nodes: random.pick(&[5, 6, 6, 7]),
             controllers: random.pick(&[3, 3, 5]),
             shared_computers: random.one_in(2),
-            separate_relays: random.one_in(3),
+            separate_relays: random.pick(&[0, 0, 0, 0, 0, 0, 3, 6, 9]),
             gateways: random.pick(&[2, 2, 3]),
             ledgers: random.pick(&[1, 2, 2, 3, 4]),
             settings,

@@ -1,12 +1,14 @@
-//! The near end of a conversation with relays, which a machine's cache server has.
+//! The near end of the conversation with relays, which a machine's cache server has.
 //!
-//! A [`Subscription`] keeps a cache fed by one relay, and moves to another when that one fails. The
-//! cache's [`Reads`] go to the same relay, which thereby learns what to send, unless it seems to have
-//! stopped. Any relay can answer a read, but only the answer of the one that feeds may be cached.
+//! [`Subscriptions`] keeps a cache fed by one relay for each shard of the keys (`shards`), and moves to
+//! another when one fails (`subscription`). The cache's `reads` go to the same relays, which thereby learn
+//! what to send, unless they seem to have stopped. Any relay can answer a read, but only the answer of the
+//! one that feeds may be cached.
 
 mod forgets;
 mod reads;
+mod shards;
 mod subscription;
 
-pub use reads::{Answer, Reads};
-pub use subscription::{Fed, Subscription};
+pub use shards::Subscriptions;
+pub use subscription::Relays;

@@ -9,7 +9,7 @@ use wire::message::read::{Fill, Unable, Want};
 use wire::message::watch::Watch;
 use wire::{Io, Moment, Peer, Table};
 
-use crate::Subscription;
+use crate::subscription::Subscription;
 
 /// The relay hedges between stores itself. This is for when the relay is the slow one.
 const SOONEST_HEDGE: Duration = Duration::from_millis(25);
@@ -36,11 +36,8 @@ struct Read<T> {
 /// How a read ended.
 pub struct Answer<T> {
     pub purpose: T,
-    pub wants: Arc<[Want]>,
     /// One for each want, or a reason that trying again would not change.
     pub fills: Result<Vec<Fill>, Unable>,
-    /// Every change to the wanted keys after this time is being sent.
-    pub watched_after: Option<Time>,
 }
 
 /// The reads under way, each with what its owner wants it for.
@@ -83,8 +80,14 @@ impl<T> Read<T> {
 }
 
 impl<T> Reads<T> {
-    pub fn len(&self) -> usize {
-        self.reads.len()
+    /// Whether this read is under way.
+    pub fn has(&self, id: u64) -> bool {
+        self.reads.contains_key(&id)
+    }
+
+    /// Takes over reads whose relay has been [lost](Reads::lost).
+    pub fn adopt(&mut self, other: Reads<T>) {
+        self.reads.extend(other.reads);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -162,11 +165,10 @@ impl<T> Reads<T> {
         &mut self,
         (from, id, watched_after): (Peer, u64, Option<Time>),
         results: Vec<Result<Fill, Unable>>,
-        subscription: &mut Subscription,
+        subscription: &Subscription,
         cache: &mut Cache,
         now: Moment,
     ) -> Option<Answer<T>> {
-        subscription.hear(from, now);
         let read = self.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())?;
         let has = |why: &Unable| results.iter().any(|result| result.as_ref().err() == Some(why));
         let hopeless = [Unable::TooLarge, Unable::Expired].into_iter().find(has);
@@ -197,6 +199,6 @@ impl<T> Reads<T> {
             _ => read.unwatch(cache),
         }
         self.round_trip = (self.round_trip * 15 + now.since(read.begun).min(SOONEST_HEDGE * 4)) / 16;
-        Some(Answer { purpose: read.purpose, wants: read.wants, fills, watched_after })
+        Some(Answer { purpose: read.purpose, fills })
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the cache fed by one relay, and moves to another when that one fails.
+//! Keeps one shard of the cache fed by one relay, and moves to another when that one fails.
 //!
 //! While no relay feeds it, the cache's frontier stands still, and so its entries stay true. The
 //! next relay either replays what was missed or says that it cannot, and only then is the cache
@@ -6,14 +6,19 @@
 //!
 //! The first choice of relay is *home*. Those who have left it go back once it keeps up again, or
 //! every failure would leave the load a little more uneven.
+//!
+//! Any relay can serve any shard, but one that takes on a second has twice the work. So another shard's
+//! relay is a *stand-in* only once it has answered a probe and all of this shard's have failed since. A
+//! cache that is merely cut off fails with every relay, and must not land on a stranger when that heals.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use cache::Cache;
-use causal::Time;
+use causal::{Stamp, Time};
 use lattice::{Change, Tag};
 use wire::message::watch::{Directory, Row, Watch};
+use wire::shards::Shard;
 use wire::{Address, Io, Moment, Peer, Settings};
 
 use crate::forgets::Forgets;
@@ -39,15 +44,27 @@ enum State {
     On,
 }
 
-/// What the relay has said. The cache has had it already.
+/// What the relay has said, that concerns more than its shard.
 pub enum Fed {
-    Changes(Vec<Arc<Change>>),
+    /// The shard's frontier may have moved.
+    Frontier,
     Directory(Arc<Directory>),
-    /// The cache has been emptied, and no key that was watched before still is.
-    Gap,
+}
+
+/// The relays that one cache may use for one shard, best first.
+pub struct Relays {
+    /// Those that the map gives to the shard.
+    pub own: Vec<Address>,
+    /// The rest, which may stand in.
+    pub others: Vec<Address>,
 }
 
 pub struct Subscription {
+    shard: Shard,
+    /// Every change to the shard's watched keys up to here has come. `None` if it has never been fed.
+    frontier: Option<Time>,
+    /// The changes that the cache has not been given yet.
+    pub held: Vec<Arc<Change>>,
     /// The first is the one in use.
     relays: Vec<Address>,
     home: Option<Address>,
@@ -55,15 +72,15 @@ pub struct Subscription {
     probed: Moment,
     home_keeps_up: bool,
     state: State,
-    directory: Option<Arc<Directory>>,
-    /// Whether the cache has a frontier.
-    fed: bool,
+    others: Vec<Address>,
+    /// How many relays have been left since the frontier last moved.
+    failures: usize,
+    /// One of the others that has answered, and how many failures there had been by then.
+    stand_in: Option<(Address, usize)>,
     heard: Moment,
     /// When the relay was last asked to show that it can hear.
     challenged: Moment,
     may_be_deaf: bool,
-    /// The frontier when it last moved.
-    advanced: Time,
     /// Since when jobs have been giving up on the frontier.
     lagging_since: Option<Moment>,
     /// What the waits are multiplied by, and when it last grew.
@@ -73,20 +90,24 @@ pub struct Subscription {
     forgets: Forgets,
 }
 
-impl Default for Subscription {
-    fn default() -> Subscription {
+impl Subscription {
+    /// It will ask for a replay from `frontier`, if the cache has one.
+    pub fn new(shard: Shard, frontier: Option<Time>) -> Subscription {
         Subscription {
+            shard,
+            frontier,
+            held: Vec::new(),
             home: None,
             probed: Moment(0),
             home_keeps_up: false,
             relays: Vec::new(),
             state: State::Off(Moment(0)),
-            directory: None,
-            fed: false,
+            others: Vec::new(),
+            failures: 0,
+            stand_in: None,
             heard: Moment(0),
             challenged: Moment(0),
             may_be_deaf: false,
-            advanced: Time::ZERO,
             lagging_since: None,
             patience: 1,
             gave_up: Moment(0),
@@ -94,24 +115,22 @@ impl Default for Subscription {
             forgets: Forgets::default(),
         }
     }
-}
 
-impl Subscription {
-    /// Takes a new order of relays, best first. The one in use is left only for home.
-    pub fn prefer(&mut self, relays: Vec<Address>) {
-        self.home = relays.first().copied();
+    /// Takes a new order of relays. The one in use is left only for home.
+    pub fn prefer(&mut self, Relays { mut own, mut others }: Relays) {
+        if own.is_empty() {
+            std::mem::swap(&mut own, &mut others);
+        }
+        self.home = own.first().copied();
         self.relays.truncate(1);
         let current = self.relays.first().copied();
-        self.relays.extend(relays.into_iter().filter(|&relay| Some(relay) != current));
+        self.relays.extend(own.into_iter().filter(|&relay| Some(relay) != current));
+        self.others = others;
     }
 
-    /// `None` until the cache has a frontier.
-    pub fn directory(&self) -> Option<&Arc<Directory>> {
-        self.directory.as_ref().filter(|_| self.fed)
-    }
-
-    pub fn settings(&self) -> &Settings {
-        &self.settings
+    /// How far the shard has been fed.
+    pub fn frontier(&self) -> Option<Time> {
+        self.frontier
     }
 
     fn is_home(&self) -> bool {
@@ -119,7 +138,7 @@ impl Subscription {
     }
 
     /// The relay to send a read to the `attempt`th time.
-    pub(crate) fn relay(&self, attempt: usize) -> Option<Peer> {
+    pub fn relay(&self, attempt: usize) -> Option<Peer> {
         self.relays.get(attempt % self.relays.len().max(1)).copied().map(Peer::At)
     }
 
@@ -128,23 +147,31 @@ impl Subscription {
         self.lagging_since.get_or_insert(now);
     }
 
-    pub fn receive(&mut self, from: Peer, message: Watch, cache: &mut Cache, now: Moment) -> Option<Fed> {
-        if let Watch::Reached(frontier) = message {
-            let keeps_up = frontier + self.settings.tick * 2 >= cache.frontier();
-            self.home_keeps_up = keeps_up && !self.is_home() && Some(from) == self.home.map(Peer::At);
-            self.hear(from, now);
-            return None;
+    /// Takes any relay's answer to a probe.
+    pub fn reached(&mut self, from: Peer, frontier: Time, now: Moment) {
+        let keeps_up = Some(frontier + self.settings.tick * 2) >= self.frontier;
+        if Some(from) == self.home.map(Peer::At) {
+            self.home_keeps_up = keeps_up && !self.is_home();
         }
-        if !self.feeds_from(from) {
-            return None;
+        if let Some(&other) = self.others.iter().find(|&&other| Peer::At(other) == from)
+            && keeps_up
+            && self.failures > 0
+        {
+            self.stand_in.get_or_insert((other, self.failures));
         }
+        self.hear(from, now);
+    }
+
+    /// Takes a message from the relay that feeds it.
+    pub fn receive(&mut self, message: Watch, cache: &mut Cache, now: Moment) -> Option<Fed> {
         if !self.may_be_deaf {
             self.heard = now;
         }
-        let fed = match message {
-            Watch::Changes { frontier, changes } => {
-                cache.advance(frontier, &changes);
-                Some(Fed::Changes(changes))
+        match message {
+            Watch::Changes { frontier, mut changes } => {
+                self.held.append(&mut changes);
+                self.advance(frontier, now);
+                Some(Fed::Frontier)
             }
             Watch::Pushed { watched_after, forgets, rows } => {
                 for Row { key, fill } in rows.into_iter().map(Arc::unwrap_or_clone) {
@@ -156,16 +183,20 @@ impl Subscription {
                 None
             }
             Watch::Subscribed { after, replayed } => {
-                assert!(
-                    !causal::rules::holds(11) || !replayed || after <= cache.frontier(),
-                    "rule 11: a replay from {after:?} leaves a gap after {:?}",
-                    cache.frontier()
+                causal::assert_rule!(
+                    11,
+                    !replayed || Some(after) <= self.frontier,
+                    "a replay from {after:?} leaves a gap after {:?}",
+                    self.frontier
                 );
-                (self.state, self.fed, self.lagging_since) = (State::On, true, None);
-                (!replayed).then(|| cache.reset(after)).map(|()| Fed::Gap)
+                (self.state, self.lagging_since) = (State::On, None);
+                if !replayed {
+                    self.skip_to(after, cache, now);
+                }
+                Some(Fed::Frontier)
             }
             Watch::Directory(directory) => {
-                self.learn(directory.clone());
+                self.settings = directory.settings.clone();
                 Some(Fed::Directory(directory))
             }
             Watch::NotReady => {
@@ -173,19 +204,43 @@ impl Subscription {
                 None
             }
             _ => None,
-        };
-        if cache.frontier() != self.advanced {
-            (self.advanced, self.lagging_since) = (cache.frontier(), None);
+        }
+    }
+
+    fn advance(&mut self, frontier: Time, now: Moment) {
+        if Some(frontier) > self.frontier {
+            self.frontier = Some(frontier);
+            self.lagging_since = None;
+            self.failures = 0;
+            self.stand_in = None;
             if now.since(self.gave_up) > SETTLED {
                 self.patience = 1;
             }
         }
-        fed
+    }
+
+    /// Goes on from `after` with none of the shard's entries, as their changes until then are lost.
+    fn skip_to(&mut self, after: Time, cache: &mut Cache, now: Moment) {
+        let Shard { index, count } = self.shard;
+        if self.frontier.is_some() {
+            tracing::info!(
+                "shard {index} of {count} starts empty, as {} cannot replay its gap",
+                self.relays[0]
+            );
+        }
+        self.held.clear();
+        if count == 1 {
+            cache.reset(after);
+        } else if causal::rules::holds(11) {
+            // Rule 11 holds for each shard by itself.
+            cache.evict(|tag| Shard::of(tag, count) == self.shard);
+        }
+        self.advance(after, now);
     }
 
     /// A relay whose network has failed one way ticks on, and answers nothing. So when a read is
     /// overdue, ticks do not count until the relay has answered something.
-    pub(crate) fn challenge(&mut self, io: &mut dyn Io) {
+    pub fn challenge(&mut self, io: &mut dyn Io) {
         let now = io.now();
         let is_due = self.state == State::On
             && !self.may_be_deaf
@@ -196,20 +251,10 @@ impl Subscription {
         }
     }
 
-    pub(crate) fn hear(&mut self, from: Peer, now: Moment) {
+    pub fn hear(&mut self, from: Peer, now: Moment) {
         if self.state == State::On && self.feeds_from(from) {
             (self.heard, self.may_be_deaf) = (now, false);
         }
-    }
-
-    fn learn(&mut self, directory: Arc<Directory>) {
-        let (current, home) = (self.relays[0], self.home);
-        self.relays
-            .retain(|&relay| relay == current || Some(relay) == home || directory.relays.contains(&relay));
-        let new: Vec<_> = directory.relays.iter().filter(|relay| !self.relays.contains(relay)).collect();
-        self.relays.extend(new);
-        self.settings = directory.settings.clone();
-        self.directory = Some(directory);
     }
 
     pub fn lost(&mut self, peer: Peer, now: Moment) {
@@ -224,17 +269,32 @@ impl Subscription {
 
     fn move_on(&mut self, when: Moment) {
         self.relays.rotate_left(1);
+        self.failures += 1;
+        // A stand-in, or a relay that the map has since given to another shard, is not gone back to.
+        if self.relays.len() > 1 {
+            self.relays.pop_if(|left| self.others.contains(left));
+        }
+        let is_due = |(_, failures): &mut (Address, usize)| self.failures > *failures + self.relays.len();
+        if let Some((stand_in, _)) = self.stand_in.take_if(is_due) {
+            let Shard { index, count } = self.shard;
+            tracing::warn!(
+                "no relay of shard {index} of {count} answers, so {stand_in} is asked to stand in"
+            );
+            self.relays.insert(0, stand_in);
+        }
         (self.state, self.probed, self.home_keeps_up) = (State::Off(when), when, false);
     }
 
     /// Returns whether it is to leave the relay in use for home.
-    fn look_home(&mut self, io: &mut dyn Io) -> bool {
-        let Some(home) = self.home.filter(|_| self.state == State::On && !self.is_home()) else {
+    fn look_home(&mut self, is_taken: &dyn Fn(Address) -> bool, io: &mut dyn Io) -> bool {
+        let Some(home) =
+            self.home.filter(|&home| self.state == State::On && !self.is_home() && !is_taken(home))
+        else {
             return false;
         };
         let (now, keeps_up) = (io.now(), self.home_keeps_up);
         if keeps_up {
-            self.relays.retain(|&relay| relay != home);
+            self.relays.retain(|relay| *relay != home && !self.others.contains(relay));
             self.relays.insert(0, home);
             (self.state, self.probed, self.home_keeps_up) = (State::Off(now), now, false);
         } else if now.since(self.probed) >= self.longest_wait() * self.patience {
@@ -244,36 +304,74 @@ impl Subscription {
         keeps_up
     }
 
-    /// It stays subscribed only while `busy`. Returns a relay whose connection it has closed.
-    pub fn poll(&mut self, busy: bool, cache: &mut Cache, io: &mut dyn Io) -> Option<Peer> {
-        let (now, relay) = (io.now(), self.relay(0)?);
-        if self.fed && !busy {
-            cache.reset(Time::ZERO);
-            (self.state, self.fed) = (State::Off(now), false);
-        } else if self.look_home(io) {
-            // The connection is closed below, and the next turn subscribes.
-        } else if now < self.deadline() && !(busy && matches!(self.state, State::Off(when) if when <= now)) {
+    /// Subscribes, to no relay that another shard has taken. Returns a relay whose connection it has closed.
+    pub fn poll(
+        &mut self,
+        is_taken: &dyn Fn(Address) -> bool,
+        cache: &Cache,
+        io: &mut dyn Io,
+    ) -> Option<Peer> {
+        let (now, relay) = (io.now(), *self.relays.first()?);
+        if let State::Off(when) = self.state {
+            if when <= now {
+                self.subscribe(is_taken, cache, io);
+            }
             return None;
-        } else if let State::Off(_) = self.state {
-            let (after, tags) = (self.fed.then(|| cache.frontier()), cache.tags().collect());
-            io.send(relay, Watch::Subscribe { after, tags }.into());
-            (self.state, self.heard, self.lagging_since) = (State::Subscribing, now, None);
-            self.may_be_deaf = false;
-            self.forgets = Forgets::default();
+        } else if self.look_home(is_taken, io) {
+            // The connection is closed below, and the next turn subscribes.
+        } else if now < self.deadline() {
             return None;
         } else {
             (self.patience, self.gave_up) = ((4 * self.patience).min(MOST_PATIENCE), now);
             self.move_on(now);
         }
-        io.close(relay);
-        Some(relay)
+        io.close(Peer::At(relay));
+        Some(Peer::At(relay))
+    }
+
+    fn subscribe(&mut self, is_taken: &dyn Fn(Address) -> bool, cache: &Cache, io: &mut dyn Io) {
+        let (now, relay) = (io.now(), self.relays[0]);
+        if self.failures > 0 && self.stand_in.is_none() && !self.others.is_empty() {
+            let free = self.others.iter().cycle().skip(self.failures).take(self.others.len());
+            free.filter(|&&other| !is_taken(other))
+                .take(1)
+                .for_each(|&it| io.send(Peer::At(it), Watch::Probe.into()));
+        }
+        if is_taken(relay) {
+            return self.move_on(now + RETRY);
+        }
+        let tags = cache.tags().filter(|&tag| Shard::of(tag, self.shard.count) == self.shard).collect();
+        io.send(
+            Peer::At(relay),
+            Watch::Subscribe { span: self.shard.span(), after: self.frontier, tags }.into(),
+        );
+        self.state = State::Subscribing;
+        self.heard = now;
+        self.lagging_since = None;
+        self.may_be_deaf = false;
+        self.forgets = Forgets::default();
+    }
+
+    /// Unsubscribes, and forgets its frontier. Returns a relay whose connection it has closed.
+    pub fn stop(&mut self, io: &mut dyn Io) -> Option<Peer> {
+        let relay = self.relay(0).filter(|&relay| self.feeds_from(relay));
+        relay.into_iter().for_each(|relay| io.close(relay));
+        self.state = State::Off(Moment(0));
+        self.frontier = None;
+        self.held = Vec::new();
+        relay
+    }
+
+    /// Whether it has neither a relay nor a frontier.
+    pub fn is_stopped(&self) -> bool {
+        self.frontier.is_none() && self.state == State::Off(Moment(0))
     }
 
     /// When it will subscribe, or give up on the relay.
     pub fn deadline(&self) -> Moment {
         match self.state {
-            State::Off(when) if self.fed => when,
-            State::Off(_) => Moment::NEVER,
+            _ if self.is_stopped() || self.relays.is_empty() => Moment::NEVER,
+            State::Off(when) => when,
             State::Subscribing => self.heard + self.patiently(SUBSCRIBING.max(self.longest_silence())),
             State::On => {
                 let silence = self.longest_silence();
@@ -298,20 +396,27 @@ impl Subscription {
     }
 
     /// Whether `peer` is the relay in use, and there is no sign that it has stopped.
-    pub(crate) fn is_alive(&self, peer: Peer, now: Moment) -> bool {
+    pub fn is_alive(&self, peer: Peer, now: Moment) -> bool {
         self.feeds_from(peer) && now.since(self.heard) < self.patiently(self.settings.tick * 3)
     }
 
     /// Tells the relay of keys that are not needed at this moment. A later read watches them again.
     pub fn forget(&mut self, tags: Vec<Tag>, io: &mut dyn Io) {
-        if let Some(relay) = self.relay(0).filter(|_| !tags.is_empty()) {
+        if let Some(relay) = self.relay(0).filter(|&relay| !tags.is_empty() && self.feeds_from(relay)) {
             self.forgets.note(&tags);
             io.send(relay, Watch::Forget(tags).into());
         }
     }
 
+    /// Asks the relay to push the rows that these records put in its shard.
+    pub fn show_interest(&self, stamps: &[Stamp], io: &mut dyn Io) {
+        if let Some(relay) = self.relay(0).filter(|&relay| !stamps.is_empty() && self.feeds_from(relay)) {
+            io.send(relay, Watch::Interested(stamps.to_vec()).into());
+        }
+    }
+
     /// Whether a read sent to `peer` now subscribes to its keys.
-    pub(crate) fn feeds_from(&self, peer: Peer) -> bool {
+    pub fn feeds_from(&self, peer: Peer) -> bool {
         !matches!(self.state, State::Off(_)) && Some(peer) == self.relay(0)
     }
 }

@@ -13,6 +13,7 @@ pub mod map;
 pub mod message;
 mod settings;
 pub mod shape;
+pub mod shards;
 mod space;
 
 pub use dates::Dates;

@@ -39,6 +39,8 @@ pub struct Settings {
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
     /// would be plain invalidation.
     pub push_limit: u8,
+    /// How many shards relays divide the keys into. With zero it follows the cluster's size.
+    pub shards: u8,
     /// Each store's caches and recent history.
     pub store_memory_bytes: u64,
     /// The most of its disk that a store counts as its own. With zero, only the file system limits it.
@@ -80,6 +82,7 @@ impl Default for Settings {
             memo_bytes: 32 << 20,
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
+            shards: 0,
             store_memory_bytes: 1 << 30,
             store_disk_bytes: 0,
             disk_reserve_bytes: 64 << 20,

@@ -71,6 +71,7 @@ flags! {
     memo_mb: memo_bytes in MEGABYTES, 0.., "The results of memos that each executor keeps";
     relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "The most that a relay caches. It takes only 16 MB for each machine that it feeds";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
+    shards: shards in SMALL_COUNT, 0.., "How many shards relays divide the keys into, each with three relays or more; 0 follows the cluster's size";
     store_memory_mb: store_memory_bytes in MEGABYTES, 1.., "Each store's caches and recent history";
     store_disk_mb: store_disk_bytes in MEGABYTES, 0.., "The most of its disk that a store counts as its own; 0 is all";
     disk_reserve_mb: disk_reserve_bytes in MEGABYTES, 0.., "What is left free on each storage disk, for the ledgers";

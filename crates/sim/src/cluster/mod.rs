@@ -319,8 +319,8 @@ impl Node {
 /// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
     let control = &[Role::Controller, Role::Agent, Role::Cache][..];
-    let (relays, storage): (_, &[Role]) = if plan.separate_relays {
-        (3, &[Role::Ledger, Role::Store])
+    let (relays, storage): (_, &[Role]) = if plan.separate_relays > 0 {
+        (plan.separate_relays, &[Role::Ledger, Role::Store])
     } else {
         (0, &[Role::Relay, Role::Ledger, Role::Store])
     };

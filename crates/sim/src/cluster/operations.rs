@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use wire::Peer;
 use wire::map::{self, AppKey, Manifest, Role};
 use wire::message::admin::Edit;
 use wire::message::oversee::Oversee;
+use wire::{Peer, Settings};
 use world::{GENESIS, Random};
 
 use super::executors::LIMITS;
@@ -37,6 +37,11 @@ impl Cluster {
         let min = random.pick(&[0, 1, 2, 3, 3, 5]);
         let (max, idle) = (min.max(1) + random.pick(&[0, 2]), random.millis(20..500));
         self.edit(Edit::Scale { app: APP.into(), min: Some(min), max: Some(max), idle: Some(idle) })
+    }
+
+    /// Asks for another number of shards, which a cluster with too few relays will not reach.
+    pub fn reshard(&mut self, random: &mut Random) -> Option<()> {
+        self.edit(Edit::Settings(Settings { shards: random.pick(&[1, 2, 3]), ..self.map().settings }))
     }
 
     pub fn unjoined(&self) -> Vec<usize> {

@@ -30,7 +30,7 @@ const UNREADABLE: &str = "unreadable files";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 36] = [
+const KINDS: [(&str, Fault); 37] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -63,6 +63,7 @@ const KINDS: [(&str, Fault); 36] = [
     ("registry down", Nemesis::stop_registry),
     ("slow registry", Nemesis::slow_registry),
     ("scale", |nemesis, cluster| cluster.scale(&mut nemesis.random)),
+    ("reshard", |nemesis, cluster| cluster.reshard(&mut nemesis.random)),
     ("deploy", |_, cluster| cluster.deploy()),
     ("join a node", Nemesis::join),
     ("drain a node", |nemesis, cluster| cluster.toggle_draining(nemesis.any_node(cluster))),

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::{Change, Key, Tag};
+use causal::{Stamp, Time};
+use lattice::{Change, Key, Span, Tag};
 use serde::{Deserialize, Serialize};
 
 use super::read::{Fill, Unable, Want};
@@ -14,6 +14,8 @@ pub enum Watch {
     /// At most once on a connection. A cache that comes from another relay says how far it had
     /// got and what it caches.
     Subscribe {
+        /// Only keys in here are watched on this connection.
+        span: Span,
         after: Option<Time>,
         tags: Vec<Tag>,
     },
@@ -33,6 +35,9 @@ pub enum Watch {
         changes: Vec<Arc<Change>>,
     },
     Forget(Vec<Tag>),
+    /// These records have added to collections that the cache holds, so it would like their rows pushed. With
+    /// several shards the relay that has the rows cannot know that itself.
+    Interested(Vec<Stamp>),
     /// Asks a relay for its frontier, to learn if it is worth going back to.
     Probe,
     Reached(Time),
@@ -72,5 +77,4 @@ pub struct Directory {
     pub settings: Settings,
     /// Each ledger's members, the leader first.
     pub ledgers: Vec<Vec<Address>>,
-    pub relays: Vec<Address>,
 }
