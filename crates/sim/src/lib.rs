@@ -9,6 +9,8 @@ mod check;
 mod cluster;
 mod history;
 mod nemesis;
+#[cfg(test)]
+mod overload;
 mod plan;
 mod simulation;
 mod workload;

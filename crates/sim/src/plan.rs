@@ -22,6 +22,8 @@ pub struct Plan {
     /// each storage node has one.
     pub separate_relays: usize,
     pub gateways: usize,
+    /// Whether every gateway has executors on its own machine, and not just every other one.
+    pub all_gateways_have_agents: bool,
     pub ledgers: usize,
     pub settings: Settings,
     pub tuning: ledger::Tuning,
@@ -101,6 +103,7 @@ impl Plan {
             shared_computers: random.one_in(2),
             separate_relays: random.pick(&[0, 0, 0, 0, 0, 0, 3, 6, 9]),
             gateways: random.pick(&[2, 2, 3]),
+            all_gateways_have_agents: false,
             ledgers: random.pick(&[1, 2, 2, 3, 4]),
             settings,
             tuning: ledger::Tuning::drawn(random.bits()),

@@ -20,6 +20,7 @@
 //! assert_eq!(world.received(bob).len(), 1);
 //! ```
 
+mod cost;
 mod faults;
 mod host;
 mod network;
@@ -35,6 +36,7 @@ use std::time::Duration;
 use causal::Time;
 use wire::{Address, Io, Machine, Message, Table, codec};
 
+pub use cost::Meter;
 pub use host::Host;
 pub use network::{Envelope, Fate};
 pub use probe::Probe;
@@ -92,6 +94,8 @@ pub struct World {
     random: Random,
     halts: Vec<(Host, String)>,
     hash: u64,
+    meter: Meter,
+    cost: fn(&Message) -> Duration,
 }
 
 trait Inspectable: Machine + Any {}
@@ -114,6 +118,8 @@ impl World {
             random: Random::new(seed),
             halts: Vec::new(),
             hash: 0,
+            meter: Meter::default(),
+            cost: |_| Duration::ZERO,
         }
     }
 

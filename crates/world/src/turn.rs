@@ -76,13 +76,17 @@ impl World {
         let wanted = self.with_machine(port, |machine, turn| {
             for _ in 0..count {
                 match turn.world.open_parcel(port) {
-                    Some((peer, Some(message))) => machine.receive(peer, message, turn),
+                    Some((peer, Some(message))) => {
+                        turn.world.meter.spend((turn.world.cost)(&message));
+                        machine.receive(peer, message, turn);
+                    }
                     Some((peer, None)) => machine.lost(peer, turn),
                     None => {}
                 }
             }
             machine.poll(turn)
         });
+        let spent = self.meter.take();
         let Some(wanted) = wanted else { return };
 
         let state = &mut self.ports[port];
@@ -96,9 +100,9 @@ impl World {
                 self.halts.push((host, reason));
                 self.kill(host);
             }
-            None if state.turn_time.end.is_zero() => self.send_outbox(port),
+            None if state.turn_time.end.is_zero() && spent.is_zero() => self.send_outbox(port),
             None => {
-                let end = self.schedule.after(self.random.span(&state.turn_time));
+                let end = self.schedule.after(spent + self.random.span(&state.turn_time));
                 state.busy_until = Some(end);
                 self.schedule.add(end, Event::TurnEnd(port));
             }
@@ -127,7 +131,7 @@ impl Turn<'_> {
 
 impl Io for Turn<'_> {
     fn now(&self) -> Moment {
-        self.world.hosts[self.host()].clock.read(self.world.schedule.now)
+        self.world.hosts[self.host()].clock.read(self.world.schedule.after(self.world.meter.spent()))
     }
 
     fn wall(&self) -> Time {

@@ -142,7 +142,11 @@ impl Cluster {
             .expect("the agent's port");
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&self.world.random().bits().to_le_bytes());
-        let log = Box::new(|_: &str, _: &str, _: &str| {});
+        // A function says how many microseconds it is to take by logging the number.
+        let meter = self.world.meter();
+        let log = Box::new(move |_: &str, _: &str, line: &str| {
+            meter.spend(Duration::from_micros(line.parse().unwrap_or(0)));
+        });
         let region = self.executors.regions[&agent]
             .open(&app, || self.world.random().bits())
             .expect("there is memory");

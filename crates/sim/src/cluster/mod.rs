@@ -358,7 +358,8 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
     // Every other gateway has an agent's address, so that its executors count as local. They still fail apart.
     let agents = addresses(&nodes, Role::Agent);
     let gateways = nodes.iter_mut().filter_map(|node| node.roles.get_mut(&Role::Gateway));
-    gateways.zip(agents).step_by(2).for_each(|(gateway, agent)| gateway.set_ip(agent.ip()));
+    let step = if plan.all_gateways_have_agents { 1 } else { 2 };
+    gateways.zip(agents).step_by(step).for_each(|(gateway, agent)| gateway.set_ip(agent.ip()));
     nodes
 }
 

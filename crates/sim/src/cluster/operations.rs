@@ -17,10 +17,35 @@ pub const BEARER: &str = "a key for the simulation";
 impl Cluster {
     pub fn install_app(&mut self, random: &mut Random) {
         self.deploy();
+        self.add_key();
+        self.scale(random);
+    }
+
+    /// Deploys other code in place of the workload's, with no executor yet.
+    #[cfg(test)]
+    pub fn install(&mut self, bundle: wire::message::invoke::Bundle) {
+        let manifest = runtime::Runtime::load(APP, &Arc::new(bundle.clone()), LIMITS)
+            .expect("the app loads")
+            .manifest()
+            .clone();
+        self.edit(Edit::Deploy {
+            app: APP.into(),
+            bundle: Arc::new(bundle),
+            manifest,
+            allow_loss: Vec::new(),
+        });
+        self.add_key();
+    }
+
+    #[cfg(test)]
+    pub fn scale_to(&mut self, executors: u32) {
+        self.edit(Edit::Scale { app: APP.into(), min: Some(executors), max: Some(executors), idle: None });
+    }
+
+    fn add_key(&mut self) {
         let key =
             AppKey { label: "key".into(), hash: *blake3::hash(BEARER.as_bytes()).as_bytes(), made: GENESIS };
         self.edit(Edit::AddKey { app: APP.into(), key });
-        self.scale(random);
     }
 
     pub fn deploy(&mut self) -> Option<()> {

@@ -1,0 +1,273 @@
+//! Three serving machines behind a load balancer, clients that arrive at a fixed rate, and their waits.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use wire::map::Role;
+use wire::message::invoke::Bundle;
+use wire::message::read::Read;
+use wire::{Message, Routing, Settings};
+use world::{Host, Random};
+
+use crate::cluster::{Cluster, Notice};
+use crate::plan::Plan;
+use crate::workload::Call;
+
+/// Requests a second that the three executors can run, at 500 µs each.
+pub const CAPACITY: f64 = 5600.0;
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const MILLISECOND: Duration = Duration::from_millis(1);
+pub const MACHINES: usize = 3;
+
+/// Six stores read 24,000 keys a second between them, or 2,200 users who are not cached.
+fn cost(message: &Message) -> Duration {
+    Duration::from_micros(match message {
+        Message::Read(Read::Get { wants, .. }) => 250 * wants.len() as u64,
+        _ => 5,
+    })
+}
+
+/// Calls of one function, at a rate a second, from a range of users.
+#[derive(Clone)]
+pub struct Traffic(pub &'static str, pub f64, pub Range<u64>);
+
+/// Nine pages to each reaction, at this share of [`CAPACITY`].
+pub fn usual(share: f64, users: Range<u64>) -> Vec<Traffic> {
+    vec![
+        Traffic("page", 0.9 * share * CAPACITY, users.clone()),
+        Traffic("react", 0.1 * share * CAPACITY, users),
+    ]
+}
+
+pub struct Request {
+    pub function: &'static str,
+    pub user: u64,
+    due: Duration,
+    machine: usize,
+    /// The status, and how long it took to come.
+    ended: Option<(u16, Duration)>,
+}
+
+pub struct Rig {
+    pub cluster: Cluster,
+    random: Random,
+    requests: Vec<Request>,
+    /// The machine that the load balancer has found to be down.
+    pub down: Option<usize>,
+}
+
+impl Rig {
+    /// The app has no executor yet, and may have one on each machine.
+    pub fn cold() -> Rig {
+        let mut random = Random::new(1);
+        let plan = Plan {
+            storage_nodes: 6,
+            controllers: MACHINES,
+            gateways: MACHINES,
+            ledgers: 2,
+            shared_computers: false,
+            separate_relays: 0,
+            all_gateways_have_agents: true,
+            settings: Settings { routing: Routing::Local, relay_cache_bytes: 0, ..Settings::default() },
+            tuning: ledger::Tuning::default(),
+            network: world::Config { decode: false, ..world::Config::default() },
+            turn: Duration::ZERO,
+            ..Plan::draw(&mut random, false)
+        };
+        let mut cluster = Cluster::found(&plan, &mut random);
+        cluster.set_all_clocks(0, true);
+        cluster.world.set_cost(cost);
+        // The history overhears only the programs of the usual workload.
+        cluster.world.clear_filter();
+        cluster.install(Bundle::of(include_str!("app.js")));
+        let mut rig = Rig { cluster, random, requests: Vec::new(), down: None };
+        rig.offer(&[], 3 * SECOND);
+        rig
+    }
+
+    /// Each machine has an executor, which has served its share of these users.
+    pub fn warm(users: Range<u64>) -> Rig {
+        let mut rig = Rig::cold();
+        rig.cluster.scale_to(MACHINES as u32);
+        rig.offer(&[], SECOND);
+        for user in users {
+            rig.arrive("page", user);
+            rig.offer(&[], MILLISECOND);
+        }
+        rig.offer(&[], SECOND);
+        rig
+    }
+
+    /// Offers traffic for a time, and returns the span of the requests that were due in it.
+    pub fn offer(&mut self, traffic: &[Traffic], length: Duration) -> Range<Duration> {
+        let span = self.cluster.world.now()..self.cluster.world.now() + length;
+        let total: f64 = traffic.iter().map(|Traffic(_, rate, _)| rate).sum();
+        loop {
+            let gap = (self.draw().ln() / total).abs().min(length.as_secs_f64());
+            let next = self.cluster.world.now() + Duration::from_micros((gap * 1e6).round() as u64);
+            self.run_until(next.min(span.end));
+            if next >= span.end {
+                return span;
+            }
+            let mut pick = self.draw() * total;
+            let chosen = traffic.iter().find(|Traffic(_, rate, _)| {
+                pick -= rate;
+                pick <= 0.0
+            });
+            if let Some(Traffic(function, _, users)) = chosen {
+                let user = users.start + self.random.bits() % (users.end - users.start);
+                self.arrive(function, user);
+            }
+        }
+    }
+
+    /// A number above zero and at most one.
+    fn draw(&mut self) -> f64 {
+        ((self.random.bits() >> 11) + 1) as f64 / (1u64 << 53) as f64
+    }
+
+    fn run_until(&mut self, end: Duration) {
+        while let Some(notice) = self.cluster.run(end - self.cluster.world.now()) {
+            if let Notice::Response { send, response } = notice {
+                let request = &mut self.requests[send];
+                let status = response.err().unwrap_or(200);
+                request.ended.get_or_insert((status, self.cluster.world.now() - request.due));
+            }
+        }
+    }
+
+    fn arrive(&mut self, function: &'static str, user: u64) {
+        self.requests.push(Request {
+            function,
+            user,
+            due: self.cluster.world.now(),
+            machine: 0,
+            ended: None,
+        });
+        self.send(self.requests.len() - 1);
+    }
+
+    /// Hashes the user to a machine. Those of a machine that is down are spread over the others.
+    fn send(&mut self, send: usize) {
+        let request = &mut self.requests[send];
+        let (user, home) = (request.user, request.user as usize % MACHINES);
+        let detour = if self.down == Some(home) { 1 + user as usize / MACHINES % (MACHINES - 1) } else { 0 };
+        request.machine = (home + detour) % MACHINES;
+        self.cluster.submit(Call {
+            send,
+            gateway: request.machine,
+            function: request.function.into(),
+            arguments: format!(r#"{{"user": {user}, "nonce": {send}}}"#),
+            session: String::new(),
+            key: Some(send.to_string()),
+            affinity: Some(user.to_string()),
+        });
+    }
+
+    /// The load balancer gives up on a machine, and sends what it owes to the others.
+    pub fn take_out(&mut self, machine: usize) {
+        self.down = Some(machine);
+        for send in 0..self.requests.len() {
+            if self.requests[send].machine == machine && self.requests[send].ended.is_none() {
+                self.send(send);
+            }
+        }
+    }
+
+    /// The computers of a serving machine: its gateway's, and that of its agent and executors.
+    pub fn serving(&self, machine: usize) -> Vec<Host> {
+        let computer = |role| self.cluster.nodes[self.cluster.nodes_with(role)[machine]].computer;
+        self.cluster.hosts_on(&[computer(Role::Gateway), computer(Role::Agent)])
+    }
+
+    /// The first node with a role.
+    pub fn host_with(&self, role: Role) -> Host {
+        self.cluster.nodes[self.cluster.nodes_with(role)[0]].host
+    }
+
+    /// What became of the requests that were due in a span and pass a test.
+    pub fn tally(&self, span: &Range<Duration>, test: impl Fn(&Request) -> bool) -> Tally {
+        let requests = self.requests.iter().filter(|request| span.contains(&request.due) && test(request));
+        let mut tally = Tally { seconds: (span.end - span.start).as_secs_f64(), ..Tally::default() };
+        for request in requests {
+            match request.ended {
+                Some((200, took)) => tally.answered.push(took),
+                Some((429, took)) => tally.refused.push(took),
+                _ => tally.failed += 1,
+            }
+        }
+        tally.answered.sort();
+        tally.refused.sort();
+        tally
+    }
+
+    pub fn all(&self, span: &Range<Duration>) -> Tally {
+        self.tally(span, |_| true)
+    }
+
+    pub fn pages(&self, span: &Range<Duration>) -> Tally {
+        self.tally(span, |request| request.function == "page")
+    }
+
+    /// Lets the last requests end, and prints a line for each second since `start`.
+    pub fn finish(&mut self, start: Duration) {
+        let end = self.offer(&[], SECOND).start;
+        for second in 0..(end - start).as_secs() as u32 {
+            let span = start + second * SECOND..start + (second + 1) * SECOND;
+            let others = self.tally(&span, |request| request.function != "page");
+            println!("{second:>3} s  pages: {}   others: {others}", self.pages(&span));
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Tally {
+    seconds: f64,
+    /// How long each took, in order.
+    answered: Vec<Duration>,
+    refused: Vec<Duration>,
+    /// Any other status, or no response.
+    failed: usize,
+}
+
+fn p99(sorted: &[Duration]) -> Duration {
+    sorted.get(sorted.len() * 99 / 100).copied().unwrap_or_default()
+}
+
+impl Tally {
+    pub fn answered_a_second(&self) -> f64 {
+        self.answered.len() as f64 / self.seconds
+    }
+
+    pub fn p99(&self) -> Duration {
+        p99(&self.answered)
+    }
+
+    pub fn refusals_p99(&self) -> Duration {
+        p99(&self.refused)
+    }
+
+    #[track_caller]
+    pub fn assert_all_answered(&self) {
+        assert!(self.refused.is_empty() && self.failed == 0, "{self}");
+    }
+
+    /// A request that was not answered counts as infinitely slow.
+    #[track_caller]
+    pub fn assert_within_limits(&self) {
+        let quick = self.answered.partition_point(|&took| took <= 20 * MILLISECOND);
+        assert!(100 * quick >= 99 * (self.answered.len() + self.refused.len() + self.failed), "{self}");
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (answered, refused, failed) = (self.answered.len(), self.refused.len(), self.failed);
+        let (p99, refusals) = (self.p99().as_millis(), self.refusals_p99().as_millis());
+        write!(
+            f,
+            "{answered:>5} answered in {p99:>4} ms, {refused:>5} refused in {refusals:>4} ms, {failed} failed"
+        )
+    }
+}
