@@ -86,11 +86,13 @@ export class Client<App = Record<string, unknown>> {
       const gateway = this.#gateways.choose(affinity, tried);
       const began = performance.now();
       const answer = await (options.session ?? this.session).exchange(async (tokens) => {
-        const limit = AbortSignal.timeout(Math.ceil(Math.max(1, Math.min(patienceMs, deadline - performance.now()))));
+        const timeoutMs = Math.ceil(Math.max(1, Math.min(patienceMs, deadline - performance.now())));
+        const limit = AbortSignal.timeout(timeoutMs);
         const signal = options.signal ? AbortSignal.any([options.signal, limit]) : limit;
         const headers = this.#headers(tokens, key, affinity);
+        headers.set("Hence-Timeout", String(timeoutMs));
         const answer = await this.#post(gateway, name, { headers, body, signal });
-        if (limit.aborted) patienceMs *= 2;
+        if (limit.aborted || answer.status === 504) patienceMs *= 2;
         return answer;
       });
       if (answer.status > 0 && answer.status < 500) this.#gateways.answered(gateway, began);

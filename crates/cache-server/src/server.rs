@@ -3,6 +3,7 @@ use std::time::Duration;
 use cache::{Cache, Limits, Regions};
 use follow::{Identity, Uplink};
 use subscription::Subscriptions;
+use wire::flow::Resource;
 use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::miss::Miss;
@@ -69,7 +70,9 @@ impl CacheServer {
             Miss::Read { id, snapshot, wants, copies } => {
                 let executor = self.apps.reader(peer, &wants, &self.cache)?;
                 if executor.reads >= MAX_READS_AN_EXECUTOR {
-                    io.send(peer, Miss::Filled { id, values: Err(Unable::Behind) }.into());
+                    let why =
+                        self.uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded);
+                    io.send(peer, Miss::Filled { id, values: Err(why) }.into());
                     return Some(());
                 }
                 executor.reads += 1;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use causal::{Time, View, rules};
+use wire::flow::Resource;
 use wire::message::invoke::Refusal;
 use wire::{Io, Moment};
 
@@ -12,6 +13,9 @@ use crate::trace::Trace;
 use crate::{Executor, claim};
 
 const MAX_JOBS: usize = 4096;
+/// Gateways' windows keep a function's backlog far below this. It bounds what gathers before they have
+/// narrowed. Calls from other executors are always taken, since their requests have been paid for.
+const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// A job that cannot start in this long may have better luck on another executor.
 const GIVE_UP: Duration = Duration::from_secs(1);
 /// A clock this close to the median of the wall clocks is believed.
@@ -22,23 +26,13 @@ impl Executor {
     pub(crate) fn accept(&mut self, mut job: Box<Job>, ours: bool, io: &mut dyn Io) {
         job.trace = job.scope.traced.then(|| Trace::new(self.remote.address, job.since));
         let id = self.work.new_id();
-        let is_request = job.is_request();
-        let swamped = is_request
-            && (self.load.is_swamped(self.work.ready.len()) || self.misses.is_backed_up(job.since));
-        let crowded = is_request
-            && self.load.is_slow(&job.root.function)
-            && self.load.slow_lane_is_full(self.remote.in_slow_lane(job.since));
         self.work.jobs.insert(id, job);
-        if !ours || swamped || self.draining || self.work.jobs.len() > MAX_JOBS {
-            return self.refuse(id, Refusal::Busy, io);
-        }
-        if self.link.is_silent(io.now()) {
+        if !ours || self.draining || self.link.is_silent(io.now()) {
             return self.refuse(id, Refusal::Unavailable, io);
         }
-        if crowded {
-            return self.refuse(id, Refusal::Crowded, io);
+        if self.work.jobs.len() > MAX_JOBS {
+            return self.refuse(id, self.overloaded(Resource::Memory), io);
         }
-        self.load.arrivals += 1;
         self.waiting.push(id);
     }
 
@@ -95,6 +89,11 @@ impl Executor {
 
         // The gateway has checked the name against the same code.
         let declared = manifest.functions.get(&job.root.function)?;
+        job.queue = self.work.ready.queue_for(&job.root.function, declared.mutation);
+        if is_request && self.work.ready.backlog(job.queue) > MAX_BACKLOG {
+            self.refuse(id, self.overloaded(Resource::Cpu), io);
+            return Some(());
+        }
         let (writes, depth, may_write) = match &mut job.root.kind {
             RootKind::Request { .. } => {
                 job.scope.now = request_time(job.scope.now, io.wall(), view.ceiling());

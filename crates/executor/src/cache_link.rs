@@ -30,6 +30,7 @@ struct Connection {
 }
 
 pub struct CacheLink {
+    address: Address,
     server: Peer,
     app: Text,
     secret: u64,
@@ -45,6 +46,7 @@ pub struct CacheLink {
 impl CacheLink {
     pub fn new(server: Address, app: Text, secret: u64) -> CacheLink {
         CacheLink {
+            address: server,
             server: Peer::At(server),
             app,
             secret,
@@ -54,6 +56,10 @@ impl CacheLink {
             stuck_at: None,
             last_busy: Moment(0),
         }
+    }
+
+    pub fn address(&self) -> Address {
+        self.address
     }
 
     pub fn is_with(&self, peer: Peer) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use causal::{Stamp, Time, View, rules};
 use lattice::{Origin, Record, Write};
+use wire::flow::{Resource, Wait};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use wire::message::span::Activity;
@@ -117,6 +118,10 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }
+        if let Peer::At(node) = from {
+            let wait = Wait { node, resource: Resource::Commits, time: io.now().since(job.since) };
+            wait.keep_if_worse(&mut job.run.stats.wait);
+        }
         let (outcome, token, barrier) = match verdict {
             Verdict::Saved(stamp) => {
                 let attempt = attempt.clone();
@@ -143,7 +148,10 @@ impl Executor {
             "rule 13: {token:?} forgets what its request saw"
         );
         let answer = Answer { outcome, token, barrier, stats: job.run.stats(), spans: job.take_spans(io) };
-        io.send(job.from, Invoke::Reply { id: job.ticket, reply: Ok(answer) }.into());
+        io.send(
+            job.from,
+            Invoke::Reply { id: job.ticket, reply: Ok(answer), load: self.work.ready.load() }.into(),
+        );
     }
 
     /// Keeps the record at hand, since the session's next request will most likely come here.

@@ -4,6 +4,7 @@ use std::time::Duration;
 use cache::Region;
 use lattice::Text;
 use runtime::Limits;
+use wire::flow::{Overloaded, Resource};
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Refusal};
 use wire::message::miss::Miss;
@@ -12,12 +13,12 @@ use wire::{Address, Io, Machine, Message, Moment, Peer};
 use crate::cache_link::CacheLink;
 use crate::commit::Detours;
 use crate::job::{Job, JobId, Stage, Work};
-use crate::load::Load;
 use crate::memory::Memory;
 use crate::misses::Misses;
 use crate::programs::Programs;
 use crate::references::References;
 use crate::remote::Remote;
+use crate::slow_lane::SlowFunctions;
 
 /// How often waiting work is looked at, to send again what has gone unanswered.
 const PATROL: Duration = Duration::from_millis(5);
@@ -52,7 +53,7 @@ pub struct Executor {
     pub(crate) misses: Misses,
     pub(crate) detours: Detours,
     pub(crate) remote: Remote,
-    pub(crate) load: Load,
+    pub(crate) slow: SlowFunctions,
     pub(crate) memory: Memory,
     /// Jobs in `Stage::Waiting`, oldest first.
     pub(crate) waiting: Vec<JobId>,
@@ -69,7 +70,7 @@ impl Executor {
             references: References::default(),
             misses: Misses::default(),
             detours: Detours::default(),
-            load: Load::default(),
+            slow: SlowFunctions::new(config.limits.slice),
             memory: Memory::new(config.limits),
             remote: Remote::new(config.address, config.slow_lane),
             app: config.app,
@@ -94,6 +95,11 @@ impl Executor {
         self.work.jobs.remove(&id)
     }
 
+    /// The refusal that says that this executor is short of a resource.
+    pub(crate) fn overloaded(&self, resource: Resource) -> Refusal {
+        Refusal::Overloaded(Overloaded { node: self.remote.address, resource })
+    }
+
     /// Ends a job without an outcome. Its sender may try it elsewhere.
     pub(crate) fn refuse(&mut self, id: JobId, refusal: Refusal, io: &mut dyn Io) {
         // Rule 8: were this saved as the outcome, every retry would get it too.
@@ -104,7 +110,7 @@ impl Executor {
         }
         let Some(job) = self.remove_job(id) else { return };
         let message = match job.is_request() {
-            true => Invoke::Reply { id: job.ticket, reply: Err(refusal) },
+            true => Invoke::Reply { id: job.ticket, reply: Err(refusal), load: self.work.ready.load() },
             false => Invoke::Return { id: job.ticket, returned: None },
         };
         io.send(job.from, message.into());
@@ -187,7 +193,6 @@ impl Machine for Executor {
             self.references.drop_through(self.work.cache.frontier());
             self.next_patrol = io.now() + PATROL;
         }
-        self.load.arrivals = 0;
         self.admit_waiting(io);
         self.run_ready(io);
         self.send_misses(io);

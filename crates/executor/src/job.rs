@@ -1,6 +1,5 @@
 //! The work under way: jobs, and the calls within them.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -20,6 +19,7 @@ use wire::{Address, Io, Moment, Peer, Table, TableSet};
 use crate::decoded::Decoded;
 use crate::executor::Log;
 use crate::overlay::{OwnWrites, Parts, Referenced};
+use crate::run_queue::{QueueId, RunQueue};
 use crate::trace::Trace;
 
 pub type JobId = u64;
@@ -34,6 +34,8 @@ pub struct Job {
     pub scope: Scope,
     pub deadline: Moment,
     pub stage: Stage,
+    /// Where its steps wait, once it is running.
+    pub queue: QueueId,
     /// When it entered the stage, or in `Running` last got anywhere with its reads.
     pub since: Moment,
     /// How often its snapshot has expired under it.
@@ -130,7 +132,7 @@ pub struct Work {
     pub memos: Memos,
     pub jobs: Table<JobId, Box<Job>>,
     pub calls: Table<CallId, Call>,
-    pub ready: VecDeque<Wake>,
+    pub ready: RunQueue,
     /// Jobs that may have misses to send.
     pub missed: Vec<JobId>,
     pub log: Log,
@@ -148,6 +150,7 @@ impl Job {
             scope,
             deadline,
             stage,
+            queue: QueueId::default(),
             since: now,
             restarts: 0,
             run,
@@ -180,6 +183,7 @@ impl Run {
             executors: 1 + self.other_executors.len() as u32,
             hits: self.stats.hits + self.found.saturating_sub(self.missed),
             misses: self.stats.misses + self.missed,
+            wait: self.stats.wait,
         }
     }
 }
@@ -194,7 +198,7 @@ impl Work {
             memos: Memos::new(random.next_u64(), 0),
             jobs: Table::default(),
             calls: Table::default(),
-            ready: VecDeque::new(),
+            ready: RunQueue::default(),
             missed: Vec::new(),
             log,
             random,
@@ -212,13 +216,23 @@ impl Work {
         self.last_id
     }
 
-    /// Makes calls ready to go on. They go before calls that have not begun. Otherwise a request would wait through the whole queue
-    /// again for each of its trips, and just when the queue is longest: while the cache is cold.
-    pub fn resume(&mut self, calls: Vec<CallId>) {
-        let begun = self.ready.iter().take_while(|wake| !matches!(wake, Wake::Place(_))).count();
-        self.ready.rotate_left(begun);
-        self.ready.extend(calls.iter().copied().map(Wake::Resume));
-        self.ready.rotate_right(begun + calls.len());
+    /// The queue of a call's job, unless the call has been dropped.
+    pub fn queue_of(&self, call: CallId) -> Option<QueueId> {
+        Some(self.jobs.get(&self.calls.get(&call)?.job)?.queue)
+    }
+
+    /// Makes a call ready for a step of this kind.
+    pub fn wake(&mut self, call: CallId, kind: fn(CallId) -> Wake) {
+        if let Some(queue) = self.queue_of(call) {
+            self.ready.push_back(queue, kind(call));
+        }
+    }
+
+    /// Makes some of a job's calls ready to go on.
+    pub fn resume(&mut self, job: JobId, calls: Vec<CallId>) {
+        if let Some(job) = self.jobs.get(&job) {
+            self.ready.push_resumed(job.queue, calls.into_iter().map(Wake::Resume));
+        }
     }
 
     pub fn add_call(&mut self, call: Call) -> CallId {
@@ -227,7 +241,7 @@ impl Work {
             caller.callees.push(id);
         }
         self.calls.insert(id, call);
-        self.ready.push_back(Wake::Place(id));
+        self.wake(id, Wake::Place);
         id
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! 1. [`admission`] picks its view: the cache's frontier, or the session's floor if that is higher,
 //!    and the session's own records above that ([`references`]).
-//! 2. [`steps`] runs its calls. They read the machine's cache in place through [`host`], with their own writes laid
+//! 2. [`steps`] runs its calls, in turns that [`run_queue`] shares fairly. They read the machine's cache in place through [`host`], with their own writes laid
 //!    over it ([`overlay`]). What they miss goes to the cache server in one message ([`misses`]), and a call
 //!    with an affinity goes to another executor, view and all ([`remote`]).
 //! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
@@ -20,7 +20,6 @@ mod decoded;
 mod executor;
 mod host;
 mod job;
-mod load;
 mod memory;
 mod memos;
 mod misses;
@@ -28,6 +27,8 @@ mod overlay;
 mod programs;
 mod references;
 mod remote;
+mod run_queue;
+mod slow_lane;
 mod steps;
 mod trace;
 

@@ -8,7 +8,8 @@
 use std::time::Duration;
 
 use runtime::Limits;
-use wire::message::invoke::{Outcome, Refusal};
+use wire::flow::Resource;
+use wire::message::invoke::Outcome;
 use wire::{Io, Moment, Table};
 
 use crate::Executor;
@@ -48,7 +49,7 @@ impl Executor {
                 );
                 self.fail_run(heaviest, Outcome::Threw(complaint), io);
             } else {
-                self.refuse(heaviest, Refusal::Crowded, io);
+                self.refuse(heaviest, self.overloaded(Resource::Memory), io);
             }
             total -= bytes;
         }

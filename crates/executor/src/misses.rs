@@ -1,10 +1,10 @@
 //! Sends all that a job has missed in one message, and wakes its calls when the values come.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use causal::View;
 use lattice::Value;
+use wire::flow::{Resource, Wait};
 use wire::message::invoke::{Outcome, Refusal};
 use wire::message::miss::Miss;
 use wire::message::read::{Unable, Want};
@@ -15,11 +15,6 @@ use crate::Executor;
 use crate::job::{JobId, Stage};
 
 const MAX_RESTARTS: u8 = 2;
-/// So many reads that have each waited so long, while answers are slow too, make a queue.
-const BACKED_UP_READS: usize = 4;
-const BACKED_UP_WAIT: Duration = Duration::from_millis(75);
-/// A longer trip counts as this long, so that a few which are stuck do not make all seem slow.
-const MAX_SAMPLE: Duration = Duration::from_millis(100);
 
 struct Read {
     job: JobId,
@@ -31,17 +26,6 @@ struct Read {
 #[derive(Default)]
 pub struct Misses {
     reads: Table<u64, Read>,
-    /// A moving average.
-    round_trip: Duration,
-}
-
-impl Misses {
-    /// Whether storage has more to do than it can. More requests would only make these wait until
-    /// nobody wants them. A few reads that are stuck among many quick ones do not count.
-    pub fn is_backed_up(&self, now: Moment) -> bool {
-        let mut overdue = self.reads.values().filter(|read| now.since(read.begun) > BACKED_UP_WAIT);
-        self.round_trip > BACKED_UP_WAIT / 3 && overdue.nth(BACKED_UP_READS - 1).is_some()
-    }
 }
 
 impl Executor {
@@ -100,16 +84,18 @@ impl Executor {
 
     pub(crate) fn filled(&mut self, id: u64, values: Result<Vec<Option<Value>>, Unable>, io: &mut dyn Io) {
         let Some(Read { job, wants, begun }) = self.misses.reads.remove(&id) else { return };
-        self.misses.round_trip = (self.misses.round_trip * 15 + io.now().since(begun).min(MAX_SAMPLE)) / 16;
         if let Some(trace) = self.work.trace(job) {
             trace.close(id, io.now());
         }
         let run = self.work.jobs.get_mut(&job).map(|job| &mut job.run);
         let Some(run) = run.filter(|run| run.read == Some(id)) else { return };
+        let wait = Wait { node: self.link.address(), resource: Resource::Reads, time: io.now().since(begun) };
+        wait.keep_if_worse(&mut run.stats.wait);
         let values = match values {
             Ok(values) => values,
             Err(Unable::TooLarge) => return self.read_too_much(job, io),
             Err(Unable::Expired) => return self.expired(job, io),
+            Err(Unable::Overloaded(cause)) => return self.refuse(job, Refusal::Overloaded(cause), io),
             Err(_) => return self.refuse(job, Refusal::Unavailable, io),
         };
         for (Want { key, .. }, value) in wants.iter().zip(values) {
@@ -125,7 +111,7 @@ impl Executor {
         run.read = None;
         run.wants.clear();
         let calls = std::mem::take(&mut run.missing);
-        self.work.resume(calls);
+        self.work.resume(job, calls);
     }
 
     /// The job's snapshot is older than the stores' history. A request can take a new one.

@@ -71,10 +71,9 @@ impl Remote {
         }
     }
 
-    /// How many calls are there, and the age of the oldest.
-    pub fn in_slow_lane(&self, now: Moment) -> (usize, Duration) {
-        let calls = self.sent.values().filter(|sent| Some(sent.to) == self.slow_lane);
-        calls.fold((0, Duration::ZERO), |(count, oldest), sent| (count + 1, oldest.max(now.since(sent.at))))
+    /// The calls that are in the slow lane.
+    pub fn in_slow_lane(&self) -> impl Iterator<Item = CallId> {
+        self.sent.iter().filter(|(_, sent)| Some(sent.to) == self.slow_lane).map(|(&id, _)| id)
     }
 
     pub fn has(&self, call: CallId) -> bool {
@@ -107,7 +106,7 @@ impl Remote {
 
     pub fn learn(&mut self, roster: Arc<Roster>, work: &mut Work) {
         self.roster = Some(roster);
-        work.ready.extend(self.unplaced.drain(..).map(Wake::Place));
+        self.unplaced.drain(..).for_each(|id| work.wake(id, Wake::Place));
     }
 
     /// Whether a newer roster than this one's is on its way, having asked for it if it may.
@@ -199,6 +198,9 @@ impl Executor {
             return self.send_again(id, io);
         };
         self.remote.sent.remove(&id);
+        if let Some(call) = self.work.calls.get(&id).filter(|_| Some(to) == self.remote.slow_lane) {
+            self.slow.returned(&call.function, io.now().since(at));
+        }
         let Some(job) = self.work.calls.get(&id).and_then(|call| self.work.jobs.get_mut(&call.job)) else {
             return;
         };
@@ -210,6 +212,9 @@ impl Executor {
         run.stats.calls += stats.calls;
         run.stats.hits += stats.hits;
         run.stats.misses += stats.misses;
+        if let Some(wait) = stats.wait {
+            wait.keep_if_worse(&mut run.stats.wait);
+        }
         for executor in executors {
             if executor != self.remote.address && !run.other_executors.contains(&executor) {
                 run.other_executors.push(executor);
@@ -225,7 +230,7 @@ impl Executor {
                 self.refuse(call.job, Refusal::Unavailable, io);
             }
         } else if !self.send_by_affinity(id, sent.attempts, io) {
-            self.work.ready.push_back(Wake::Start(id));
+            self.work.wake(id, Wake::Start);
         }
     }
 
@@ -248,7 +253,7 @@ impl Executor {
         let (now, remote) = (io.now(), &mut self.remote);
         remote.shunned.retain(|_, until| now < *until);
         if remote.roster_asked.is_some_and(|asked| now.since(asked) > WAIT_FOR_ROSTER) {
-            self.work.ready.extend(remote.unplaced.drain(..).map(Wake::Place));
+            remote.unplaced.drain(..).for_each(|id| self.work.wake(id, Wake::Place));
         }
 
         let mut owing = Table::default();

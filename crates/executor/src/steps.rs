@@ -4,44 +4,44 @@ use std::time::Duration;
 
 use lattice::Write;
 use runtime::Step;
-use wire::Io;
-use wire::message::invoke::{Answer, Invoke, Outcome, Refusal, Returned};
+use wire::flow::{Resource, Wait};
+use wire::message::invoke::{Answer, Invoke, Outcome, Returned};
 use wire::message::span::Activity;
+use wire::{Io, Moment};
 
 use crate::Executor;
 use crate::job::{CallId, JobId, RootKind, Wake};
-use crate::overlay::OwnWrites;
 
 /// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
 const STEPS_A_TURN: usize = 64;
-const LONGEST_TURN: Duration = Duration::from_millis(2);
+const LONGEST_TURN: Duration = Duration::from_millis(1);
 
 impl Executor {
     pub(crate) fn run_ready(&mut self, io: &mut dyn Io) {
         let began = io.now();
         let mut last = began;
-        for _ in 0..STEPS_A_TURN {
-            let Some(wake) = self.work.ready.pop_front() else { return };
-            let Some((id, step)) = self.step(wake, io) else { continue };
+        for steps in 0..STEPS_A_TURN {
+            // What the turn has to send is not kept waiting for a long step.
+            let time =
+                if steps == 0 { Duration::MAX } else { LONGEST_TURN.saturating_sub(last.since(began)) };
+            let Some((queue, wake)) = self.work.ready.pop(time) else { return };
+            let Some((id, step)) = self.step(wake, last, io) else { continue };
             match step {
                 Step::Waiting => {}
                 Step::Done(outcome) => {
                     let Some(call) = self.work.calls.get_mut(&id) else { continue };
-                    self.load.ran_quickly(&call.function);
+                    self.slow.ran_quickly(&call.function);
                     let writes = std::mem::take(&mut call.writes).into_own();
                     self.finish_call(id, outcome, writes, io);
                 }
                 Step::OverSlice => self.move_to_slow_lane(id, io),
             }
             let now = io.now();
-            self.load.stepped(now.since(std::mem::replace(&mut last, now)));
-            if now.since(began) > LONGEST_TURN {
-                return;
-            }
+            self.work.ready.charge(queue, now.since(std::mem::replace(&mut last, now)));
         }
     }
 
-    fn step(&mut self, wake: Wake, io: &mut dyn Io) -> Option<(CallId, Step)> {
+    fn step(&mut self, wake: Wake, now: Moment, io: &mut dyn Io) -> Option<(CallId, Step)> {
         let (Wake::Place(id) | Wake::Start(id) | Wake::Resume(id) | Wake::Settle { caller: id, .. }) = wake;
         if let (Wake::Place(_), Some(call)) = (&wake, self.work.calls.get(&id))
             && let Some(trace) = self.work.jobs.get_mut(&call.job).and_then(|job| job.trace.as_mut())
@@ -52,8 +52,15 @@ impl Executor {
             return None;
         }
         let call = self.work.calls.get(&id)?;
-        let runtime = self.programs.runtime(self.work.jobs.get(&call.job)?.scope.code)?;
+        let job = self.work.jobs.get_mut(&call.job)?;
+        if matches!(wake, Wake::Place(_)) && call.caller.is_none() {
+            let wait =
+                Wait { node: self.remote.address, resource: Resource::Cpu, time: now.since(job.since) };
+            wait.keep_if_worse(&mut job.run.stats.wait);
+        }
+        let runtime = self.programs.runtime(job.scope.code)?;
         let step = match wake {
+            Wake::Place(_) | Wake::Start(_) if self.slow.is_slow(&call.function) => Step::OverSlice,
             Wake::Place(_) | Wake::Start(_) => {
                 let (function, arguments) = (call.function.clone(), call.arguments.clone());
                 runtime.start(id, &function, &arguments, &mut self.work)
@@ -62,20 +69,6 @@ impl Executor {
             Wake::Settle { callee, outcome, .. } => runtime.settle(id, callee, outcome, &mut self.work),
         };
         Some((id, step))
-    }
-
-    fn move_to_slow_lane(&mut self, id: CallId, io: &mut dyn Io) {
-        self.drop_callees(id);
-        let Some(call) = self.work.calls.get_mut(&id) else { return };
-        self.load.ran_slowly(&call.function);
-        let job = call.job;
-        let is_request =
-            call.caller.is_none() && self.work.jobs.get(&job).is_some_and(|job| job.is_request());
-        if is_request && self.load.slow_lane_is_full(self.remote.in_slow_lane(io.now())) {
-            return self.refuse(job, Refusal::Crowded, io);
-        }
-        call.writes = OwnWrites::inheriting(call.writes.inherited().to_vec());
-        self.send_to_slow_lane(id, io);
     }
 
     /// A call is over, here or elsewhere. `writes` are its own and its callees'.
@@ -101,7 +94,9 @@ impl Executor {
             outcome = Outcome::Threw(excess.into());
         }
         // First in line: the caller must not see a callee's writes before it has seen it return.
-        self.work.ready.push_front(Wake::Settle { caller, callee: id, outcome });
+        if let Some(queue) = self.work.queue_of(caller) {
+            self.work.ready.push_front(queue, Wake::Settle { caller, callee: id, outcome });
+        }
     }
 
     fn finish_job(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
@@ -120,6 +115,7 @@ impl Executor {
             RootKind::Request { .. } => Invoke::Reply {
                 id,
                 reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats, spans }),
+                load: self.work.ready.load(),
             },
             RootKind::Call { .. } => {
                 let mut executors = job.run.other_executors;
@@ -145,7 +141,7 @@ impl Executor {
         }
     }
 
-    fn drop_callees(&mut self, id: CallId) {
+    pub(crate) fn drop_callees(&mut self, id: CallId) {
         let callees = self.work.calls.get_mut(&id).map(|call| std::mem::take(&mut call.callees));
         callees.into_iter().flatten().for_each(|callee| self.drop_call(callee));
     }

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use causal::Time;
 use wire::cadence::HEARTBEAT;
+use wire::flow::{Overloaded, Resource};
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Amendment, Control, Heartbeat, Pulse, Report};
 use wire::{Address, Io, Moment, Peer};
@@ -51,6 +52,11 @@ impl Uplink {
 
     pub fn node(&self) -> NodeId {
         self.identity.node
+    }
+
+    /// The answer that says that this role is short of a resource, once the map has its address.
+    pub fn overloaded(&self, resource: Resource) -> Option<Overloaded> {
+        Some(Overloaded { node: self.map()?.address(self.node(), self.role)?, resource })
     }
 
     pub fn controllers(&self) -> &[Address] {

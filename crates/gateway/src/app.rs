@@ -1,7 +1,4 @@
-//! What a gateway keeps for one app: its executors, and a lane for each function.
-//!
-//! Functions differ in cost and in what they wait for. With a lane each, writes that wait for a ledger
-//! hold up no read, and a flood of one dear function is refused while the others are served.
+//! What a gateway keeps for one app: its executors, and two lanes for each function.
 
 use std::time::Duration;
 
@@ -10,37 +7,23 @@ use wire::Moment;
 use wire::message::control::Demand;
 use wire::message::invoke::Request;
 
-use crate::backlog::Backlog;
-use crate::patience::Patience;
+use crate::lane::Lane;
 use crate::reach::Reach;
-use crate::throttle::Throttle;
 
-/// For the arguments of all an app's requests at one gateway, whether queued or running.
+/// For all an app's requests at one gateway, whether queued or running.
 const MAX_BYTES: usize = 256 << 20;
+/// What a request holds besides its arguments.
+const REQUEST_BYTES: usize = 2 << 10;
 const DEMAND_WHILE_NONE: Duration = Duration::from_millis(50);
-
-pub struct Lane {
-    function: Text,
-    mutation: bool,
-    pub throttle: Throttle,
-    pub backlog: Backlog,
-    pub patience: Patience,
-}
-
-impl Lane {
-    fn admit(&mut self, now: Moment) -> bool {
-        self.patience.called(now);
-        let patience = self.patience.at(now);
-        (self.throttle.patience, self.backlog.patience) = (patience, patience);
-        self.backlog.admit(now)
-    }
-}
 
 #[derive(Default)]
 pub struct App {
     pub reach: Reach,
-    /// None is ever removed, so a request can keep its lane's number.
+    /// Each function's warm lane, and then its cold one. None is ever removed, so a request can keep
+    /// its lane's number.
     pub lanes: Vec<Lane>,
+    /// The sum of the lanes' deficits.
+    pub deficit: u64,
     bytes: usize,
     /// Calls since the last report of demand, and when that was.
     calls: u32,
@@ -48,54 +31,48 @@ pub struct App {
 }
 
 impl App {
-    /// Counts a request in and returns its lane, unless it is to be refused.
-    pub fn admit(&mut self, request: &Request, now: Moment) -> Option<usize> {
+    /// Counts a call, and returns the number of its lane.
+    pub fn lane_for(&mut self, request: &Request, is_cold: bool, now: Moment) -> usize {
         self.calls = self.calls.saturating_add(1);
-        let (function, mutation) = (&request.function, request.key.is_some());
-        let known =
-            self.lanes.iter().position(|lane| lane.function == *function && lane.mutation == mutation);
-        let lane = known.unwrap_or_else(|| {
-            let (throttle, backlog) = (Throttle::new(mutation, now), Backlog::default());
-            self.lanes.push(Lane {
-                function: function.clone(),
-                mutation,
-                throttle,
-                backlog,
-                patience: Patience::default(),
-            });
-            self.lanes.len() - 1
-        });
-        let bytes = self.bytes + request.arguments.len();
-        (bytes <= MAX_BYTES && self.lanes[lane].admit(now)).then(|| {
-            self.bytes = bytes;
-            lane
-        })
+        let (function, is_mutation) = (&request.function, request.key.is_some());
+        let is_its = |lane: &Lane| lane.is_mutation == is_mutation && lane.function == *function;
+        let warm = self.lanes.iter().step_by(2).position(is_its).map_or(self.lanes.len(), |pair| 2 * pair);
+        if warm == self.lanes.len() {
+            self.lanes
+                .extend([false, true].map(|is_cold| Lane::new(function.clone(), is_mutation, is_cold, now)));
+        }
+        warm + usize::from(is_cold)
     }
 
-    /// Counts a request out.
-    pub fn release(&mut self, request: &Request, lane: usize) {
-        self.bytes -= request.arguments.len();
-        self.lanes[lane].backlog.release();
+    /// Whether there is the memory to hold a request.
+    pub fn can_hold(&self, request: &Request) -> bool {
+        self.bytes + request.arguments.len() <= MAX_BYTES
+    }
+
+    /// Counts a request in.
+    pub fn hold(&mut self, request: &Request, lane: usize) {
+        self.bytes += REQUEST_BYTES + request.arguments.len();
+        self.lanes[lane].deficit += 1;
+        self.deficit += 1;
+    }
+
+    /// Counts a request out. One that was not served stays in the deficit.
+    pub fn release(&mut self, request: &Request, lane: usize, was_served: bool) {
+        self.bytes -= REQUEST_BYTES + request.arguments.len();
+        self.lanes[lane].deficit -= u64::from(was_served);
+        self.deficit -= u64::from(was_served);
     }
 
     pub fn queued(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.backlog.queued()).sum()
+        self.lanes.iter().map(|lane| lane.queue.len()).sum()
     }
 
-    /// Of the lanes whose throttles have room, the one whose head has waited the longest.
-    pub fn next_lane(&mut self, now: Moment) -> Option<usize> {
-        let heads = self.lanes.iter_mut().enumerate().filter_map(|(number, lane)| {
-            let (_, arrived) = lane.backlog.front()?;
-            lane.throttle.has_room(now).then_some((arrived, number))
-        });
-        heads.min().map(|(_, number)| number)
-    }
-
+    /// Returns what controllers are to be told of the calls, if that is due.
     pub fn demand(&mut self, name: &Text, every: Duration, now: Moment) -> Option<Demand> {
         let held = self.queued();
         let period = if held > 0 && self.reach.is_empty() { DEMAND_WHILE_NONE } else { every };
         let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period);
-        (is_due && (self.calls > 0 || self.lanes.iter().any(|lane| lane.backlog.requests() > 0))).then(|| {
+        (is_due && (self.calls > 0 || self.bytes > 0)).then(|| {
             self.reported = Some(now);
             Demand { app: name.clone(), requests: std::mem::take(&mut self.calls), held: held as u32 }
         })

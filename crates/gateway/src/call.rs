@@ -1,6 +1,7 @@
 //! What a client asks, and the checks that it must pass before any executor hears of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{Signer, Time};
 use lattice::{Json, Text};
@@ -30,6 +31,8 @@ pub struct Call<'a> {
     pub key: Option<&'a str>,
     pub affinity: Option<&'a str>,
     pub traceparent: Option<&'a str>,
+    /// How long the client will wait. The cluster's own limit applies if that is shorter.
+    pub timeout: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +84,7 @@ impl Directory {
             }),
             date,
             roster: 0,
-            time_left: self.map.settings.request_limit,
+            time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),
             traced: false,
         };
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }

@@ -1,258 +1,260 @@
-//! How busy and how alive each executor is, as far as its answers show, and which to use.
+//! How busy and how alive each executor is, as far as its replies show, and which to use.
 //!
-//! Requests in flight are a poor measure of load: a thousand writes waiting for a ledger cost an
-//! executor nothing. But it starts requests in order, so an answer proves that all those sent
-//! earlier have been taken up. Its *load* is the number sent since. A pong proves the same, and is
-//! asked for when the load is high or the executor is silent. One that owes nothing is left alone.
+//! Requests in flight are a poor measure of load: a thousand writes that wait for a ledger cost an
+//! executor nothing. So each reply says how much work is ready to run there. It also proves that all
+//! requests sent before its own have arrived, and those sent since are reckoned at the usual time of a step.
+//!
+//! An executor that owes a reply and has been silent for its [`Hop`]'s timeout is pinged. If it is silent
+//! for as long again, it gets only pings until it answers one. One that owes nothing is left alone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use lattice::Place;
-use wire::message::invoke::{Invoke, Roster};
+use wire::flow::Hop;
+use wire::message::invoke::{Invoke, Load, Roster};
 use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::reach::Reach;
 
-/// At this load an executor is sent no more, and requests wait here, where any executor can get them.
-const WINDOW: usize = 128;
-/// `Busy` halves an executor's window, down to this, and each answer widens it by one.
-const LEAST_WINDOW: usize = 1;
-/// How much more load an affinity puts up with, to stay where its data is cached. It must be
-/// more than gathers while an executor naps or waits for a core: a request that moves misses everything.
-const LOYALTY: usize = 32;
-/// A queue of this length whose head has waited this long counts for more than its length. Requests
-/// are dear there, as they are on a replacement whose cache is still cold.
-const SLUGGISH: (usize, Duration) = (10, Duration::from_millis(6));
-/// Counts as load on an executor that is slow to answer a ping, or has lately been unable to serve.
-const DOUBT: usize = 80;
-/// How far to look for room, so that a full fleet costs no more to search than a small one.
+/// A healthy executor may be silent for one step, which can take a whole slice.
+const MIN_TIMEOUT: Duration = Duration::from_millis(25);
+/// How much more load an affinity puts up with, to stay with the executor that has its memos.
+const LOYALTY: Duration = Duration::from_millis(2);
+/// An executor with this backlog is full. A user leaves a machine's cache only if all its executors
+/// are, and only for one that has not been for a while. So general overload moves nobody.
+const FULL: Duration = Duration::from_millis(5);
+const FULL_LASTS: Duration = Duration::from_millis(500);
+/// What a step is taken to cost until an executor has said.
+const FIRST_STEP: Duration = Duration::from_micros(100);
+/// How far to look, so that a full fleet costs no more to search than a small one.
 const CANDIDATES: usize = 24;
-
-const PING_AFTER: Duration = Duration::from_millis(30);
-const DOUBT_AFTER: Duration = Duration::from_millis(25);
-pub const FROZEN_AFTER: Duration = Duration::from_millis(100);
 /// Only sending shows that the other end has dropped a connection.
 const PING_AGAIN: Duration = Duration::from_millis(500);
-/// Each executor's silence is judged against the others': when all are slow the cause is load, and
-/// pings and second attempts would only add to it. This is the most that is allowed for that.
-const MOST_ALLOWANCE: Duration = Duration::from_secs(1);
-const DOUBT_LASTS: Duration = Duration::from_millis(100);
-/// A neighbour that says `Busy` has its own gateway's work. Moving more there would only cost packets.
-const FULL_LASTS: Duration = Duration::from_millis(500);
-const FIRST_REST: Duration = Duration::from_millis(2);
-const LONGEST_REST: Duration = Duration::from_millis(40);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
-/// Stands for a ping among the ids of requests.
-const PING: u64 = u64::MAX;
-
-#[derive(Default)]
 struct Executor {
-    /// Sent, and not known to have been taken up.
-    unconfirmed: VecDeque<(u64, Moment)>,
-    /// How much narrower than `WINDOW` its window is.
-    narrowed: usize,
-    /// Requests that count on its answer.
+    hop: Hop,
+    /// The ids of the requests that are not known to have arrived.
+    unconfirmed: VecDeque<u64>,
+    /// How many requests count on its answer.
     owed: u32,
     silent_since: Moment,
-    /// When the first and the last of the pings in this silence were sent.
-    pinged: Option<(Moment, Moment)>,
+    /// The start of the round trip that is being measured: from a send until it says anything.
+    timed_from: Option<Moment>,
+    /// The pings of this silence.
+    pings: Option<Pings>,
     /// Its connection was lost, so it gets only pings until it answers one.
-    lost: bool,
-    rest: Duration,
-    resting_until: Moment,
-    doubted_until: Moment,
-    full_until: Moment,
+    is_lost: bool,
+    /// What its last reply said.
+    load: Load,
+    /// Until then it counts as full. Afterwards it is tried with one request at a time, until it has room.
+    full_until: Option<Moment>,
+}
+
+#[derive(Clone, Copy)]
+struct Pings {
+    first: Moment,
+    last: Moment,
 }
 
 impl Executor {
-    fn unanswered_for(&self, allowance: Duration, now: Moment) -> Duration {
-        self.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first + allowance))
+    fn new(now: Moment) -> Executor {
+        Executor {
+            hop: Hop::new(MIN_TIMEOUT),
+            unconfirmed: VecDeque::new(),
+            owed: 0,
+            silent_since: now,
+            timed_from: None,
+            pings: None,
+            is_lost: false,
+            load: Load { backlog: Duration::ZERO, step: FIRST_STEP },
+            full_until: Some(now),
+        }
     }
 
-    fn owes_pong(&self) -> bool {
-        self.unconfirmed.iter().any(|&(id, _)| id == PING)
+    fn is_expected_to_speak(&self) -> bool {
+        self.owed > 0 || !self.unconfirmed.is_empty()
     }
 
-    fn is_sluggish(&self, now: Moment) -> bool {
-        self.unconfirmed.len() >= SLUGGISH.0 && now.since(self.unconfirmed[0].1) >= SLUGGISH.1
+    /// Whether it has ignored a ping for the timeout, doubled so many times.
+    fn is_frozen(&self, doublings: u32, now: Moment) -> bool {
+        self.pings.is_some_and(|pings| now.since(pings.first) >= self.hop.timeout_after(doublings))
+    }
+
+    fn may_have_room(&self, now: Moment) -> bool {
+        self.full_until.is_none_or(|until| now >= until && self.owed == 0)
+    }
+
+    fn is_gone(&self, now: Moment) -> bool {
+        self.is_lost || self.is_frozen(0, now)
     }
 
     fn ping(&mut self, address: Address, now: Moment, io: &mut dyn Io) {
-        match &mut self.pinged {
-            Some((_, last)) if now.since(*last) < PING_AGAIN => return,
-            Some((_, last)) => *last = now,
-            None => self.pinged = Some((now, now)),
-        }
-        if !self.owes_pong() {
-            self.unconfirmed.push_back((PING, now));
+        match &mut self.pings {
+            Some(pings) if now.since(pings.last) < PING_AGAIN => return,
+            Some(pings) => pings.last = now,
+            None => {
+                self.pings = Some(Pings { first: now, last: now });
+                // The wait before the ping is left out, or long requests would make the timeout feed itself.
+                self.timed_from = Some(now);
+            }
         }
         io.send(Peer::At(address), Invoke::Ping.into());
     }
 
-    fn rest(&mut self, now: Moment) {
-        if now >= self.resting_until {
-            self.rest = (self.rest * 2).clamp(FIRST_REST, LONGEST_REST);
-            self.resting_until = now + self.rest;
+    /// How long a new request would wait there. One that is overdue may well be silent for as long again.
+    fn expected_wait(&self, now: Moment) -> Duration {
+        let silence = now.since(self.silent_since);
+        let unconfirmed = self.load.step.saturating_mul(self.unconfirmed.len() as u32);
+        let work = self.load.backlog.saturating_sub(silence).max(unconfirmed);
+        if self.pings.is_some() { work.max(silence) } else { work }
+    }
+
+    fn heard(&mut self, now: Moment) {
+        if let Some(sent) = self.timed_from.take() {
+            self.hop.measure(now.since(sent));
         }
+        if std::mem::take(&mut self.is_lost) {
+            self.hop.succeed();
+        }
+        self.silent_since = now;
+        self.pings = None;
     }
 }
 
-/// What an executor said.
-pub enum Word {
-    Answer(u64),
-    Busy(u64),
-    Unavailable(u64),
-    Pong,
+/// An executor that can take a request, and how long the request would wait there.
+#[derive(Clone, Copy)]
+struct Candidate {
+    address: Address,
+    wait: Duration,
 }
 
 #[derive(Default)]
 pub struct Executors {
     known: Table<Address, Executor>,
-    /// How long an executor takes to say anything at all: a moving average.
-    usual_silence: Duration,
 }
 
-impl Executors {
-    /// Where a request should go, if anywhere has room. `avoid` has just failed it.
-    pub fn choose(
-        &mut self,
-        roster: &Roster,
-        affinity: Option<&str>,
-        avoid: Option<Address>,
-        now: Moment,
-        io: &mut dyn Io,
-    ) -> Option<Address> {
-        let random = io.random();
-        if let Some(affinity) = affinity {
-            // If all its own choices are dead, the next try must not be at the same ones.
-            let preferred = self.first_with_room(roster.choices(affinity).take(CANDIDATES), avoid, now, io);
-            return preferred.or_else(|| self.choose_from(roster, random as u32, avoid, now, io));
-        }
-        let two = [random as u32, (random >> 32) as u32].map(|start| {
-            from_slot(roster, start).take(CANDIDATES).find_map(|address| self.weigh(address, avoid, now, io))
-        });
-        two.into_iter().flatten().min_by_key(|&(_, load)| load).map(|(address, _)| address)
+/// One search for an executor.
+pub struct Search<'a> {
+    pub executors: &'a mut Executors,
+    pub affinity: Option<&'a str>,
+    /// The executor that has just failed the request. It is chosen only if there is no other.
+    pub avoid: Option<Address>,
+    pub now: Moment,
+    pub io: &'a mut dyn Io,
+}
+
+impl Search<'_> {
+    /// Chooses from a roster by affinity, or else the less busy of two.
+    pub fn anywhere(&mut self, roster: &Roster) -> Option<Address> {
+        self.among(roster).map(|chosen| chosen.address)
     }
 
-    /// As `choose`, but on this machine or else a neighbour, unless none of those is alive.
-    pub fn choose_nearby(
-        &mut self,
-        reach: &Reach,
-        affinity: Option<&str>,
-        avoid: Option<Address>,
-        now: Moment,
-        io: &mut dyn Io,
-    ) -> Option<Address> {
-        let hash = affinity.map_or_else(|| io.random(), |affinity| Place::of(affinity).0);
+    /// Chooses whatever the affinity, from this slot on.
+    pub fn onward(&mut self, roster: &Roster, slot: u32) -> Option<Address> {
+        self.first_with_room(from_slot(roster, slot)).map(|chosen| chosen.address)
+    }
+
+    /// Chooses on this machine, or else a neighbour, unless none of those can serve.
+    pub fn nearby(&mut self, reach: &Reach) -> Option<Address> {
+        let hash = self.affinity.map_or_else(|| self.io.random(), |affinity| Place::of(affinity).0);
         let mut at_home = None;
         for roster in [reach.preferred(hash >> 32), &reach.home] {
-            at_home = self.choose(roster, affinity, avoid, now, io);
-            let load = at_home.and_then(|home| self.weigh(home, avoid, now, io));
-            if load.is_some_and(|(_, load)| load <= LOYALTY) {
-                return at_home;
+            at_home = self.among(roster);
+            if let Some(chosen) = at_home.filter(|chosen| chosen.wait <= LOYALTY) {
+                return Some(chosen.address);
             }
         }
-        let are_gone = |roster: &Roster| roster.slots.iter().flatten().all(|&it| self.is_gone(it, now));
-        let is_homeless = are_gone(&reach.home);
-        if is_homeless && are_gone(&reach.neighbours) {
-            return self.choose(&reach.all, affinity, avoid, now, io);
+        let neighbours = from_slot(&reach.neighbours, hash as u32);
+        let Some(home) = at_home else {
+            let neighbour = self.first_with_room(neighbours);
+            return neighbour.map(|chosen| chosen.address).or_else(|| self.anywhere(&reach.all));
+        };
+        let known = self.executors.known.get(&home.address);
+        if self.avoid != Some(home.address) && known.is_none_or(|it| it.load.backlog < FULL) {
+            return Some(home.address);
         }
-        let has_spare = |address: &Address| self.known.get(address).is_none_or(|it| now >= it.full_until);
-        let neighbours = from_slot(&reach.neighbours, hash as u32).filter(|it| is_homeless || has_spare(it));
-        let nearby: Vec<Address> = at_home.into_iter().chain(neighbours).collect();
-        self.first_with_room(nearby.into_iter(), avoid, now, io)
+        for address in neighbours {
+            if self.executors.known.get(&address).is_none_or(|it| it.may_have_room(self.now))
+                && self.weigh(address).is_some_and(|neighbour| neighbour.wait <= LOYALTY)
+            {
+                return Some(address);
+            }
+        }
+        Some(home.address)
     }
 
-    /// As `choose`, but whatever the affinity, from this slot on.
-    pub fn choose_from(
-        &mut self,
-        roster: &Roster,
-        slot: u32,
-        avoid: Option<Address>,
-        now: Moment,
-        io: &mut dyn Io,
-    ) -> Option<Address> {
-        self.first_with_room(from_slot(roster, slot).take(CANDIDATES), avoid, now, io)
+    fn among(&mut self, roster: &Roster) -> Option<Candidate> {
+        if let Some(affinity) = self.affinity {
+            // If all its own choices are dead, the next try must not be at the same ones.
+            return self.first_with_room(roster.choices(affinity)).or_else(|| {
+                let slot = self.io.random() as u32;
+                self.first_with_room(from_slot(roster, slot))
+            });
+        }
+        let random = self.io.random();
+        let two = [random as u32, (random >> 32) as u32]
+            .map(|slot| from_slot(roster, slot).take(CANDIDATES).find_map(|address| self.weigh(address)));
+        two.into_iter().flatten().min_by_key(|candidate| candidate.wait)
     }
 
     /// A hot affinity looks further and further, and so spreads over as many executors as it needs.
     /// When all are equally busy, nothing is gained by moving, and none moves.
-    fn first_with_room(
-        &mut self,
-        candidates: impl Iterator<Item = Address>,
-        avoid: Option<Address>,
-        now: Moment,
-        io: &mut dyn Io,
-    ) -> Option<Address> {
-        let mut candidates = candidates.filter_map(|address| self.weigh(address, avoid, now, io));
+    fn first_with_room(&mut self, addresses: impl Iterator<Item = Address>) -> Option<Candidate> {
+        let mut candidates = addresses.take(CANDIDATES).filter_map(|address| self.weigh(address));
         let mut best = candidates.next()?;
-        while best.1 > LOYALTY
+        while best.wait > LOYALTY
             && let Some(next) = candidates.next()
         {
-            if best.1 > LOYALTY + next.1 + next.1.min(LOYALTY) {
+            if best.wait.saturating_sub(next.wait) > LOYALTY + next.wait.min(LOYALTY) {
                 best = next;
             }
         }
-        Some(best.0)
-    }
-
-    fn weigh(
-        &mut self,
-        address: Address,
-        avoid: Option<Address>,
-        now: Moment,
-        io: &mut dyn Io,
-    ) -> Option<(Address, usize)> {
-        Some((address, self.load(address, now, io)? + if avoid == Some(address) { WINDOW } else { 0 }))
-    }
-
-    /// Whether it is dead or frozen, as opposed to full.
-    fn is_gone(&self, address: Address, now: Moment) -> bool {
-        let is_frozen = |executor: &Executor| executor.unanswered_for(self.allowance(), now) >= FROZEN_AFTER;
-        self.known.get(&address).is_some_and(|executor| executor.lost || is_frozen(executor))
+        Some(best)
     }
 
     /// `None` if it can take nothing now. Being wanted is what gets a lost executor tried again.
-    fn load(&mut self, address: Address, now: Moment, io: &mut dyn Io) -> Option<usize> {
-        let allowance = self.allowance();
-        let Some(executor) = self.known.get_mut(&address) else { return Some(0) };
-        if now < executor.resting_until {
-            return None;
+    fn weigh(&mut self, address: Address) -> Option<Candidate> {
+        let mut wait = Duration::ZERO;
+        if let Some(executor) = self.executors.known.get_mut(&address) {
+            if !executor.hop.is_ready(self.now) {
+                return None;
+            }
+            if executor.is_gone(self.now) {
+                executor.ping(address, self.now, self.io);
+                return None;
+            }
+            wait = executor.expected_wait(self.now);
         }
-        let (load, unanswered) = (executor.unconfirmed.len(), executor.unanswered_for(allowance, now));
-        if executor.lost || unanswered >= FROZEN_AFTER {
-            executor.ping(address, now, io);
-            return None;
-        }
-        if load > 0 && 2 * load + executor.narrowed >= WINDOW && !executor.owes_pong() {
-            executor.ping(address, now, io);
-        }
-        let doubted = unanswered >= DOUBT_AFTER || now < executor.doubted_until;
-        let penalty = if doubted { DOUBT } else { usize::from(executor.is_sluggish(now)) * (LOYALTY + load) };
-        (load + executor.narrowed < WINDOW).then_some(load + penalty)
+        Some(Candidate { address, wait: if self.avoid == Some(address) { Duration::MAX } else { wait } })
+    }
+}
+
+impl Executors {
+    /// Whether it has yet to answer a ping.
+    pub fn is_overdue(&self, address: Address) -> bool {
+        self.known.get(&address).is_some_and(|executor| executor.pings.is_some())
     }
 
-    fn allowance(&self) -> Duration {
-        (self.usual_silence * 4).min(MOST_ALLOWANCE)
+    /// Whether a request that has already left so many frozen executors should leave this one. Each
+    /// move makes it four times as patient, in case the executors are only starved of CPU, and running
+    /// everything twice is what keeps them so.
+    pub fn is_frozen(&self, address: Address, moves: u32, now: Moment) -> bool {
+        self.known.get(&address).is_some_and(|executor| executor.is_frozen(2 * moves, now))
     }
 
-    /// Whether it is slow to answer a ping.
-    pub fn is_silent(&self, address: Address, now: Moment) -> bool {
-        let allowance = self.allowance();
-        self.known
-            .get(&address)
-            .is_some_and(|executor| executor.unanswered_for(allowance, now) >= DOUBT_AFTER)
-    }
-
+    /// Notes that a request has been sent, which now counts on this executor.
     pub fn sent(&mut self, address: Address, id: u64, now: Moment) {
-        let executor = self.known.entry(address).or_default();
-        if executor.owed == 0 {
+        let executor = self.known.entry(address).or_insert_with(|| Executor::new(now));
+        if !executor.is_expected_to_speak() {
             executor.silent_since = now;
+            executor.load.backlog = Duration::ZERO;
         }
         executor.owed += 1;
-        executor.unconfirmed.push_back((id, now));
+        executor.unconfirmed.push_back(id);
+        executor.timed_from.get_or_insert(now);
+        executor.hop.sent(now);
     }
 
     /// A request no longer counts on this executor.
@@ -262,62 +264,56 @@ impl Executors {
         }
     }
 
-    pub fn heard(&mut self, address: Address, word: Word, now: Moment) {
+    /// Takes a reply. If the executor was not `able` to serve, it is tried less and less until it is.
+    pub fn replied(&mut self, address: Address, id: u64, load: Load, able: bool, now: Moment) {
         let Some(executor) = self.known.get_mut(&address) else { return };
-        if executor.owed > 0 {
-            // The wait before the ping is left out, or long requests would make the allowance feed itself.
-            let since_ping = executor.pinged.map_or(Duration::ZERO, |(first, _)| now.since(first));
-            let silence = now.since(executor.silent_since).min(PING_AFTER + since_ping).min(MOST_ALLOWANCE);
-            self.usual_silence = (self.usual_silence * 127 + silence) / 128;
+        executor.heard(now);
+        executor.load = load;
+        if load.backlog >= FULL {
+            executor.full_until = Some(now + FULL_LASTS);
+        } else {
+            executor.full_until.take_if(|until| now >= *until);
         }
-        (executor.silent_since, executor.pinged, executor.lost) = (now, None, false);
-        let id = match word {
-            Word::Answer(id) => {
-                (executor.rest, executor.narrowed) = (Duration::ZERO, executor.narrowed.saturating_sub(1));
-                id
-            }
-            Word::Busy(id) => {
-                executor.narrowed = WINDOW - ((WINDOW - executor.narrowed) / 2).max(LEAST_WINDOW);
-                executor.full_until = now + FULL_LASTS;
-                executor.rest(now);
-                id
-            }
-            Word::Unavailable(id) => {
-                executor.doubted_until = now + DOUBT_LASTS;
-                id
-            }
-            Word::Pong => PING,
-        };
-        if let Some(place) = executor.unconfirmed.iter().position(|&(other, _)| other == id) {
+        if able {
+            executor.hop.succeed()
+        } else {
+            executor.hop.fail(now)
+        }
+        if let Some(place) = executor.unconfirmed.iter().position(|&other| other == id) {
             executor.unconfirmed.drain(..=place);
+        }
+    }
+
+    /// Takes the answer to a ping.
+    pub fn pong(&mut self, address: Address, now: Moment) {
+        if let Some(executor) = self.known.get_mut(&address) {
+            executor.heard(now);
+            executor.unconfirmed.clear();
         }
     }
 
     /// Returns whether any request was counting on it.
     pub fn lost(&mut self, address: Address, now: Moment) -> bool {
         let Some(executor) = self.known.get_mut(&address) else { return false };
-        (executor.lost, executor.pinged, executor.silent_since) = (true, None, now);
-        executor.unconfirmed.clear();
-        executor.narrowed = 0;
-        executor.rest(now);
-        executor.owed > 0
+        let (mut hop, owed) = (executor.hop.clone(), executor.owed);
+        hop.fail(now);
+        *executor = Executor { hop, owed, is_lost: true, ..Executor::new(now) };
+        owed > 0
     }
 
-    /// Pings those that owe an answer and are silent. Returns those that seem to be frozen, and
-    /// how long each has left its ping unanswered.
-    pub fn watch(&mut self, now: Moment, io: &mut dyn Io) -> Table<Address, Duration> {
-        let (mut frozen, allowance) = (Table::default(), self.allowance());
+    /// Pings those that are overdue. Returns whether any that owes an answer seems to be frozen.
+    pub fn watch(&mut self, now: Moment, io: &mut dyn Io) -> bool {
+        let mut any_frozen = false;
         self.known.retain(|&address, executor| {
             let silence = now.since(executor.silent_since);
-            if executor.owed > 0 && silence >= PING_AFTER + allowance {
+            if executor.is_expected_to_speak() && silence >= executor.hop.timeout() && silence < FORGET_AFTER
+            {
                 executor.ping(address, now, io);
-                if executor.unanswered_for(allowance, now) >= FROZEN_AFTER {
-                    frozen.insert(address, executor.unanswered_for(allowance, now));
-                }
             }
-            executor.owed > 0 || executor.pinged.is_some() || silence < FORGET_AFTER
+            any_frozen |= executor.owed > 0 && executor.is_frozen(0, now);
+            executor.owed > 0 || executor.pings.is_some() || silence < FORGET_AFTER
         });
-        frozen
+        any_frozen
     }
 }
 

@@ -230,7 +230,7 @@ impl Gateway {
             self.router.stop(name);
         }
         let own = map.nodes.get(&self.uplink.node()).and_then(|node| node.roles.get(&Role::Gateway));
-        self.router.keep_to(own.map(|own| own.ip()).filter(|_| map.settings.routing == Routing::Local));
+        self.router.locate(own.copied(), map.settings.routing);
         self.directory = Some(Directory::new(map));
     }
 
@@ -255,8 +255,8 @@ impl Gateway {
 impl Machine for Gateway {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match (from, message) {
-            (Peer::At(executor), Message::Invoke(Invoke::Reply { id, reply })) => {
-                self.router.reply(executor, id, reply, io.now());
+            (Peer::At(executor), Message::Invoke(Invoke::Reply { id, reply, load })) => {
+                self.router.reply(executor, id, reply, load, io.now());
             }
             (Peer::At(executor), Message::Invoke(Invoke::Pong)) => self.router.pong(executor, io.now()),
             (_, Message::Invoke(Invoke::AskCode(code))) => self.code.ask(from, code, self.uplink.map(), io),

@@ -6,7 +6,6 @@
 //! costs two reads, two writes and no hand-off.
 
 mod app;
-mod backlog;
 mod call;
 mod code;
 mod executors;
@@ -14,14 +13,14 @@ mod executors;
 pub mod fuzz;
 mod gateway;
 mod http;
+mod lane;
 mod leases;
 mod meter;
-mod patience;
 mod pending;
 mod problem;
+mod queue;
 mod reach;
 mod routing;
-mod throttle;
 mod trace;
 
 pub use call::{Call, Response, Served, Ticket};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lattice::Text;
 use wire::Moment;
+use wire::flow::Resource;
 use wire::message::invoke::Outcome;
 
 use crate::{Problem, Response};
@@ -17,7 +18,8 @@ pub struct Meter {
     answered: u64,
     threw: u64,
     rejected: u64,
-    shed: u64,
+    /// By the resource that was short.
+    shed: [u64; Resource::ALL.len()],
     failed: u64,
     hits: u64,
     misses: u64,
@@ -48,7 +50,7 @@ impl Default for Meter {
             answered: 0,
             threw: 0,
             rejected: 0,
-            shed: 0,
+            shed: Default::default(),
             failed: 0,
             hits: 0,
             misses: 0,
@@ -71,7 +73,7 @@ impl Meter {
                 self.misses += u64::from(served.stats.misses);
                 self.latencies[bucket(latency)] += 1;
             }
-            Err(Problem::Overloaded) => self.shed += 1,
+            Err(Problem::Overloaded(cause)) => self.shed[cause.resource as usize] += 1,
             Err(problem) if problem.is_retryable() => self.failed += 1,
             Err(_) => self.rejected += 1,
         }
@@ -98,7 +100,7 @@ impl Meter {
             ("answered_total", self.answered as f64),
             ("threw_total", self.threw as f64),
             ("rejected_total", self.rejected as f64),
-            ("shed_total", self.shed as f64),
+            ("shed_total", self.shed.iter().sum::<u64>() as f64),
             ("failed_total", self.failed as f64),
             ("cache_hits_total", self.hits as f64),
             ("cache_misses_total", self.misses as f64),
@@ -106,7 +108,9 @@ impl Meter {
             ("latency_median_seconds", self.median.as_secs_f64()),
             ("latency_p99_seconds", self.p99.as_secs_f64()),
         ];
-        gauges.map(|(name, value)| (name.into(), value)).into()
+        let shed = Resource::ALL
+            .map(|it| (format!("shed_for_{}_total", it.name()).into(), self.shed[it as usize] as f64));
+        gauges.map(|(name, value)| (name.into(), value)).into_iter().chain(shed).collect()
     }
 }
 

@@ -1,13 +1,11 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
-use std::time::Duration;
-
-use lattice::Text;
+use lattice::{Place, Text};
 use wire::message::invoke::{Invoke, Request};
 use wire::{Address, Io, Moment, Peer};
 
 use crate::Ticket;
-use crate::executors::{Executors, FROZEN_AFTER};
+use crate::executors::{Executors, Search};
 use crate::reach::Reach;
 use crate::trace::Parent;
 
@@ -15,8 +13,6 @@ use crate::trace::Parent;
 pub const ATTEMPT_BITS: u32 = 8;
 /// After this many failures a request gives up its affinity and its machine, and goes round the roster.
 const FAILURES_NEARBY: u32 = 4;
-/// A client that has hung up may still be listening, so only a long wait is cut short.
-const ABANDONED_WAIT: Duration = Duration::from_millis(150);
 
 /// A request that has started, which is to say that its token has been raised under a lease.
 pub struct Job {
@@ -27,44 +23,56 @@ pub struct Job {
     pub deadline: Moment,
 }
 
+impl Job {
+    /// Names the user's use of the function, if the call has an affinity.
+    pub fn user(&self) -> Option<u64> {
+        let Request { app, function, .. } = &self.request;
+        let [user, app, function] = [self.affinity.as_ref()?, app, function].map(|text| Place::of(text).0);
+        Some(user ^ app.rotate_left(21) ^ function.rotate_left(42))
+    }
+}
+
 pub struct Pending {
     pub job: Job,
-    /// Among its app's.
+    /// The number of its lane in its app.
     pub lane: usize,
-    /// The executor that it counts on, or `None` while it is in a queue or pausing.
+    /// Its [`Job::user`], if that is cold. An answer will make it warm.
+    pub cold_user: Option<u64>,
+    /// The executor that it counts on, or `None` while it is in its lane's queue.
     pub on: Option<Address>,
     pub sent: Moment,
     pub failed_on: Option<Address>,
     pub attempts: u32,
+    /// How many executors have died with it.
     pub losses: u32,
-    /// Attempts that were lost, frozen or could not be served. Being busy is no failure.
+    /// How many frozen executors it has left.
+    pub moves: u32,
+    /// Attempts that were lost, frozen or could not be served. Overload is no failure.
     pub failures: u32,
-    /// How long its executor may ignore a ping. It doubles with each move, in case the executors are
-    /// only starved of CPU, and running everything twice is what keeps them so.
-    pub patience: Duration,
-    pub pause: Duration,
-    pub abandoned: bool,
+    /// It is dropped if it is in a queue at this moment or later, because its client has gone.
+    pub unwanted_at: Moment,
 }
 
 impl Pending {
-    pub fn new(job: Job, lane: usize) -> Pending {
+    pub fn new(job: Job, lane: usize, cold_user: Option<u64>) -> Pending {
         Pending {
             sent: job.arrived,
             job,
             lane,
+            cold_user,
             on: None,
             failed_on: None,
             attempts: 0,
             losses: 0,
+            moves: 0,
             failures: 0,
-            patience: FROZEN_AFTER,
-            pause: Duration::ZERO,
-            abandoned: false,
+            unwanted_at: Moment::NEVER,
         }
     }
 
-    pub fn is_unwanted(&self, now: Moment) -> bool {
-        self.abandoned && now.since(self.job.arrived) > ABANDONED_WAIT
+    /// When it is to be dropped, if it stays where it is.
+    pub fn expiry(&self) -> Moment {
+        self.job.deadline.min(if self.on.is_none() { self.unwanted_at } else { Moment::NEVER })
     }
 
     pub fn id(&self, ticket: Ticket) -> u64 {
@@ -78,14 +86,14 @@ impl Pending {
         now: Moment,
         io: &mut dyn Io,
     ) -> Option<Address> {
-        let affinity = self.job.affinity.as_deref();
+        let (affinity, avoid) = (self.job.affinity.as_deref(), self.failed_on);
+        let mut search = Search { executors, affinity, avoid, now, io };
         if self.failures >= FAILURES_NEARBY {
-            let slot = (self.job.arrived.0 as u32).wrapping_add(self.failures);
-            executors.choose_from(&reach.all, slot, self.failed_on, now, io)
+            search.onward(&reach.all, (self.job.arrived.0 as u32).wrapping_add(self.failures))
         } else if reach.has_home() {
-            executors.choose_nearby(reach, affinity, self.failed_on, now, io)
+            search.nearby(reach)
         } else {
-            executors.choose(&reach.all, affinity, self.failed_on, now, io)
+            search.anywhere(&reach.all)
         }
     }
 

@@ -1,3 +1,5 @@
+use wire::flow::{Overloaded, Resource};
+
 /// Every way in which a call can end without its function's outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
@@ -16,7 +18,7 @@ pub enum Problem {
     KeyExpired,
     BodyTooLarge,
     HeadTooLarge,
-    Overloaded,
+    Overloaded(Overloaded),
     Starting,
     NoLease,
     Stopped,
@@ -24,6 +26,17 @@ pub enum Problem {
     Unavailable,
     TimedOut,
     StorageFull,
+}
+
+/// Clients are told the resource. Only the gateway's log names the node.
+fn shortage(resource: Resource) -> &'static str {
+    match resource {
+        Resource::Cpu => "cpu: the function has more calls than the app's executors can run",
+        Resource::SlowLane => "slow_lane: the function computes for long, and too many of its calls wait",
+        Resource::Memory => "memory: there is no room to hold more of the app's calls",
+        Resource::Reads => "reads: the function's calls miss more keys than the stores can read",
+        Resource::Commits => "commits: there are more writes than a ledger can save",
+    }
 }
 
 impl Problem {
@@ -56,7 +69,7 @@ impl Problem {
             KeyExpired => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),
             BodyTooLarge => (413, "body_too_large", "a body may be 4 MiB at most"),
             HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),
-            Overloaded => (429, "overloaded", "the app has more calls than its executors can run"),
+            Overloaded(cause) => (429, "overloaded", shortage(cause.resource)),
             Starting => (503, "starting", "this gateway has not heard from a controller yet"),
             NoLease => (503, "no_lease", "this gateway cannot reach most of the controllers: try another"),
             Stopped => (503, "stopped", "the app may have no executors: raise its limit with `hence scale`"),

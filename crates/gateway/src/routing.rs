@@ -3,35 +3,37 @@
 //! A request may be sent any number of times, even to two executors at once: a query changes
 //! nothing, and a mutation's key makes every attempt give the first one's outcome. So the first
 //! answer from any attempt is taken, and a wrong suspicion costs only the work.
+//!
+//! Only the gateway retries a request, and each retry goes back through its lane's queue and window.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lattice::Text;
+use wire::flow::{Overloaded, Resource};
 use wire::map::CodeId;
 use wire::message::control::Demand;
-use wire::message::invoke::{Answer, IdempotencyKey, Invoke, Refusal, Roster};
+use wire::message::invoke::{Answer, IdempotencyKey, Load, Refusal, Roster};
 use wire::message::span::Span;
-use wire::{Address, Io, Moment, Peer, Table};
+use wire::{Address, Io, Moment, Routing, Table};
 
-use crate::app::{App, Lane};
-use crate::executors::{Executors, Word};
+use crate::app::App;
+use crate::executors::Executors;
+use crate::lane::{Lane, WarmUsers};
 use crate::pending::{ATTEMPT_BITS, Job, Pending};
+use crate::queue::Deficit;
 use crate::{Problem, Ticket};
 
 /// A request may be what kills its executors, and must not go through the whole fleet.
 const MAX_LOSSES: u32 = 12;
-const CROWDED_ATTEMPTS: u32 = 3;
 /// A request that is still being turned away at this age may do better at another gateway.
 const PERSIST_FOR: Duration = Duration::from_secs(5);
-const GIVE_UP_IN_QUEUE: Duration = Duration::from_secs(15);
-const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-const WATCH_EVERY: Duration = Duration::from_millis(10);
-const EXPIRE_EVERY: Duration = Duration::from_millis(100);
-const TRY_QUEUE_EVERY: Duration = Duration::from_millis(2);
+/// A client that has hung up may still be listening, so only a wait longer than this is cut short.
+const ABANDONED_WAIT: Duration = Duration::from_millis(150);
+/// How often silences, deadlines and blocked queues are looked at.
+const WATCH_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Router {
@@ -40,8 +42,11 @@ pub struct Router {
     executors: Executors,
     /// This machine, if routing is local.
     host: Option<IpAddr>,
-    pausing: BTreeSet<(Moment, Ticket)>,
+    /// This gateway's, once the map has it.
+    address: Option<Address>,
+    warm_users: WarmUsers,
     next_watch: Moment,
+    /// No request expires before this.
     next_expiry: Moment,
     pub finished: Vec<(Ticket, Job, Result<Answer, Problem>)>,
     pub resent: u64,
@@ -58,11 +63,17 @@ impl Router {
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
-        self.apps.entry(roster.app.clone()).or_default().reach.follow(roster, self.host);
+        let app = self.apps.entry(roster.app.clone()).or_default();
+        if roster.slots.len() > app.reach.all.slots.len() {
+            app.lanes.iter_mut().for_each(|lane| lane.queue.forgive());
+        }
+        app.reach.follow(roster, self.host);
     }
 
-    /// Prefers the executors of this machine from now on, or with `None` no longer.
-    pub fn keep_to(&mut self, host: Option<IpAddr>) {
+    /// Takes this gateway's address, and whether to prefer the executors of its machine.
+    pub fn locate(&mut self, address: Option<Address>, routing: Routing) {
+        self.address = address;
+        let host = address.map(|address| address.ip()).filter(|_| routing == Routing::Local);
         if std::mem::replace(&mut self.host, host) != host {
             self.apps.values_mut().for_each(|app| app.reach.follow(app.reach.all.clone(), host));
         }
@@ -87,70 +98,78 @@ impl Router {
         self.pending.values().any(|pending| pending.job.request.code == code)
     }
 
+    /// Sends a request, queues it or refuses it.
     pub fn start(&mut self, ticket: Ticket, job: Job, now: Moment, io: &mut dyn Io) {
+        let no_memory = self.no_memory();
+        let cold_user = job.user().filter(|&user| !self.warm_users.contains(user));
         let app = self.apps.entry(job.request.app.clone()).or_default();
-        let Some(lane) = app.admit(&job.request, now) else {
-            let problem = if app.reach.is_empty() { Problem::NoExecutor } else { Problem::Overloaded };
+        let number = app.lane_for(&job.request, cold_user.is_some(), now);
+        let can_hold = app.can_hold(&job.request);
+        let lane = &mut app.lanes[number];
+        if !can_hold || !lane.queue.admits(lane.window.limit(), now) {
+            let cause = lane.bottleneck.filter(|_| can_hold).unwrap_or(no_memory);
+            lane.log_refusal(&job.request.app, cause, now);
+            let problem = if app.reach.is_empty() { Problem::NoExecutor } else { Problem::Overloaded(cause) };
             return self.finished.push((ticket, job, Err(problem)));
-        };
-        let mut pending = Pending::new(job, lane);
-        // Room on an executor is first for those who have been waiting for it.
-        if app.next_lane(now).is_none()
-            && app.lanes[lane].throttle.has_room(now)
+        }
+        let mut pending = Pending::new(job, number, cold_user);
+        if lane.queue.is_empty()
+            && lane.has_room(now)
             && let Some(executor) = pending.choose(&app.reach, &mut self.executors, now, io)
         {
             pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
-            app.lanes[lane].throttle.sent();
+            lane.window.acquire();
         } else {
-            app.lanes[lane].backlog.push(ticket, pending.job.arrived);
+            lane.queue.push(ticket, pending.job.arrived);
         }
+        app.hold(&pending.job.request, number);
+        self.next_expiry = self.next_expiry.min(pending.job.deadline);
         self.pending.insert(ticket, pending);
     }
 
+    fn no_memory(&self) -> Overloaded {
+        let node = self.address.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
+        Overloaded { node, resource: Resource::Memory }
+    }
+
+    /// The client has hung up. A request that is running is left to finish.
     pub fn abandon(&mut self, ticket: Ticket, now: Moment) {
-        if let Some(pending) = self.pending.get_mut(&ticket).filter(|pending| !pending.abandoned) {
-            pending.abandoned = true;
-            lane_of(&mut self.apps, pending).patience.hung_up(now.since(pending.job.arrived), now);
+        if let Some(pending) = self.pending.get_mut(&ticket) {
+            pending.unwanted_at = now.max(pending.job.arrived + ABANDONED_WAIT);
+            self.next_expiry = self.next_expiry.min(pending.expiry());
         }
     }
 
     pub fn pong(&mut self, from: Address, now: Moment) {
-        self.executors.heard(from, Word::Pong, now);
+        self.executors.pong(from, now);
     }
 
-    pub fn reply(&mut self, from: Address, id: u64, reply: Result<Answer, Refusal>, now: Moment) {
-        let word = match reply {
-            Err(Refusal::Busy) => Word::Busy(id),
-            Err(Refusal::Unavailable) => Word::Unavailable(id),
-            _ => Word::Answer(id),
-        };
-        self.executors.heard(from, word, now);
+    pub fn reply(&mut self, from: Address, id: u64, reply: Result<Answer, Refusal>, load: Load, now: Moment) {
+        self.executors.replied(from, id, load, !matches!(reply, Err(Refusal::Unavailable)), now);
         let ticket = id >> ATTEMPT_BITS;
         let Some(pending) = self.pending.get_mut(&ticket) else { return };
         let is_latest = pending.on == Some(from) && pending.id(ticket) == id;
+        let lane = lane_of(&mut self.apps, pending);
         let result = match reply {
             Ok(mut answer) => {
-                let lane = lane_of(&mut self.apps, pending);
-                lane.throttle.answered(now.since(pending.sent), now);
-                lane.backlog.answered();
+                lane.answered(&answer.stats, pending.sent);
+                if let Some(user) = pending.cold_user {
+                    self.warm_users.insert(user);
+                }
                 let arrived = pending.job.arrived;
                 Span::align(&mut answer.spans, pending.sent.since(arrived), now.since(arrived));
                 Ok(answer)
             }
             Err(_) if !is_latest => return,
-            Err(Refusal::Busy) => return self.try_again(ticket, Moment(0)),
-            // Queueing it here would hold up the app's quick calls behind it.
-            Err(Refusal::Crowded) if pending.attempts < CROWDED_ATTEMPTS => {
-                return self.try_again(ticket, Moment(0));
+            Err(Refusal::Overloaded(cause)) => {
+                lane.pushed_back(cause, pending.sent, now);
+                return self.try_again(ticket);
             }
-            Err(Refusal::Crowded) => Err(Problem::Overloaded),
             Err(Refusal::Unavailable)
                 if now.since(pending.job.arrived) < PERSIST_FOR || pending.attempts == 1 =>
             {
                 pending.failures += 1;
-                let at = now + pending.pause;
-                pending.pause = (pending.pause * 2 + TRY_QUEUE_EVERY).min(LONGEST_RETRY_PAUSE);
-                return self.try_again(ticket, at);
+                return self.try_again(ticket);
             }
             Err(Refusal::Unavailable) => Err(Problem::Unavailable),
             Err(Refusal::StorageFull) => Err(Problem::StorageFull),
@@ -177,7 +196,7 @@ impl Router {
             let pending = self.pending.get_mut(&ticket).expect("just listed");
             (pending.losses, pending.failures) = (pending.losses + 1, pending.failures + 1);
             if pending.losses < MAX_LOSSES {
-                self.try_again(ticket, Moment(0));
+                self.try_again(ticket);
             } else {
                 self.finish(ticket, Err(Problem::Unavailable));
             }
@@ -195,12 +214,13 @@ impl Router {
         self.pending.iter().filter(|(_, pending)| test(pending)).map(|(&ticket, _)| ticket).collect()
     }
 
-    fn try_again(&mut self, ticket: Ticket, at: Moment) {
+    fn try_again(&mut self, ticket: Ticket) {
         let pending = self.pending.get_mut(&ticket).expect("only a pending request is tried again");
         pending.failed_on = pending.on.take();
         self.executors.release(pending.failed_on.expect("it had been sent"));
-        lane_of(&mut self.apps, pending).throttle.release();
-        self.pausing.insert((at, ticket));
+        let lane = lane_of(&mut self.apps, pending);
+        lane.window.release();
+        lane.queue.push(ticket, pending.job.arrived);
         self.resent += 1;
     }
 
@@ -210,10 +230,32 @@ impl Router {
         let app = self.apps.get_mut(&job.request.app).expect("apps are not forgotten");
         if let Some(executor) = on {
             self.executors.release(executor);
-            app.lanes[lane].throttle.release();
+            app.lanes[lane].window.release();
         }
-        app.release(&job.request, lane);
+        let was_served = result
+            .as_ref()
+            .err()
+            .is_none_or(|problem| !matches!(problem, Problem::Overloaded(_) | Problem::TimedOut));
+        app.release(&job.request, lane, was_served);
         self.finished.push((ticket, job, result));
+    }
+
+    /// Ends a request that has waited too long, and says what for.
+    fn give_up(&mut self, ticket: Ticket, now: Moment) {
+        let no_memory = self.no_memory();
+        let Some(pending) = self.pending.get(&ticket) else { return };
+        let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
+        let lane = &mut app.lanes[pending.lane];
+        let problem = if pending.attempts == 0 && app.reach.is_empty() {
+            Problem::NoExecutor
+        } else if now >= pending.job.deadline {
+            Problem::TimedOut
+        } else {
+            let cause = lane.bottleneck.unwrap_or(no_memory);
+            lane.log_refusal(&pending.job.request.app, cause, now);
+            Problem::Overloaded(cause)
+        };
+        self.finish(ticket, Err(problem));
     }
 
     /// Does what is due, gives `report` the demand to send, and returns when more will be due.
@@ -226,104 +268,64 @@ impl Router {
     ) -> Moment {
         if now >= self.next_watch {
             self.next_watch = now + WATCH_EVERY;
-            self.leave_the_frozen(now, io);
-        }
-        if now >= self.next_expiry {
-            self.next_expiry = now + EXPIRE_EVERY;
-            self.expire(now);
-            self.cancel_unwanted(now, io);
-        }
-        for (_, ticket) in self.pausing.extract_if(..=(now, Ticket::MAX), |_| true) {
-            if let Some(pending) = self.pending.get(&ticket) {
-                lane_of(&mut self.apps, pending).backlog.push(ticket, pending.job.arrived);
+            if self.executors.watch(now, io) {
+                self.leave_the_frozen(now, io);
+            }
+            if now >= self.next_expiry {
+                self.expire(now);
             }
         }
-        self.shed(now);
         self.send_queued(now, io);
-        let mut next = if self.pending.is_empty() { Moment::NEVER } else { self.next_watch };
         for (name, app) in &mut self.apps {
-            if app.next_lane(now).is_some() {
-                next = next.min(now + TRY_QUEUE_EVERY);
-            }
             if let Some(demand) = app.demand(name, report_every, now) {
                 report(demand, io);
             }
         }
-        self.pausing.first().map_or(next, |&(at, _)| next.min(at))
+        if self.pending.is_empty() { Moment::NEVER } else { self.next_watch }
     }
 
-    /// Refuses those at the heads of the queues that are no longer worth running.
-    fn shed(&mut self, now: Moment) {
-        let mut shed = Vec::new();
-        for Lane { backlog, .. } in self.apps.values_mut().flat_map(|app| &mut app.lanes) {
-            while let Some((ticket, arrived)) = backlog.front() {
-                match self.pending.get(&ticket) {
-                    None => {}
-                    Some(pending) if pending.is_unwanted(now) => {
-                        backlog.outwaited(now);
-                        shed.push(ticket);
-                    }
-                    Some(_) if backlog.is_stale(arrived, now) => shed.push(ticket),
-                    Some(_) => break,
-                }
-                backlog.pop();
-            }
-        }
-        shed.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
-    }
-
+    /// Sends what the windows have room for, and refuses what is no longer worth sending.
     fn send_queued(&mut self, now: Moment, io: &mut dyn Io) {
-        let mut unwanted = Vec::new();
-        for app in self.apps.values_mut() {
-            while let Some(lane) = app.next_lane(now) {
-                let Lane { backlog, throttle, .. } = &mut app.lanes[lane];
-                let (ticket, _) = backlog.front().expect("the lane was chosen for its head");
-                match self.pending.get_mut(&ticket) {
-                    None => {}
-                    Some(pending) if pending.is_unwanted(now) => unwanted.push(ticket),
-                    Some(pending) => {
-                        let Some(to) = pending.choose(&app.reach, &mut self.executors, now, io) else {
-                            break;
-                        };
-                        pending.send(ticket, to, &app.reach, &mut self.executors, now, io);
-                        throttle.sent();
+        let mut dropped = Vec::new();
+        for App { reach, lanes, deficit, .. } in self.apps.values_mut() {
+            for [warm, cold] in lanes.as_chunks_mut().0 {
+                cold.give_way_to(warm, now);
+            }
+            for lane in lanes {
+                dropped.extend(std::iter::from_fn(|| lane.queue.pop_stale(now)));
+                while !lane.queue.is_empty()
+                    && lane.has_room(now)
+                    && let Some(ticket) = lane.queue.pop(now)
+                {
+                    let Some(pending) = self.pending.get_mut(&ticket) else { continue };
+                    if now >= pending.expiry() {
+                        dropped.push(ticket);
+                    } else if let Some(to) = pending.choose(reach, &mut self.executors, now, io) {
+                        pending.send(ticket, to, reach, &mut self.executors, now, io);
+                        lane.window.acquire();
+                    } else {
+                        lane.queue.push(ticket, pending.job.arrived);
+                        break;
                     }
                 }
-                backlog.pop();
+                lane.queue.observe(Deficit { lane: lane.deficit, app: *deficit }, now);
             }
         }
-        unwanted.into_iter().for_each(|ticket| self.finish(ticket, Err(Problem::Overloaded)));
+        dropped.into_iter().for_each(|ticket| self.give_up(ticket, now));
     }
 
-    /// Stops queries whose clients have gone, if others are waiting. A mutation is left to finish, as
-    /// its client will be back for the outcome.
-    fn cancel_unwanted(&mut self, now: Moment, io: &mut dyn Io) {
-        for ticket in self.tickets(|pending| pending.is_unwanted(now) && pending.job.request.key.is_none()) {
-            let pending = &self.pending[&ticket];
-            let backlog = &mut lane_of(&mut self.apps, pending).backlog;
-            if let Some(executor) = pending.on.filter(|_| backlog.queued() > 0) {
-                backlog.outwaited(now);
-                io.send(Peer::At(executor), Invoke::Cancel(pending.id(ticket)).into());
-                self.finish(ticket, Err(Problem::Overloaded));
-            }
-        }
-    }
-
+    /// Hedges the requests of executors that seem to be frozen. The first attempt stays valid.
     fn leave_the_frozen(&mut self, now: Moment, io: &mut dyn Io) {
-        let frozen = self.executors.watch(now, io);
-        if frozen.is_empty() {
-            return;
-        }
         for (&ticket, pending) in &mut self.pending {
-            let silence = pending.on.and_then(|executor| frozen.get(&executor));
-            if silence.is_some_and(|&silence| silence >= pending.patience) {
+            if pending.on.is_some_and(|executor| self.executors.is_frozen(executor, pending.moves, now)) {
                 let reach = &self.apps[&pending.job.request.app].reach;
                 // When a whole host stalls, sending its requests round and round would only add to that.
                 if let Some(other) = pending.choose(reach, &mut self.executors, now, io)
-                    && !self.executors.is_silent(other, now)
+                    && !self.executors.is_overdue(other)
                 {
                     pending.send(ticket, other, reach, &mut self.executors, now, io);
-                    (pending.patience, pending.failures) = (pending.patience * 2, pending.failures + 1);
+                    pending.moves += 1;
+                    pending.failures += 1;
                     self.resent += 1;
                 }
             }
@@ -331,14 +333,13 @@ impl Router {
     }
 
     fn expire(&mut self, now: Moment) {
-        for ticket in self.tickets(|pending| now >= pending.job.deadline) {
-            self.finish(ticket, Err(Problem::TimedOut));
+        for ticket in self.tickets(|pending| now >= pending.expiry()) {
+            self.give_up(ticket, now);
         }
-        for ticket in self.tickets(|pending| {
-            pending.on.is_none() && now.since(pending.job.arrived) > GIVE_UP_IN_QUEUE && pending.attempts == 0
-        }) {
-            self.finish(ticket, Err(Problem::NoExecutor));
+        for lane in self.apps.values_mut().flat_map(|app| &mut app.lanes) {
+            lane.queue.retain(|ticket| self.pending.contains_key(&ticket));
         }
+        self.next_expiry = self.pending.values().map(Pending::expiry).min().unwrap_or(Moment::NEVER);
     }
 }
 

@@ -6,8 +6,9 @@
 //! A want that is already on its way to a store, for the same snapshot or an earlier one, is not sent
 //! again. It joins that *flight*, and goes to a store itself only if the answer does not hold for it.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,12 +20,10 @@ use wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::stores::Stores;
 
-const GIVE_UP: Duration = Duration::from_secs(2);
-/// A store that is itself avoided is worth a hedge only after this long. When all are slow the
-/// cause is load, and hedging would add to it.
+/// A read that has taken this long may be hedged even to a suspect, or ask again for what was deferred.
 const LAST_RESORT: Duration = Duration::from_millis(100);
-const AVOID_SILENT: Duration = Duration::from_secs(1);
-const AVOID_BEHIND: Duration = Duration::from_millis(250);
+/// A large value takes long to send, so a read of one is not hedged before this.
+const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// One read's values must fit a frame, and a function must not be able to fill the relay's memory.
 const ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
 
@@ -52,6 +51,7 @@ pub struct Pending<T> {
     room: Room,
     snapshot: Time,
     begun: Moment,
+    deadline: Moment,
     /// Whether a store has left some of it for later. A hedge would only fetch a large value twice.
     is_large: bool,
 }
@@ -98,6 +98,10 @@ struct Get {
     address: Address,
     slots: Vec<usize>,
     sent: Moment,
+    /// How many times it has been overdue.
+    timeouts: u32,
+    /// Whether the store was already suspect. Trying it must not use up the budget for hedges.
+    is_probe: bool,
 }
 
 /// The reads under way.
@@ -109,8 +113,8 @@ pub struct Reads<T> {
     /// When to ask again for what every store has deferred.
     deferred: VecDeque<(Moment, u64)>,
     gets: Table<u64, Get>,
-    /// When to look at each get again, soonest first, near enough.
-    hedges: VecDeque<(Moment, u64)>,
+    /// When to look at each get again, soonest first.
+    hedges: BinaryHeap<Reverse<(Moment, u64)>>,
     stores: Stores,
     next_id: u64,
     /// The reads that are over, for the owner to take.
@@ -127,7 +131,7 @@ impl<T> Default for Reads<T> {
             landed: Vec::new(),
             deferred: VecDeque::new(),
             gets: Table::default(),
-            hedges: VecDeque::new(),
+            hedges: BinaryHeap::new(),
             stores: Stores::default(),
             next_id: 0,
             finished: Vec::new(),
@@ -148,8 +152,9 @@ fn worth(result: &Result<Fill, Unable>) -> u8 {
     match result {
         Err(Unable::Behind | Unable::NotHere) => 0,
         Err(Unable::Expired) => 1,
-        Err(Unable::Deferred) => 2,
-        Ok(_) | Err(Unable::TooLarge) => 3,
+        Err(Unable::Overloaded(_)) => 2,
+        Err(Unable::Deferred) => 3,
+        Ok(_) | Err(Unable::TooLarge) => 4,
     }
 }
 
@@ -183,6 +188,7 @@ impl<T> Pending<T> {
         wants: Arc<[Want]>,
         known: impl Fn(&Want) -> Option<Fill>,
         now: Moment,
+        time_left: Duration,
     ) -> Pending<T> {
         let mut room = Room::WHOLE;
         let slot = |want| {
@@ -192,7 +198,16 @@ impl<T> Pending<T> {
             Slot { result: known.ok_or(Unable::NotHere), part, asked: 0, unanswered: 0 }
         };
         let slots = wants.iter().map(slot).collect();
-        Pending { purpose, wants, slots, room, snapshot, begun: now, is_large: false }
+        Pending {
+            purpose,
+            wants,
+            slots,
+            room,
+            snapshot,
+            begun: now,
+            deadline: now + time_left,
+            is_large: false,
+        }
     }
 
     /// The wants that were not known at the start, with their results so far.
@@ -296,7 +311,7 @@ impl<T> Reads<T> {
                 let untried =
                     (0..32).zip(Stores::candidates(range)).filter(|(bit, _)| slot.asked >> bit & 1 == 0);
                 let (bit, store) = untried
-                    .filter(|&(_, store)| any || !self.stores.avoids(store, now))
+                    .filter(|&(_, store)| any || !self.stores.is_suspect(store))
                     .min_by_key(|&(_, store)| self.stores.rank(store, range, site.map, site.node, now))?;
                 Some((bit, store, site.map.address(store, Role::Store)?))
             };
@@ -322,15 +337,18 @@ impl<T> Reads<T> {
             self.next_id += 1;
             let (id, snapshot) = (self.next_id, pending.snapshot);
             let wants = slots.iter().map(|&index| pending.wants[index].clone()).collect();
-            io.send(Peer::At(address), Read::Get { id, snapshot, wants }.into());
-            self.gets.insert(id, Get { read, store, address, slots, sent: now });
-            self.hedges.push_back((now + self.stores.hedge_after(), id));
+            let time_left = pending.deadline.since(now);
+            io.send(Peer::At(address), Read::Get { id, snapshot, wants, time_left }.into());
+            let is_probe = self.stores.is_suspect(store);
+            self.stores.sent(store, now);
+            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe });
+            self.hedges.push(Reverse((pending.deadline.min(now + self.stores.timeout(0)), id)));
         }
         if pending.slots.iter().any(Slot::is_waiting) {
             return;
         }
         // Failing would throw away the large values that have come, and a retry would fetch those again.
-        if pending.slots.iter().any(Slot::is_deferred) && now.since(pending.begun) < GIVE_UP {
+        if pending.slots.iter().any(Slot::is_deferred) && now < pending.deadline {
             self.deferred.push_back((now + LAST_RESORT, read));
         } else {
             self.finish(read);
@@ -339,10 +357,18 @@ impl<T> Reads<T> {
 
     pub fn got(&mut self, id: u64, results: Vec<Result<Fill, Unable>>, site: Site, io: &mut dyn Io) {
         let Some(get) = self.gets.remove(&id) else { return };
-        if results.iter().any(|result| matches!(result, Err(Unable::Behind))) {
-            self.stores.avoid(get.store, io.now() + AVOID_BEHIND);
+        let failure = results.iter().find_map(|result| match result {
+            Err(Unable::Behind) => Some("is behind"),
+            Err(Unable::Overloaded(_)) => Some("is overloaded"),
+            _ => None,
+        });
+        if let Some(why) = failure {
+            self.stores.failed(get.store, why, io.now());
         } else {
-            self.stores.answered(get.store, get.sent, io.now());
+            let is_needed =
+                |pending: &Pending<T>| get.slots.iter().any(|&slot| !pending.slots[slot].settled());
+            let was_first = self.pending.get(&get.read).is_some_and(is_needed);
+            self.stores.answered(get.store, io.now().since(get.sent), was_first);
         }
         self.close(get, results, site, io);
     }
@@ -350,7 +376,7 @@ impl<T> Reads<T> {
     pub fn lost(&mut self, peer: Peer, site: Site, io: &mut dyn Io) {
         let broken: Vec<_> = self.gets.extract_if(|_, get| Peer::At(get.address) == peer).collect();
         for (_, get) in broken {
-            self.stores.avoid(get.store, io.now() + AVOID_SILENT);
+            self.stores.failed(get.store, "cannot be reached", io.now());
             self.close(get, Vec::new(), site, io);
         }
     }
@@ -394,42 +420,58 @@ impl<T> Reads<T> {
             let all = 0..pending.slots.len();
             self.ask(read, all, true, site, io);
         }
-        while let Some((_, id)) =
-            self.hedges.pop_front_if(|(due, id)| *due <= now || !self.gets.contains_key(id))
+        while let Some(&Reverse((due, id))) = self.hedges.peek()
+            && (due <= now || !self.gets.contains_key(&id))
         {
-            let Some(get) = self.gets.get(&id) else { continue };
-            let is_large = self.pending.get(&get.read).is_some_and(|pending| pending.is_large);
-            if is_large && now.since(get.sent) < GIVE_UP / 4 {
-                self.hedges.push_back((now + self.stores.hedge_after(), id));
-                continue;
-            }
-            self.stores.avoid(get.store, now + AVOID_SILENT);
-            let waited = self.pending.get(&get.read).map(|pending| now.since(pending.begun));
-            match waited {
-                Some(waited) if waited < GIVE_UP => {
-                    self.hedges.push_back((now + self.stores.hedge_after(), id));
-                    if self.stores.may_hedge(get.store, get.sent, now) {
-                        let (read, slots) = (get.read, get.slots.clone());
-                        self.ask(read, slots.into_iter(), waited > LAST_RESORT, site, io);
-                    }
-                }
-                Some(_) => {
-                    self.finish(get.read);
-                    self.gets.remove(&id);
-                }
-                // Another store answered. A late word from this one still tells how slow it was.
-                None if now.since(get.sent) < LAST_RESORT => {
-                    self.hedges.push_back((now + self.stores.hedge_after(), id))
-                }
-                None => drop(self.gets.remove(&id)),
-            }
+            self.hedges.pop();
+            self.overdue(id, site, io);
         }
         self.resume_followers(site, io);
     }
 
+    /// Hedges a get that has had no answer yet, or gives its read up.
+    fn overdue(&mut self, id: u64, site: Site, io: &mut dyn Io) {
+        let (Some(get), now) = (self.gets.get_mut(&id), io.now()) else { return };
+        let (read, waited) = (get.read, now.since(get.sent));
+        let Some(pending) = self.pending.get(&read) else {
+            // Another store has answered. A prompt word from this one would still clear it.
+            if waited < self.stores.timeout(1) {
+                self.hedges.push(Reverse((get.sent + self.stores.timeout(1), id)));
+            } else {
+                self.gets.remove(&id);
+            }
+            return;
+        };
+        if now >= pending.deadline {
+            self.gets.remove(&id);
+            return self.finish(read);
+        }
+        // The timeout may have grown since the get was sent, if all stores have become slower.
+        let least = if pending.is_large { LARGE_READ_TIMEOUT } else { Duration::ZERO };
+        let timeout = self.stores.timeout(get.timeouts).max(least);
+        if waited < timeout {
+            return self.hedges.push(Reverse((pending.deadline.min(get.sent + timeout), id)));
+        }
+        get.timeouts += 1;
+        self.hedges.push(Reverse((pending.deadline.min(now + timeout), id)));
+        self.stores.failed(get.store, "is overdue", now);
+        // When all stores are suspect the cause is load, and hedging would add to it.
+        let is_last_resort = now.since(pending.begun) > LAST_RESORT && self.stores.try_hedge();
+        if is_last_resort || get.is_probe || self.stores.try_hedge() {
+            let slots = get.slots.clone();
+            self.ask(read, slots.into_iter(), is_last_resort, site, io);
+        }
+    }
+
     /// When it must next be polled.
     pub fn deadline(&self) -> Moment {
-        let dues = self.hedges.front().into_iter().chain(self.deferred.front()).map(|&(due, _)| due);
+        let dues = self
+            .hedges
+            .peek()
+            .map(|Reverse(hedge)| hedge)
+            .into_iter()
+            .chain(self.deferred.front())
+            .map(|&(due, _)| due);
         dues.chain((!self.landed.is_empty()).then_some(Moment(0))).min().unwrap_or(Moment::NEVER)
     }
 }

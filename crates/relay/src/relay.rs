@@ -1,11 +1,13 @@
 //! The relay's state machine: subscriptions, reads, and each tick's changes and pushes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{Stamp, Time, rules};
 use follow::{Advance, Identity, Uplink};
 use lattice::{Record, Selector, Span, Tag};
 use smallvec::SmallVec;
+use wire::flow::Resource;
 use wire::map::{Map, Role};
 use wire::message::control::Report;
 use wire::message::read::{Fill, Read, Unable, Want};
@@ -21,6 +23,8 @@ use crate::source::Source;
 use crate::watchers::{Audience, OWN, Watchers};
 
 const MAX_READS: usize = 1 << 16;
+/// A row that takes longer than this to fetch is no longer worth pushing.
+const PUSH_LIMIT: Duration = Duration::from_secs(1);
 /// A record that puts more registers than this is loading data, and its rows are not pushed.
 const MAX_PUSHED_PUTS: usize = 8;
 
@@ -118,9 +122,18 @@ impl Relay {
         io.send(peer, Watch::Changes { frontier, changes }.into());
     }
 
-    fn read(&mut self, peer: Peer, id: u64, snapshot: Time, wants: Arc<[Want]>, io: &mut dyn Io) {
+    fn read(
+        &mut self,
+        peer: Peer,
+        id: u64,
+        snapshot: Time,
+        wants: Arc<[Want]>,
+        time_left: Duration,
+        io: &mut dyn Io,
+    ) {
         if self.uplink.map().is_none() || self.reads.len() >= MAX_READS {
-            let results = vec![Err(Unable::Behind); wants.len()];
+            let why = self.uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded);
+            let results = vec![Err(why); wants.len()];
             return io.send(peer, Watch::Filled { id, watched_after: None, results }.into());
         }
         let watcher = self.watchers.find(peer, wants.iter().map(|want| want.key.id.as_str()));
@@ -134,7 +147,7 @@ impl Relay {
         let reader = Reader::Cache { peer, id, watched_after: watcher.map(|(_, frontier)| frontier) };
         // What the only cache misses, it will hold itself.
         let keeps = watcher.is_some() && self.watchers.peers().len() > 1;
-        self.totals.shared += self.fetch(reader, keeps, snapshot, wants, io) as u64;
+        self.totals.shared += self.fetch(reader, keeps, snapshot, wants, time_left, io) as u64;
     }
 
     /// Begins a read, and returns how many of its wants the relay's own cache answered.
@@ -144,11 +157,13 @@ impl Relay {
         keeps: bool,
         snapshot: Time,
         wants: Arc<[Want]>,
+        time_left: Duration,
         io: &mut dyn Io,
     ) -> usize {
         let Some(map) = self.uplink.map() else { return 0 };
         let purpose = Purpose { reader, kept: keeps.then(|| self.hot.now()) };
-        let pending = Pending::new(purpose, snapshot, wants, |want| self.hot.get(want, snapshot), io.now());
+        let pending =
+            Pending::new(purpose, snapshot, wants, |want| self.hot.get(want, snapshot), io.now(), time_left);
         if keeps {
             pending.fetched().for_each(|(want, _)| self.hot.expect(&want.key, &mut self.watchers));
         }
@@ -199,7 +214,7 @@ impl Relay {
             self.to_push.retain(|(want, _)| self.source.follows(&want.key.id) || !rules::holds(46));
             let (wants, audiences): (Vec<_>, _) = self.to_push.drain(..).unzip();
             if !wants.is_empty() && self.reads.len() < MAX_READS {
-                self.fetch(Reader::Push(audiences), true, self.hot.frontier(), wants.into(), io);
+                self.fetch(Reader::Push(audiences), true, self.hot.frontier(), wants.into(), PUSH_LIMIT, io);
             }
         }
     }
@@ -311,7 +326,9 @@ fn is_small(fill: &Fill) -> bool {
 impl Machine for Relay {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
-            Message::Watch(Watch::Read { id, snapshot, wants }) => self.read(from, id, snapshot, wants, io),
+            Message::Watch(Watch::Read { id, snapshot, wants, time_left }) => {
+                self.read(from, id, snapshot, wants, time_left, io)
+            }
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
             Message::Watch(Watch::Subscribe { span, after, tags }) if span.first <= span.last => {
                 self.subscribe(from, span, after, tags, io)

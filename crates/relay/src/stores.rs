@@ -1,24 +1,26 @@
 use std::time::Duration;
 
+use wire::flow::Hop;
 use wire::map::{Map, NodeId, Range};
 use wire::{Moment, Table};
 
-const SOONEST_HEDGE: Duration = Duration::from_millis(5);
-const LATEST_HEDGE: Duration = Duration::from_millis(100);
-/// A hedge costs this many answers, and no more than `MOST_SAVED` are kept for that. So hedging
-/// covers a stall, but cannot double the load on stores that are slow because they are full.
-const HEDGE_COST: u32 = 8;
-const MOST_SAVED: u32 = 256 * HEDGE_COST;
+/// A healthy store answers well within this.
+const MIN_TIMEOUT: Duration = Duration::from_millis(5);
+const LOG_EVERY: Duration = Duration::from_secs(1);
 
 /// What the relay has learnt of the stores: which to avoid, and how long an answer should take.
-#[derive(Default)]
 pub struct Stores {
-    avoided: Table<NodeId, Moment>,
-    /// A moving average.
-    round_trip: Duration,
-    last_heard: Table<NodeId, Moment>,
-    /// What hedges have cost that answers have not yet paid for.
-    spent: u32,
+    /// The estimate and the budget are shared, so that each store is judged against the others.
+    all: Hop,
+    /// The stores that have been overdue, lost or unable, and have not given a prompt answer since.
+    suspects: Table<NodeId, Hop>,
+    log_at: Moment,
+}
+
+impl Default for Stores {
+    fn default() -> Stores {
+        Stores { all: Hop::new(MIN_TIMEOUT), suspects: Table::default(), log_at: Moment(0) }
+    }
 }
 
 impl Stores {
@@ -39,37 +41,51 @@ impl Stores {
     ) -> impl Ord + use<> {
         let zone = |node| map.nodes.get(&node).map(|node| &node.zone);
         let spread = (u64::from(store) << 32 | u64::from(here)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        (self.avoids(store, now), !range.replicas.contains(&store), zone(store) != zone(here), spread)
+        let is_resting = self.suspects.get(&store).is_some_and(|hop| !hop.is_ready(now));
+        (is_resting, !range.replicas.contains(&store), zone(store) != zone(here), spread)
     }
 
-    pub fn avoids(&self, store: NodeId, now: Moment) -> bool {
-        self.avoided.get(&store).is_some_and(|&until| now < until)
+    pub fn is_suspect(&self, store: NodeId) -> bool {
+        self.suspects.contains_key(&store)
     }
 
-    pub fn avoid(&mut self, store: NodeId, until: Moment) {
-        self.avoided.insert(store, until);
-    }
-
-    /// Whether a get that was `sent` then and is overdue may go to another store too. One that is
-    /// with a store that has been quite silent for long always may.
-    pub fn may_hedge(&mut self, store: NodeId, sent: Moment, now: Moment) -> bool {
-        let heard = self.last_heard.get(&store).map_or(sent, |&heard| heard.max(sent));
-        let is_affordable = self.spent < MOST_SAVED;
-        self.spent += if is_affordable { HEDGE_COST } else { 0 };
-        is_affordable || now.since(heard) > LATEST_HEDGE
-    }
-
-    pub fn answered(&mut self, store: NodeId, sent: Moment, now: Moment) {
-        let took = now.since(sent);
-        self.last_heard.insert(store, now);
-        self.spent = self.spent.saturating_sub(1);
-        if took <= self.hedge_after() * 2 {
-            self.avoided.remove(&store);
+    /// Notes that a get was sent. A suspect gets one in each back-off, to show whether it has recovered.
+    pub fn sent(&mut self, store: NodeId, now: Moment) {
+        if let Some(hop) = self.suspects.get_mut(&store) {
+            hop.sent(now);
         }
-        self.round_trip = (self.round_trip * 63 + took.min(LATEST_HEDGE)) / 64;
     }
 
-    pub fn hedge_after(&self) -> Duration {
-        (self.round_trip * 4).clamp(SOONEST_HEDGE, LATEST_HEDGE)
+    /// Makes a store suspect. `why` completes a sentence that begins with the store.
+    pub fn failed(&mut self, store: NodeId, why: &str, now: Moment) {
+        self.suspects.entry(store).or_insert(Hop::new(MIN_TIMEOUT)).fail(now);
+        if now >= self.log_at {
+            self.log_at = now + LOG_EVERY;
+            let usual = self.all.round_trip();
+            tracing::info!(
+                "store {store} {why}, so its reads go to other replicas; a read takes {usual:.1?}"
+            );
+        }
+    }
+
+    /// Takes an answer. One that another replica beat says nothing of how long a read should take.
+    pub fn answered(&mut self, store: NodeId, took: Duration, was_first: bool) {
+        if was_first {
+            self.all.measure(took);
+        }
+        if took <= self.all.timeout_after(1) {
+            self.suspects.remove(&store);
+        }
+        self.all.succeed();
+    }
+
+    /// Takes a hedge from the budget, if there is one left.
+    pub fn try_hedge(&mut self) -> bool {
+        self.all.try_hedge()
+    }
+
+    /// How long a get may take, if it has been overdue so many times already.
+    pub fn timeout(&self, earlier: u32) -> Duration {
+        self.all.timeout_after(earlier)
     }
 }

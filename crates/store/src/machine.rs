@@ -190,7 +190,7 @@ impl Store {
         let is_full = self.space.update(self.replica.as_ref(), settings).is_some_and(wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next) };
         replica.advance(now);
-        let next = next.min(self.server.poll(replica, &mut self.workers, io)?);
+        let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
         for damage in engine.take_damage() {
             replica.damaged(&damage);
             self.scrub.hurry(now);
@@ -240,10 +240,10 @@ impl Store {
 impl Machine for Store {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match (message, &mut self.replica) {
-            (Message::Read(Read::Get { id, snapshot, wants }), replica) => {
+            (Message::Read(Read::Get { id, snapshot, wants, time_left }), replica) => {
                 let get = Get { from, id, snapshot, wants };
                 match replica {
-                    Some(_) => self.server.receive(get, io),
+                    Some(_) => self.server.receive(get, time_left, &self.uplink, io),
                     None => get.refuse(Unable::NotHere, io),
                 }
             }

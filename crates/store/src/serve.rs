@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
+use follow::Uplink;
 use lattice::{Place, Span};
+use wire::flow::Resource;
 use wire::message::read::{Fill, Read, Unable, Want};
 use wire::{Io, Moment, Peer};
 
@@ -54,11 +56,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn receive(&mut self, get: Get, io: &mut dyn Io) {
+    pub fn receive(&mut self, get: Get, time_left: Duration, uplink: &Uplink, io: &mut dyn Io) {
         if self.held.len() < MOST_HELD && io.backlog(get.from) < MOST_BACKLOG {
-            self.held.push_back((get, io.now() + HOLD));
+            self.held.push_back((get, io.now() + HOLD.min(time_left)));
         } else {
-            get.refuse(Unable::Behind, io);
+            get.refuse(overloaded(uplink), io);
         }
     }
 
@@ -68,7 +70,13 @@ impl Server {
     }
 
     /// Answers the reads that the frontier has reached, and those that have waited long enough.
-    pub fn poll(&mut self, replica: &mut Replica, workers: &mut Workers, io: &mut dyn Io) -> Result<Moment> {
+    pub fn poll(
+        &mut self,
+        replica: &mut Replica,
+        workers: &mut Workers,
+        uplink: &Uplink,
+        io: &mut dyn Io,
+    ) -> Result<Moment> {
         let now = io.now();
         for _ in 0..self.held.len() {
             let Some((get, patience)) = self.held.pop_front() else { break };
@@ -80,7 +88,7 @@ impl Server {
             if causal::rules::holds(10) && coming && now < patience {
                 self.held.push_back((get, patience));
             } else {
-                self.answer(get, replica, workers, io)?;
+                self.answer(get, replica, workers, uplink, io)?;
             }
         }
         Ok(self.held.front().map_or(Moment::NEVER, |(_, patience)| *patience))
@@ -91,6 +99,7 @@ impl Server {
         get: Get,
         replica: &mut Replica,
         workers: &mut Workers,
+        uplink: &Uplink,
         io: &mut dyn Io,
     ) -> Result<()> {
         let engine = replica.engine().clone();
@@ -122,9 +131,10 @@ impl Server {
             });
         }
 
-        let Some(generation) =
-            history.covering(snapshot).filter(|_| !slow.is_empty() && self.errands < MOST_ERRANDS)
-        else {
+        if self.errands >= MOST_ERRANDS {
+            slow.drain(..).for_each(|(at, _)| results[at] = Err(overloaded(uplink)));
+        }
+        let Some(generation) = history.covering(snapshot).filter(|_| !slow.is_empty()) else {
             io.send(from, Read::Got { id, results }.into());
             return Ok(());
         };
@@ -144,6 +154,10 @@ impl Server {
         });
         Ok(())
     }
+}
+
+fn overloaded(uplink: &Uplink) -> Unable {
+    uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded)
 }
 
 /// What a worker needs to finish a message.

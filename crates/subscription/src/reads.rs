@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cache::Cache;
 use causal::{Time, rules};
+use wire::flow::Hop;
 use wire::message::read::{Fill, Unable, Want};
 use wire::message::watch::Watch;
 use wire::{Io, Moment, Peer, Table};
@@ -12,12 +13,11 @@ use wire::{Io, Moment, Peer, Table};
 use crate::subscription::Subscription;
 
 /// The relay hedges between stores itself. This is for when the relay is the slow one.
-const SOONEST_HEDGE: Duration = Duration::from_millis(25);
+const MIN_TIMEOUT: Duration = Duration::from_millis(25);
 /// A relay that still ticks gets this long.
 const LATEST_HEDGE: Duration = Duration::from_secs(1);
-const SOON: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-const GIVE_UP: Duration = Duration::from_secs(3);
+/// A read may serve many requests and fills the cache, so it has a deadline of its own.
+const TIME_LIMIT: Duration = Duration::from_secs(3);
 
 struct Read<T> {
     purpose: T,
@@ -36,31 +36,33 @@ struct Read<T> {
 /// How a read ended.
 pub struct Answer<T> {
     pub purpose: T,
-    /// One for each want, or a reason that trying again would not change.
+    /// One for each want, or a reason not to try again from here.
     pub fills: Result<Vec<Fill>, Unable>,
 }
 
 /// The reads under way, each with what its owner wants it for.
 pub struct Reads<T> {
     reads: Table<u64, Read<T>>,
-    /// A moving average.
-    round_trip: Duration,
+    hop: Hop,
 }
 
 impl<T> Default for Reads<T> {
     fn default() -> Self {
-        Reads { reads: Table::default(), round_trip: Duration::ZERO }
+        Reads { reads: Table::default(), hop: Hop::new(MIN_TIMEOUT) }
     }
 }
 
 impl<T> Read<T> {
     /// Each attempt goes to the next relay.
-    fn send(&mut self, id: u64, usual: Duration, subscription: &Subscription, io: &mut dyn Io) {
+    fn send(&mut self, id: u64, hop: &Hop, subscription: &Subscription, io: &mut dyn Io) {
         let Some(relay) = subscription.relay(self.attempts as usize) else { return };
-        io.send(relay, Watch::Read { id, snapshot: self.snapshot, wants: self.wants.clone() }.into());
-        let patience = SOONEST_HEDGE.max(usual * 8) * (1 << self.attempts.min(4));
+        let time_left = (self.begun + TIME_LIMIT).since(io.now());
+        io.send(
+            relay,
+            Watch::Read { id, snapshot: self.snapshot, wants: self.wants.clone(), time_left }.into(),
+        );
         (self.last_sent_to, self.under_way) = (Some(relay), true);
-        self.again = io.now() + patience.min(subscription.longest_wait());
+        self.again = io.now() + hop.timeout_after(self.attempts.min(4)).min(subscription.longest_wait());
         self.attempts += 1;
     }
 
@@ -119,7 +121,7 @@ impl<T> Reads<T> {
             begun,
             again: begun,
         };
-        read.send(id, self.round_trip, subscription, io);
+        read.send(id, &self.hop, subscription, io);
         self.reads.insert(id, read);
     }
 
@@ -142,18 +144,18 @@ impl<T> Reads<T> {
         cache: &mut Cache,
         io: &mut dyn Io,
     ) -> Vec<(u64, T)> {
-        let (now, usual) = (io.now(), self.round_trip);
+        let now = io.now();
         let over = self.reads.extract_if(|&id, read| {
             if now < read.again {
                 return false;
             }
-            let is_over = now.since(read.begun) >= GIVE_UP;
+            let is_over = now.since(read.begun) >= TIME_LIMIT;
             if is_over {
                 read.unwatch(cache);
             } else if read.is_queued(subscription, now) {
                 subscription.challenge(io);
             } else {
-                read.send(id, usual, subscription, io);
+                read.send(id, &self.hop, subscription, io);
             }
             is_over
         });
@@ -171,11 +173,15 @@ impl<T> Reads<T> {
     ) -> Option<Answer<T>> {
         let read = self.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())?;
         let has = |why: &Unable| results.iter().any(|result| result.as_ref().err() == Some(why));
-        let hopeless = [Unable::TooLarge, Unable::Expired].into_iter().find(has);
+        let overloaded = results.iter().find_map(|result| match result {
+            Err(why @ Unable::Overloaded(_)) => Some(*why),
+            _ => None,
+        });
+        let hopeless = [Unable::TooLarge, Unable::Expired].into_iter().find(has).or(overloaded);
         if hopeless.is_none() && results.iter().any(Result::is_err) {
             // A refusal that was slow in coming is a sign of load, and a quick retry would add to it.
-            let pause =
-                (SOON + now.since(read.begun)).min(LONGEST_PAUSE).min(subscription.longest_wait() / 2);
+            let took = now.since(read.begun).min(self.hop.timeout_after(3));
+            let pause = (Hop::backoff(read.attempts) + took).min(subscription.longest_wait() / 2);
             (read.under_way, read.again) = (false, now + pause);
             return None;
         }
@@ -198,7 +204,10 @@ impl<T> Reads<T> {
             }
             _ => read.unwatch(cache),
         }
-        self.round_trip = (self.round_trip * 15 + now.since(read.begun).min(SOONEST_HEDGE * 4)) / 16;
+        // With several attempts it is not known which one this answers (Karn's rule).
+        if read.attempts == 1 {
+            self.hop.measure(now.since(read.begun));
+        }
         Some(Answer { purpose: read.purpose, fills })
     }
 }

@@ -48,6 +48,7 @@ impl Calls<'_> {
                         key: request.key.as_deref(),
                         affinity: request.affinity.as_deref(),
                         traceparent: request.traceparent,
+                        timeout: request.timeout,
                     };
                     *self.serial = (*self.serial + 1) % (1 << SERIAL_BITS);
                     let ticket = *self.serial << SLOT_BITS | self.slot as u64;

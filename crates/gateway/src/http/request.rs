@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
 use httparse::Status;
 
@@ -36,6 +37,7 @@ pub struct Request<'a> {
     pub key: Option<Cow<'a, str>>,
     pub affinity: Option<Cow<'a, str>>,
     pub traceparent: Option<&'a str>,
+    pub timeout: Option<Duration>,
     pub manner: Manner,
     pub body: Cow<'a, [u8]>,
 }
@@ -56,6 +58,9 @@ impl<'a> Request<'a> {
             self.key = text(value);
         } else if is("hence-affinity") {
             self.affinity = text(value);
+        } else if is("hence-timeout") {
+            let millis = str::from_utf8(value).ok().and_then(|value| value.parse().ok());
+            self.timeout = millis.map(Duration::from_millis);
         } else if is("traceparent") {
             self.traceparent = str::from_utf8(value).ok();
         }

@@ -22,7 +22,7 @@ const PREFLIGHT: Headers = &[
     ("Access-Control-Allow-Methods", "GET, POST"),
     (
         "Access-Control-Allow-Headers",
-        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Idempotency-Key, Traceparent, Tracestate",
+        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Idempotency-Key, Traceparent, Tracestate",
     ),
     ("Access-Control-Max-Age", "86400"),
 ];

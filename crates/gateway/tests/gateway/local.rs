@@ -7,7 +7,7 @@ use wire::message::invoke::{Invoke, Refusal};
 use wire::{Message, Routing};
 
 use crate::rig::{MILLISECOND, Rig};
-use crate::stand_ins::Executor;
+use crate::stand_ins::{BUSY, Executor};
 
 const COST: Duration = Duration::from_micros(200);
 const OTHERS: usize = 20;
@@ -80,7 +80,7 @@ fn the_last_executor_that_can_serve_is_found() {
 fn neighbours_that_are_full_too_are_seldom_asked() {
     let mut rig = rig();
     for executor in rig.executors[..OTHERS].iter().copied() {
-        rig.world.drive(executor, |it: &mut Executor, _| it.refusal = Some(Refusal::Busy));
+        rig.world.drive(executor, |it: &mut Executor, _| it.refusal = Some(BUSY));
     }
     let asked = std::rc::Rc::new(std::cell::Cell::new(0));
     let count = asked.clone();

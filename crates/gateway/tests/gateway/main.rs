@@ -2,10 +2,10 @@
 
 mod barriers;
 mod code;
+mod flow;
 mod http;
 mod http2;
 mod local;
 mod rig;
 mod routing;
 mod stand_ins;
-mod throttle;

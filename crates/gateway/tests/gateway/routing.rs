@@ -7,7 +7,7 @@ use wire::message::invoke::{Invoke, Refusal};
 use wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::{Controller, Executor};
+use crate::stand_ins::{BUSY, Controller, Executor};
 
 /// An executor can run five requests a millisecond.
 const COST: Duration = Duration::from_micros(200);
@@ -120,7 +120,7 @@ fn every_attempt_has_the_same_key() {
 
 #[test]
 fn refusals_go_to_another_executor_and_in_the_end_to_the_client() {
-    for (refusal, expected) in [(Refusal::Busy, 504), (Refusal::Crowded, 429), (Refusal::Unavailable, 503)] {
+    for (refusal, expected) in [(BUSY, 504), (Refusal::Unavailable, 503)] {
         let mut rig = Rig::new(2, COST);
         rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.refusal = Some(refusal));
         let served = rig.offer(2, 500);

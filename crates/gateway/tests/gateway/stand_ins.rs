@@ -3,16 +3,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
+use wire::flow::{Overloaded, Resource, Wait};
 use wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
 use wire::message::control::{Control, Demand, Pulse};
 use wire::message::invoke::{
-    Answer, Bundle, IdempotencyKey, Invoke, Outcome, Refusal, Request, Roster, Stats,
+    Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
 };
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 pub const BARRIER: Time = Time(1000);
 /// A request with these arguments is never answered.
 pub const STUCK: &str = "\"stuck\"";
+
+/// The node that stand-in executors blame for their waits.
+pub const CULPRIT: Address = Address::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 9);
+pub const BUSY: Refusal = Refusal::Overloaded(Overloaded { node: CULPRIT, resource: Resource::Cpu });
 
 /// Two apps, `app` and `other`, whose keys are their names.
 pub fn map(controllers: &[Address]) -> Map {
@@ -122,9 +127,11 @@ pub struct Executor {
     pub cost: Duration,
     pub delay: Duration,
     pub room: usize,
+    /// What its requests queue for. Only a queue for its CPU counts as its load.
+    pub bottleneck: Resource,
     pub refusal: Option<Refusal>,
     pub seen: Vec<Request>,
-    queue: VecDeque<(Moment, Peer, Request)>,
+    queue: VecDeque<(Moment, Peer, Request, Duration)>,
 }
 
 impl Default for Executor {
@@ -133,10 +140,19 @@ impl Default for Executor {
             cost: Duration::ZERO,
             delay: Duration::ZERO,
             room: 128,
+            bottleneck: Resource::Cpu,
             refusal: None,
             seen: Vec::new(),
             queue: VecDeque::new(),
         }
+    }
+}
+
+impl Executor {
+    fn load(&self) -> Load {
+        let step = if self.bottleneck == Resource::Cpu { self.cost } else { Duration::ZERO };
+        let steps = if self.refusal == Some(BUSY) { self.room } else { self.queue.len() };
+        Load { backlog: step * steps as u32, step }
     }
 }
 
@@ -145,16 +161,17 @@ impl Machine for Executor {
         match message {
             Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
             Message::Invoke(Invoke::Request(request)) => {
-                if let Some(refusal) =
-                    self.refusal.or((self.queue.len() >= self.room).then_some(Refusal::Busy))
-                {
-                    return io.send(from, Invoke::Reply { id: request.id, reply: Err(refusal) }.into());
+                if let Some(refusal) = self.refusal.or((self.queue.len() >= self.room).then_some(BUSY)) {
+                    return io.send(
+                        from,
+                        Invoke::Reply { id: request.id, reply: Err(refusal), load: self.load() }.into(),
+                    );
                 }
                 self.seen.push(request.clone());
                 if request.function != "stall" && &*request.arguments != STUCK {
                     let soonest = io.now() + self.delay;
                     let start = self.queue.back().map_or(soonest, |&(done, ..)| done.max(soonest));
-                    self.queue.push_back((start + self.cost, from, request));
+                    self.queue.push_back((start + self.cost, from, request, start.since(soonest)));
                 }
             }
             _ => {}
@@ -164,7 +181,7 @@ impl Machine for Executor {
     fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        while let Some((_, to, request)) = self.queue.pop_front_if(|(done, ..)| *done <= io.now()) {
+        while let Some((_, to, request, time)) = self.queue.pop_front_if(|(done, ..)| *done <= io.now()) {
             let outcome = match request.function.as_str() {
                 "throw" => Outcome::Threw("\"no\"".into()),
                 "key" => Outcome::Returned(match request.key.unwrap() {
@@ -174,9 +191,15 @@ impl Machine for Executor {
                 _ => Outcome::Returned(request.arguments),
             };
             let barrier = (request.function == "hide").then_some(BARRIER);
-            let stats = Stats { calls: 1, executors: 2, hits: 3, misses: 4 };
+            let stats = Stats {
+                calls: 1,
+                executors: 2,
+                hits: 3,
+                misses: 4,
+                wait: Some(Wait { node: CULPRIT, resource: self.bottleneck, time }),
+            };
             let answer = Answer { outcome, token: request.token, barrier, stats, spans: Vec::new() };
-            io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer) }.into());
+            io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer), load: self.load() }.into());
         }
         self.queue.front().map_or(Moment::NEVER, |&(done, ..)| done)
     }

@@ -99,7 +99,12 @@ impl Cluster {
                     key: Key { family: family.stored(), id: id.clone() },
                     selector: everything(*family),
                 };
-                let get = Read::Get { id: batch + asked.len() as u64, snapshot, wants: vec![want] };
+                let get = Read::Get {
+                    id: batch + asked.len() as u64,
+                    snapshot,
+                    wants: vec![want],
+                    time_left: Duration::from_secs(1),
+                };
                 self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
                 asked.push((store, *family, id));
             }

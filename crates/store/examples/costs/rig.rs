@@ -190,7 +190,9 @@ impl Rig {
     /// Sends a read, and returns its number.
     pub fn ask(&mut self, wants: Vec<Want>) -> u64 {
         self.reads += 1;
-        self.turn(Some(Read::Get { id: self.reads, snapshot: self.closed - TICK, wants }.into()));
+        self.turn(Some(
+            Read::Get { id: self.reads, snapshot: self.closed - TICK, wants, time_left: TICK }.into(),
+        ));
         self.reads
     }
 

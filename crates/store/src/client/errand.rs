@@ -67,7 +67,9 @@ impl Errand {
                 Unable::Behind if io.now().since(self.begun) < CATCHING_UP => {
                     (self.asked, self.due) = (false, io.now() + RETRY);
                 }
-                Unable::Behind | Unable::Deferred => self.end = Some(Err(Failure::Behind)),
+                Unable::Behind | Unable::Deferred | Unable::Overloaded(_) => {
+                    self.end = Some(Err(Failure::Behind))
+                }
                 Unable::Expired => self.end = Some(Err(Failure::Expired(*frontier))),
                 Unable::NotHere | Unable::TooLarge => self.end = Some(Err(Failure::Missing)),
             },

@@ -49,7 +49,12 @@ impl Machine for Lookup {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         if self.outcome.is_none() && io.now() >= self.due {
-            let get = Read::Get { id: 0, snapshot: self.snapshot, wants: vec![self.want.clone()] };
+            let get = Read::Get {
+                id: 0,
+                snapshot: self.snapshot,
+                wants: vec![self.want.clone()],
+                time_left: SILENCE,
+            };
             match self.untried.pop() {
                 Some(store) => io.send(Peer::At(store), get.into()),
                 None => self.outcome = Some(Err("none of its stores can answer: see `hence status`".into())),

@@ -225,7 +225,12 @@ impl Cluster {
             let back = self.world.random().pick(&[0, 10, 20, 20, 20, 35]);
             let snapshot = self.ledger().closed + TICK - Duration::from_millis(back);
             for (host, _) in &self.stores {
-                let get = Read::Get { id: self.asked.len() as u64, snapshot, wants: vec![want.clone()] };
+                let get = Read::Get {
+                    id: self.asked.len() as u64,
+                    snapshot,
+                    wants: vec![want.clone()],
+                    time_left: Duration::from_secs(1),
+                };
                 self.world.send(self.probe, Peer::At(host.address(1)), get);
             }
             self.asked.push((snapshot, want, false));

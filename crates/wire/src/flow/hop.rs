@@ -65,7 +65,8 @@ impl Hop {
     /// merely busy is not given up on.
     pub fn timeout(&self) -> Duration {
         let usual = self.estimate.map_or(Duration::ZERO, |it| it.mean + it.deviation * 4);
-        usual.min(MAX_TIMEOUT).max(self.min_timeout)
+        // A `Moment` counts whole microseconds, and one that is a timeout later must be overdue.
+        Duration::from_micros(usual.min(MAX_TIMEOUT).max(self.min_timeout).as_micros() as u64)
     }
 
     /// The timeout for work that has already timed out `earlier` times, here or elsewhere.

@@ -13,11 +13,12 @@ use std::time::Duration;
 use super::{Resource, Wait};
 use crate::Moment;
 
-/// Room for a burst after a quiet time.
-const AT_REST: f32 = 128.0;
+/// A window at rest is this many increments wide, which leaves room for a burst.
+const AT_REST: f32 = 16.0;
 /// A round ends when a whole window has been answered, or after this long.
 const ROUND: Duration = Duration::from_millis(50);
-/// What a window gains in a round that it spent full of requests that are neither queued nor answered.
+/// What a full window gains in a round if some requests are stuck, while others are answered with no
+/// queueing. With no answer at all it gains far less, as the requests may be in a long queue.
 const PROBE: f32 = 32.0;
 /// How long a wait must outlast all cuts before it is put down to distance or slow disks.
 const REVIEW: Duration = Duration::from_secs(2);
@@ -28,7 +29,7 @@ const MAX_ALLOWANCE: f32 = 8.0;
 #[derive(Clone, Debug)]
 pub struct Window {
     limit: f32,
-    /// What is added for each window of answers. Under any pressure the limit stays at twice this.
+    /// What is added for each window of answers. No wait narrows the window below twice this.
     increment: f32,
     in_flight: u32,
     round: Round,
@@ -47,26 +48,28 @@ struct Review {
     began: Moment,
     widest: f32,
     highest_pressure: f32,
-    answers: f32,
-    /// The sum of the answers' waits for storage, in targets.
-    storage_waits: f32,
+    /// The shortest wait for storage, in targets.
+    least_storage_wait: Option<f32>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Round {
     began: Moment,
     answers: f32,
+    /// The sum of one over each answer's size.
+    shares: f32,
     pressure: f32,
+    least_pressure: Option<f32>,
     /// Whether a request that was sent since the last cut has waited too long.
     is_congested: bool,
     peak: u32,
 }
 
 impl Window {
-    /// `increment` sets the window's share of a bottleneck, and its least size under pressure.
+    /// `increment` sets the window's share of a bottleneck.
     pub fn new(increment: u32, now: Moment) -> Window {
         Window {
-            limit: AT_REST,
+            limit: AT_REST * increment as f32,
             increment: increment as f32,
             in_flight: 0,
             round: Round { began: now, ..Round::default() },
@@ -106,17 +109,21 @@ impl Window {
         self.in_flight -= 1;
     }
 
-    /// Takes the wait that an answer reports, and when its request was sent.
-    pub fn answered(&mut self, wait: Option<Wait>, sent: Moment) {
+    /// Takes the wait that an answer reports, and when its request was sent. A request of `size`
+    /// two costs twice what an ordinary one may, and earns half the share of a bottleneck.
+    pub fn answered(&mut self, wait: Option<Wait>, size: f32, sent: Moment) {
+        self.round.shares += 1.0 / size.max(1.0);
         self.round.answers += 1.0;
         let Some(wait) = wait else { return };
         let is_storage = wait.resource != Resource::Cpu;
         let pressure = wait.pressure() / if is_storage { self.allowance } else { 1.0 };
         // With this cap, a few very long waits, as a stall leaves behind, do not outweigh the rest.
         self.round.pressure += pressure.min(2.0);
+        keep_least(&mut self.round.least_pressure, pressure);
         self.round.is_congested |= pressure > 1.0 && sent >= self.last_cut;
-        self.review.answers += 1.0;
-        self.review.storage_waits += if is_storage { wait.pressure() } else { 0.0 };
+        if is_storage {
+            keep_least(&mut self.review.least_storage_wait, wait.pressure());
+        }
     }
 
     /// A request that was sent at that moment has been refused as overloaded.
@@ -128,21 +135,32 @@ impl Window {
         }
     }
 
+    /// Says that its waits are known to be a queue of others' making, and so earn no allowance.
+    pub fn give_way(&mut self) {
+        self.review.least_storage_wait = Some(0.0);
+    }
+
     fn end_round(&mut self, now: Moment) {
         let next = Round { began: now, peak: self.in_flight, ..Round::default() };
-        let Round { answers, pressure, is_congested, peak, .. } = std::mem::replace(&mut self.round, next);
+        let Round { answers, shares, pressure, least_pressure, is_congested, peak, .. } =
+            std::mem::replace(&mut self.round, next);
         let mean = pressure / answers.max(1.0);
         let turned_over = (answers / self.limit).min(1.0);
+        let increment = self.increment * shares / answers.max(1.0);
+        let gain = increment * turned_over;
         if mean <= 1.0 {
             let is_stuck = turned_over < 1.0 && peak >= self.limit() && !self.was_refused;
-            self.limit += if is_stuck { PROBE } else { 0.0 };
-            self.limit += answers.min(self.limit) * (1.0 / mean - 1.0).min(1.0);
+            if is_stuck {
+                self.limit += if answers > 0.0 { PROBE } else { self.increment / 4.0 };
+            }
+            self.limit += gain + answers.min(self.limit) * (1.0 / mean - 1.0).min(1.0);
         } else if is_congested {
-            self.limit /= mean;
+            // If even the quickest answer waited many targets, the queue is at least that long.
+            let cut = self.limit / mean.max(least_pressure.unwrap_or(0.0)) + gain;
+            self.limit = cut.max(self.limit.min(2.0 * increment));
             self.last_cut = now;
         }
-        self.limit += self.increment * turned_over;
-        self.limit = self.limit.clamp(1.0, AT_REST.max(2.0 * peak as f32));
+        self.limit = self.limit.clamp(1.0, (AT_REST * self.increment).max(2.0 * peak as f32));
         self.was_refused &= turned_over < 1.0 && peak > 0;
         self.review_allowance(mean, now);
     }
@@ -154,13 +172,17 @@ impl Window {
         review.highest_pressure = review.highest_pressure.max(pressure);
         if now.since(review.began) >= REVIEW {
             if review.widest <= 4.0 * self.increment {
-                self.allowance = (1.0 + review.storage_waits / review.answers.max(1.0)).min(MAX_ALLOWANCE);
+                self.allowance = (1.0 + review.least_storage_wait.unwrap_or(0.0)).min(MAX_ALLOWANCE);
             } else if review.highest_pressure < 0.5 {
                 self.allowance = (self.allowance / 2.0).max(1.0);
             }
             *review = Review { began: now, ..Review::default() };
         }
     }
+}
+
+fn keep_least(least: &mut Option<f32>, value: f32) {
+    *least = Some(least.map_or(value, |least| least.min(value)));
 }
 
 #[cfg(test)]
@@ -180,7 +202,7 @@ mod tests {
                 let time = Duration::from_micros(done - sent);
                 let wait = Wait { node: ([0; 4], 0).into(), resource: Resource::Reads, time };
                 pressure = wait.pressure();
-                windows[sender].answered(Some(wait), Moment(sent));
+                windows[sender].answered(Some(wait), 1.0, Moment(sent));
                 windows[sender].release();
                 answered[sender] += u32::from(now >= (seconds - 1) * 1_000_000);
             }
@@ -211,8 +233,8 @@ mod tests {
     #[test]
     fn refusals_of_one_window_halve_it_once() {
         let mut window = Window::new(4, Moment(0));
-        (0..100).for_each(|_| window.acquire());
+        (0..60).for_each(|_| window.acquire());
         (0..10).for_each(|_| window.refused(Moment(1), Moment(2)));
-        assert_eq!(window.limit(), 50);
+        assert_eq!(window.limit(), 30);
     }
 }

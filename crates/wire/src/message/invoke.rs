@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::span::Span;
 use crate::Address;
+use crate::flow::{Overloaded, Wait};
 use crate::map::CodeId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub enum Invoke {
     Reply {
         id: u64,
         reply: Result<Answer, Refusal>,
+        load: Load,
     },
     Call(Call),
     /// `None` if the callee could not run it, and another should.
@@ -114,6 +116,17 @@ pub struct Stats {
     pub executors: u32,
     pub hits: u32,
     pub misses: u32,
+    /// The worst wait that any of the calls met.
+    pub wait: Option<Wait>,
+}
+
+/// How busy an executor is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// How long the steps that are ready to run should take.
+    pub backlog: Duration,
+    /// How long a step usually takes.
+    pub step: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,11 +138,9 @@ pub enum Refusal {
     KeyFromFuture,
     /// The cluster has no room for the request's writes.
     StorageFull,
-    /// This executor has too much to do, or is leaving. Another may take the request.
-    Busy,
-    /// This executor has too many slow calls to take another, though it has room for quick ones.
-    Crowded,
-    /// This executor cannot reach what the request needs. Another may.
+    /// There is no room for the request now. It is to wait at its gateway.
+    Overloaded(Overloaded),
+    /// This executor is leaving, or cannot reach what the request needs. Another may take it.
     Unavailable,
     TimedOut,
 }

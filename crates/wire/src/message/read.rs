@@ -1,13 +1,17 @@
 //! Reading from a store at a snapshot.
 
+use std::time::Duration;
+
 use causal::Time;
 use lattice::{Key, Selector, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::flow::Overloaded;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Read {
     /// A store that has not reached the snapshot holds this for a while, then says `Behind`.
-    Get { id: u64, snapshot: Time, wants: Vec<Want> },
+    Get { id: u64, snapshot: Time, wants: Vec<Want>, time_left: Duration },
     /// One result for each want, in order.
     Got { id: u64, results: Vec<Result<Fill, Unable>> },
 }
@@ -30,7 +34,7 @@ pub struct Fill {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unable {
-    /// The store has not reached the snapshot, or is too busy.
+    /// The store has not reached the snapshot.
     Behind,
     /// The snapshot is older than the store's history of this key.
     Expired,
@@ -40,4 +44,6 @@ pub enum Unable {
     TooLarge,
     /// The store had no room for this beside other large values. It will have, if it is asked again.
     Deferred,
+    /// There is no room for the read. Nobody but the request's gateway tries again.
+    Overloaded(Overloaded),
 }

@@ -1,6 +1,7 @@
 //! A cache server reads through its relay, which from then on sends it the changes to those keys.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{Stamp, Time};
 use lattice::{Change, Key, Span, Tag};
@@ -46,6 +47,7 @@ pub enum Watch {
         id: u64,
         snapshot: Time,
         wants: Arc<[Want]>,
+        time_left: Duration,
     },
     /// One result for each want. If the connection is subscribed, it gets every change to these
     /// keys after `watched_after`.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hence_gateway::{Call, Gateway};
+use wire::flow::Resource;
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{Executor, STUCK};
@@ -11,7 +12,11 @@ use crate::stand_ins::{Executor, STUCK};
 /// One executor that takes all it is sent, as a real one does when requests wait for their misses.
 fn rig(cost: Duration, delay: Duration) -> Rig {
     let mut rig = Rig::new(1, cost);
-    rig.world.drive(rig.executors[0], |it: &mut Executor, _| (it.room, it.delay) = (usize::MAX, delay));
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| {
+        it.room = usize::MAX;
+        it.delay = delay;
+        it.bottleneck = Resource::Reads;
+    });
     rig
 }
 

@@ -1,0 +1,72 @@
+//! Calls that compute for long run on a second thread, so that they hold up nobody else.
+
+use std::time::Duration;
+
+use lattice::Text;
+use wire::flow::Resource;
+use wire::{Io, Table};
+
+use crate::Executor;
+use crate::job::CallId;
+use crate::overlay::OwnWrites;
+
+/// The most calls of one function that the slow lane takes requests behind. The rest wait at their gateways.
+const MAX_CALLS: usize = 4;
+/// A function that was slow this many times running goes straight to the slow lane.
+const HABIT: u8 = 3;
+
+/// How many times running each function has been slow.
+#[derive(Default)]
+pub struct SlowFunctions {
+    runs: Table<Text, u8>,
+    slice: Duration,
+}
+
+impl SlowFunctions {
+    /// `slice` is how long a call may compute for before it counts as slow.
+    pub fn new(slice: Option<Duration>) -> SlowFunctions {
+        SlowFunctions { runs: Table::default(), slice: slice.unwrap_or(Duration::MAX) }
+    }
+
+    /// Whether trying the function here first would only hold up others for a slice.
+    pub fn is_slow(&self, function: &Text) -> bool {
+        !self.runs.is_empty() && self.runs.get(function).is_some_and(|&runs| runs >= HABIT)
+    }
+
+    pub fn ran_slowly(&mut self, function: &Text) {
+        let runs = self.runs.entry(function.clone()).or_default();
+        *runs = runs.saturating_add(1);
+    }
+
+    pub fn ran_quickly(&mut self, function: &Text) {
+        if !self.runs.is_empty() {
+            self.runs.remove(function);
+        }
+    }
+
+    /// Takes the time that a call spent in the slow lane.
+    pub fn returned(&mut self, function: &Text, took: Duration) {
+        if took < self.slice {
+            self.ran_quickly(function);
+        }
+    }
+}
+
+impl Executor {
+    /// Begins a call again in the slow lane, or refuses its request if too many wait there.
+    pub(crate) fn move_to_slow_lane(&mut self, id: CallId, io: &mut dyn Io) {
+        self.drop_callees(id);
+        let Some(call) = self.work.calls.get(&id) else { return };
+        self.slow.ran_slowly(&call.function);
+        let is_request =
+            call.caller.is_none() && self.work.jobs.get(&call.job).is_some_and(|job| job.is_request());
+        let is_alike =
+            |other: &CallId| self.work.calls.get(other).is_some_and(|it| it.function == call.function);
+        if is_request && self.remote.in_slow_lane().filter(is_alike).count() >= MAX_CALLS {
+            return self.refuse(call.job, self.overloaded(Resource::SlowLane), io);
+        }
+        let Some(call) = self.work.calls.get_mut(&id) else { return };
+        call.writes = OwnWrites::inheriting(call.writes.inherited().to_vec());
+        self.send_to_slow_lane(id, io);
+    }
+}
