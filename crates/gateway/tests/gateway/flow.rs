@@ -1,13 +1,13 @@
-//! Bottlenecks that no executor reports, and waits that are no bottleneck at all.
+//! Windows and queues: bottlenecks behind the executors, and waits that are no bottleneck at all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hence_gateway::{Call, Gateway};
-use wire::flow::Resource;
+use hence_gateway::{Call, Gateway, Problem};
+use wire::flow::{Overloaded, Resource};
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::{Executor, STUCK};
+use crate::stand_ins::{BUSY, CULPRIT, Executor, STUCK};
 
 /// One executor that takes all it is sent, as a real one does when requests wait for their misses.
 fn rig(cost: Duration, delay: Duration) -> Rig {
@@ -87,4 +87,77 @@ fn queues_shorten_for_clients_that_hang_up_soon() {
     }
     let served: Vec<_> = rig.calls[30_000..].iter().filter(|sent| sent.status == Some(200)).collect();
     assert!(served.len() > 9500 && served.iter().all(|sent| sent.took < 80 * MILLISECOND));
+}
+
+#[test]
+fn a_clients_deadline_is_passed_on_and_kept() {
+    let mut rig = rig(Duration::ZERO, Duration::ZERO);
+    let stuck = Call { arguments: STUCK, timeout: Some(50 * MILLISECOND), ..call("echo", None) };
+    (0..1000).for_each(|_| _ = rig.send(stuck));
+    rig.run(1000);
+    assert!(rig.calls.iter().all(|sent| sent.status == Some(504) && sent.took < 60 * MILLISECOND));
+    assert!(
+        rig.seen(0).len() < 100 && rig.seen(0).iter().all(|request| request.time_left <= 50 * MILLISECOND)
+    );
+}
+
+#[test]
+fn a_refusal_names_the_resource_and_the_node() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    rig.offer(15, 2000);
+    let cause = Overloaded { node: CULPRIT, resource: Resource::Reads };
+    assert_eq!(rig.last_problem, Some(Problem::Overloaded(cause)));
+}
+
+#[test]
+fn an_outage_is_not_an_overload() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    let host = rig.world.host_of(rig.executors[0]);
+    rig.offer(2, 1000);
+    rig.world.pause(host);
+    rig.offer(2, 2500);
+    rig.world.resume(host);
+    let all = 0..rig.offer(2, 3000).end;
+    rig.run(10);
+    rig.slowest(all);
+}
+
+#[test]
+fn a_queue_may_grow_while_executors_are_being_added() {
+    let mut rig = Rig::new(6, MILLISECOND);
+    let executors = rig.executors.clone();
+    for count in 1..=6 {
+        rig.set(&[0, 1, 2], |controller| _ = controller.rosters.insert("app", executors[..count].to_vec()));
+        rig.run(if count == 1 { 300 } else { 0 });
+        for _ in 0..500 {
+            (0..5).for_each(|_| _ = rig.send(call("echo", None)));
+            rig.run(1);
+        }
+    }
+    rig.run(2000);
+    rig.slowest(0..rig.calls.len());
+}
+
+#[test]
+fn clients_that_wait_for_their_answers_may_drift_into_one_lane() {
+    let mut rig = rig(2 * MILLISECOND, Duration::ZERO);
+    for millis in 0..6000 {
+        let waiting = rig.calls.iter().filter(|sent| sent.status.is_none()).count();
+        for _ in waiting..500 {
+            let has_drifted = rig.calls.len() * 37 % 5000 < millis;
+            rig.send(call(if has_drifted { "echo" } else { "key" }, None));
+        }
+        rig.run(1);
+    }
+    rig.run(1100);
+    rig.slowest(0..rig.calls.len());
+}
+
+#[test]
+fn an_executor_that_is_overloaded_is_asked_less_and_less() {
+    let mut rig = rig(Duration::ZERO, Duration::ZERO);
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = Some(BUSY));
+    rig.offer(1, 1000);
+    let refusals = rig.world.inspect::<Executor>(rig.executors[0]).unwrap().refusals;
+    assert!(refusals < 50, "{refusals}");
 }

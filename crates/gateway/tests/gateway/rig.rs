@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use follow::Identity;
-use hence_gateway::{Call, Gateway};
+use hence_gateway::{Call, Gateway, Problem};
 use wire::Address;
 use wire::message::invoke::Request;
 use world::World;
@@ -18,6 +18,7 @@ pub struct Rig {
     pub executors: Vec<Address>,
     /// By ticket.
     pub calls: Vec<Sent>,
+    pub last_problem: Option<Problem>,
 }
 
 pub struct Sent {
@@ -51,7 +52,7 @@ impl Rig {
             world.drive(address, |executor: &mut Executor, _| executor.cost = cost);
         }
         world.run_for(100 * MILLISECOND);
-        Rig { world, gateway, controllers, executors, calls: Vec::new() }
+        Rig { world, gateway, controllers, executors, calls: Vec::new(), last_problem: None }
     }
 
     pub fn send(&mut self, call: Call) -> usize {
@@ -67,6 +68,9 @@ impl Rig {
             while let Some((ticket, response)) =
                 self.world.drive(self.gateway, |gateway: &mut Gateway, _| gateway.next_response()).flatten()
             {
+                if let Err(problem) = &response {
+                    self.last_problem = Some(problem.clone());
+                }
                 let sent = &mut self.calls[ticket as usize];
                 assert_eq!(
                     sent.status.replace(response.map_or_else(|problem| problem.status(), |_| 200)),

@@ -130,6 +130,7 @@ pub struct Executor {
     /// What its requests queue for. Only a queue for its CPU counts as its load.
     pub bottleneck: Resource,
     pub refusal: Option<Refusal>,
+    pub refusals: usize,
     pub seen: Vec<Request>,
     queue: VecDeque<(Moment, Peer, Request, Duration)>,
 }
@@ -142,6 +143,7 @@ impl Default for Executor {
             room: 128,
             bottleneck: Resource::Cpu,
             refusal: None,
+            refusals: 0,
             seen: Vec::new(),
             queue: VecDeque::new(),
         }
@@ -162,6 +164,7 @@ impl Machine for Executor {
             Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
             Message::Invoke(Invoke::Request(request)) => {
                 if let Some(refusal) = self.refusal.or((self.queue.len() >= self.room).then_some(BUSY)) {
+                    self.refusals += 1;
                     return io.send(
                         from,
                         Invoke::Reply { id: request.id, reply: Err(refusal), load: self.load() }.into(),
