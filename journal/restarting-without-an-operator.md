@@ -47,3 +47,15 @@ draining stores are called off, and replicas on them moved away, so each of thos
 With that fixed, 20,000 new seeds passed, and 8,000 more at 8f693d2. The widened simulation does see the original stall: with the
 setting on but made to do nothing, 24 of 200 seeds fail. Of 44 final restarts that we counted, 21 ended in a wait that the promise
 allows, so about half of those trials test the explanation and the member's return, and not service without it.
+
+## A longer log that came too late to count
+
+Seed 41000166 at `13c169d`, one of 24,000, lost a published record. One member's disk had been rolled back. Another's newest segment
+had been cut short at a frame's end *and* its watermark zeroed, which leaves no evidence and so is a rollback too. That is beyond what
+the setting promises, but the third member had answered with the whole log 2 ms **before** the two proposed, and was even one of the
+new members. Being sure was never taken back. That is right when a member that never stopped vouches for a log, and wrong when it rests
+on two restarted ones. It is now withdrawn if a member shows a longer log.
+
+We did not make an unreadable watermark count as a lost end. Losing power can tear one, segments roll over on all three members at once,
+and a power cut could then leave no disk that the epoch names. The simulation was meant to harm only one machine's disks undetectably
+when the setting is on, and by oversight could harm a second in this way. It now spares the watermarks of the others.

@@ -15,9 +15,9 @@
 //! - **A damaged disk** that has lost the middle of its log still says where the log ends, and copies
 //!   the rest like any gap. One that has lost the end takes a new id (rule 20), or at worst is an old
 //!   disk, which the other member outvotes. Nor is it counted if it stops short of where the epoch began.
-//! - **The third member comes back.** Before the next epoch is recorded, it joins the recovery like any
-//!   member. Afterwards it cuts its log where that epoch says. What it cuts was missing from a sound
-//!   disk, so it was never saved, answered or published.
+//! - **The third member comes back.** Before the next epoch is proposed, it joins the recovery like any
+//!   member, and the two give way if its log is longer. Afterwards it cuts its log where that epoch says.
+//!   What it cuts was missing from a sound disk, so it was never saved, answered or published.
 //! - **The third member is alive, cut off, and still leading.** The two have restarted, which seals the
 //!   epoch for good (rule 5). It can save no batch and extend no reservation, and the next epoch starts
 //!   above the reservation that it has (rule 2). If it proposes an epoch too, the registry picks one.

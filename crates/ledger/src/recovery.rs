@@ -54,6 +54,8 @@ pub struct Recovery {
     /// Not worth waiting for, though an answer would still count.
     suspects: BTreeSet<NodeId>,
     sure: bool,
+    /// It is sure only on the word of two members, which a longer log can still overrule.
+    is_from_two: bool,
     /// The highest reservation that anyone has.
     reserved: Time,
     /// When an operator said to go on regardless.
@@ -83,6 +85,7 @@ impl Recovery {
             awaited: BTreeSet::new(),
             suspects: suspects.into_iter().collect(),
             sure: false,
+            is_from_two: false,
             reserved: epoch.start,
             forced: None,
             absence: Absence::default(),
@@ -130,8 +133,7 @@ impl Recovery {
         let lately = cx.map.settings.suspect_after + (now.since(self.begins) / 4).min(Duration::from_secs(3));
         self.answers.retain(|_, answer| now.since(answer.heard) < lately);
         self.answered(cx.me.node, mine, now);
-        self.sure = self.sure || self.holds_all_that_was_saved(mine.last, now);
-        self.sure = self.sure || self.goes_on_from_two(mine.last, cx);
+        self.weigh_evidence(mine.last, cx);
         if now >= self.next_survey {
             self.next_survey = now + now.since(self.begins).clamp(SURVEYS[0], SURVEYS[1]);
             self.proposed = false;
@@ -172,6 +174,24 @@ impl Recovery {
         let place = self.wish.iter().flatten().position(|&node| node == cx.me.node);
         let place = place.map_or(3 + cx.me.node % 16, |place| place as u32);
         cx.now() >= self.begins + 2 * FOUNDING_GRACE * place
+    }
+
+    /// Decides whether this node is sure that its log, which ends at `last`, holds all that was saved.
+    fn weigh_evidence(&mut self, last: Time, cx: &Context) {
+        if self.is_from_two && self.members_heard().any(|(_, is)| is.last > last) {
+            tracing::info!(
+                ledger = cx.ledger,
+                "not going on from two members, as the third has a longer log"
+            );
+            self.sure = false;
+            self.is_from_two = false;
+            self.chosen = None;
+        }
+        if !self.sure {
+            let is_proven = self.holds_all_that_was_saved(last, cx.now());
+            self.is_from_two = !is_proven && self.goes_on_from_two(last, cx);
+            self.sure = is_proven || self.is_from_two;
+        }
     }
 
     /// Rule 7. Nothing is saved without all three members, so any one of them has it all, unless it

@@ -177,3 +177,23 @@ fn a_leader_that_is_alive_but_cut_off_saves_nothing_more() {
     script.expect_receipt(0, stamp);
     assert_eq!((script.replay().keys, script.audit()), (vec![0, 1], Vec::new()));
 }
+
+#[test]
+fn a_third_member_that_answers_before_the_proposal_outvotes_two_old_disks() {
+    let mut script = script_with_the_setting();
+    let members = script.members();
+    script.wait(millis(100));
+    let old = members.map(|node| script.disk(node).image());
+    let stamp = script.write(1);
+    kill_all(&mut script, &[0, 1, 2, 3, 4, 5]);
+    (0..2).for_each(|place| script.disk(members[place]).restore(old[place].clone()));
+    // The two outlast the wait, but have no third node to go on with.
+    start_all(&mut script, &members[..2]);
+    script.wait(2 * RECOVER_AFTER);
+    // The third is heard before it hears them, so that they are the first who could propose.
+    script.hold(move |to, step| to == members[2] && matches!(step, Step::Standing(_)));
+    script.start(members[2]);
+    script.wait(millis(250));
+    script.release();
+    script.expect_receipt(1, stamp);
+}
