@@ -78,12 +78,14 @@ impl Disks {
     }
 
     /// Makes part of one of the ledgers' files unreadable, or removes the file. The node must be down.
-    pub fn make_unreadable(&self, draw: u64) {
+    pub fn make_unreadable(&self, draw: u64, spare_watermarks: bool) {
         self.damaged.set(true);
         let names = self.ledger.clone().list().expect("a disk in memory can be listed");
         // Half the time it is the newest segment of some ledger, whose loss nothing later shows.
         let newest = names.iter().rfind(|name| name.ends_with(".log")).filter(|_| draw.is_multiple_of(2));
-        if let Some(name) = newest.or(names.get((draw >> 8) as usize % names.len().max(1))) {
+        if let Some(name) = newest.or(names.get((draw >> 8) as usize % names.len().max(1)))
+            && !(spare_watermarks && name.ends_with(".synced"))
+        {
             let damage = Damage::ALL[(draw >> 32) as usize % Damage::ALL.len()];
             self.ledger.damage(name, damage, (draw >> 58) as usize);
         }

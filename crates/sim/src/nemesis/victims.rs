@@ -67,7 +67,11 @@ impl Nemesis {
 
     pub(super) fn make_files_unreadable(&mut self, cluster: &mut Cluster) -> Option<()> {
         let (node, draws) = (self.victim(cluster)?, [(); 3].map(|()| self.random.bits()));
-        self.tamper(node, cluster, |disks| draws.into_iter().for_each(|draw| disks.make_unreadable(draw)))
+        // Harm to both a log's end and its watermark leaves no trace, so it is as bad as an old disk.
+        let spare_watermarks = !self.unsound.contains(&node);
+        self.tamper(node, cluster, |disks| {
+            draws.into_iter().for_each(|draw| disks.make_unreadable(draw, spare_watermarks))
+        })
     }
 
     /// The node is not restarted, so it finds out only when it next reads that part.
