@@ -6,7 +6,7 @@ use wire::{Io, Moment, Peer};
 
 use crate::Tuning;
 use crate::clock::Clock;
-use crate::knock::Knock;
+use crate::registry_probe::RegistryProbe;
 use crate::replica::Files;
 
 /// What a node's ledgers share, lent to one of them for the length of an event.
@@ -16,7 +16,7 @@ pub struct Context<'a> {
     pub io: &'a mut dyn Io,
     pub files: &'a mut Files,
     pub clock: &'a mut Clock,
-    pub knock: &'a mut Knock,
+    pub registry_probe: &'a mut RegistryProbe,
     pub uplink: &'a Uplink,
     pub map: &'a Map,
     pub tuning: &'a Tuning,
@@ -41,7 +41,7 @@ impl Context<'_> {
     }
 
     pub fn registry_answers(&mut self) -> bool {
-        self.knock.registry_answers(self.uplink, self.io)
+        self.registry_probe.registry_answers(self.uplink, self.io)
     }
 
     /// This node's own connection to another.

@@ -13,9 +13,9 @@ use wire::{Io, Peer};
 use crate::leader::Asker;
 
 /// Beyond this many, the oldest is forgotten. Its executor will try again.
-const MOST_PENDING: usize = 4096;
+const MAX_PENDING: usize = 4096;
 /// A leader that is this far behind is overloaded or frozen, and gains nothing by more.
-const MOST_BACKLOG: usize = 1 << 20;
+const MAX_BACKLOG: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Detours {
@@ -33,10 +33,10 @@ impl Detours {
         leader: Peer,
         io: &mut dyn Io,
     ) {
-        if io.backlog(leader) > MOST_BACKLOG {
+        if io.backlog(leader) > MAX_BACKLOG {
             return asker.tell(Verdict::NotNow, io);
         }
-        if self.pending.len() == MOST_PENDING {
+        if self.pending.len() == MAX_PENDING {
             self.pending.pop_front();
         }
         self.last_id += 1;

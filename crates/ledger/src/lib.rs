@@ -8,23 +8,24 @@
 //! - Any one member holds all that was saved, and by **sealing** itself it stops anything more
 //!   from being saved.
 //!
-//! A member that suspects another seals itself, copies the end of its log to three nodes that
-//! answer, and asks the registry to make them the next epoch. Several may try at once; the
+//! A member that suspects another (`detector`) seals itself, copies the end of its log to three nodes
+//! that answer, and asks the registry to make them the next epoch. Several may try at once; the
 //! compare-and-swap picks one. The new epoch says where the old one ended, and everyone cuts their
 //! log there. Nothing is cut before that, so a recovery that loses has done no harm.
 //!
-//! A sound ledger that only wants other members is not sealed, but handed over: see `leader::plan`.
+//! A sound ledger that only wants other members is not sealed, but handed over: see `leader::handover`.
 //! One that was sealed by mistake, just as the registry stopped, goes on without it: see `reprieve`.
 //! One whose members have all restarted waits for all three, unless it is told not to: see `absence`.
 //!
 //! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
 //! from joining late or from a damaged file, and fills them from whoever has the piece.
 //!
-//! Where to read: `seat` is one node's part in one ledger, and moves between `leader`, `backup`
+//! Where to read: `participant` is one node's part in one ledger, and moves between `leader`, `backup`
 //! and `recovery`. `replica` is what it keeps on disk.
 
 mod absence;
 mod audit;
+mod backfill;
 mod backup;
 mod clock;
 mod context;
@@ -32,17 +33,16 @@ mod detector;
 mod detours;
 mod disk;
 mod expiry;
-mod knock;
-mod laggards;
 mod leader;
 mod node;
-mod patrol;
+mod participant;
 mod placement;
 mod recovery;
-mod refill;
+mod registry_probe;
 mod replica;
 mod reprieve;
-mod seat;
+mod scrubber;
+mod slow_disks;
 mod tuning;
 
 pub use audit::Auditor;

@@ -1,4 +1,4 @@
-//! The machine: it opens the disk, and hands each message to the seat of its ledger.
+//! The machine: it opens the disk, and hands each message to the participant of its ledger.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,11 +18,11 @@ use crate::audit::Digest;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::detours::Detours;
-use crate::knock::Knock;
 use crate::leader::Asker;
-use crate::patrol::Patrol;
+use crate::participant::Participant;
+use crate::registry_probe::RegistryProbe;
 use crate::replica::{Files, Replica};
-use crate::seat::Seat;
+use crate::scrubber::Scrubber;
 use crate::{Disk, Tuning};
 
 /// Further requests for a digest go unanswered.
@@ -33,10 +33,10 @@ pub struct LedgerNode {
     uplink: Uplink,
     tuning: Tuning,
     clock: Clock,
-    knock: Knock,
+    registry_probe: RegistryProbe,
     detours: Detours,
     digests: VecDeque<(Peer, LedgerId, Digest)>,
-    patrol: Patrol,
+    scrubber: Scrubber,
     state: State,
 }
 
@@ -47,7 +47,7 @@ enum State {
         /// Random, and new each time the node starts.
         run: u64,
         files: Box<Files>,
-        seats: Vec<Seat>,
+        participants: Vec<Participant>,
     },
     Halted,
 }
@@ -58,10 +58,10 @@ impl LedgerNode {
             uplink: Uplink::new(identity, Role::Ledger),
             tuning,
             clock: Clock::default(),
-            knock: Knock::default(),
+            registry_probe: RegistryProbe::default(),
             detours: Detours::default(),
             digests: VecDeque::new(),
-            patrol: Patrol::first_due(Moment::NEVER),
+            scrubber: Scrubber::first_due(Moment::NEVER),
             state: State::AwaitingMap(Box::new(disk)),
         }
     }
@@ -79,27 +79,33 @@ impl LedgerNode {
     }
 
     /// Does nothing, and returns `None`, unless the node is running and there is such a ledger.
-    fn with_seat<T>(
+    fn with_participant<T>(
         &mut self,
         ledger: LedgerId,
         io: &mut dyn Io,
-        act: impl FnOnce(&mut Seat, &mut Context) -> io::Result<T>,
+        act: impl FnOnce(&mut Participant, &mut Context) -> io::Result<T>,
     ) -> Option<T> {
-        let LedgerNode { uplink, tuning, clock, knock, state: State::Running { run, files, seats }, .. } =
-            self
+        let LedgerNode {
+            uplink,
+            tuning,
+            clock,
+            registry_probe,
+            state: State::Running { run, files, participants },
+            ..
+        } = self
         else {
             return None;
         };
-        let seat = seats.get_mut(usize::from(ledger))?;
+        let participant = participants.get_mut(usize::from(ledger))?;
         let result = act(
-            seat,
+            participant,
             &mut Context {
                 ledger,
                 me: Member { node: uplink.node(), disk: files.disk_id(ledger), run: *run },
                 io,
                 files,
                 clock,
-                knock,
+                registry_probe,
                 uplink,
                 map: uplink.map()?,
                 tuning,
@@ -108,9 +114,13 @@ impl LedgerNode {
         result.map_err(|error| self.halt(error, io)).ok()
     }
 
-    fn each_seat(&mut self, io: &mut dyn Io, mut act: impl FnMut(&mut Seat, &mut Context) -> io::Result<()>) {
+    fn each_participant(
+        &mut self,
+        io: &mut dyn Io,
+        mut act: impl FnMut(&mut Participant, &mut Context) -> io::Result<()>,
+    ) {
         for ledger in 0..self.uplink.map().map_or(0, |map| map.ledgers.len()) {
-            self.with_seat(ledger as LedgerId, io, &mut act);
+            self.with_participant(ledger as LedgerId, io, &mut act);
         }
     }
 
@@ -121,16 +131,17 @@ impl LedgerNode {
         };
         let (mut files, names) = Files::open(disk, &map.secret, io)?;
         let run = io.random();
-        let mut seats = Vec::new();
+        let mut participants = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut knock, .. } = *self;
+            let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut registry_probe, .. } = *self;
             let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run };
-            let mut cx = Context { ledger, me, io, files: &mut files, clock, knock, uplink, map, tuning };
-            seats.push(Seat::new(Replica::load(&its_names, &mut cx)?));
+            let mut cx =
+                Context { ledger, me, io, files: &mut files, clock, registry_probe, uplink, map, tuning };
+            participants.push(Participant::new(Replica::load(&its_names, &mut cx)?));
         }
-        self.patrol = Patrol::first_due(io.now() + map.settings.scrub_rest);
-        self.state = State::Running { run, files: Box::new(files), seats };
+        self.scrubber = Scrubber::first_due(io.now() + map.settings.scrub_rest);
+        self.state = State::Running { run, files: Box::new(files), participants };
         Ok(())
     }
 
@@ -138,15 +149,16 @@ impl LedgerNode {
         match message {
             Append::Submit { id, ledger, attempt } => {
                 let asker = Asker { peer: from, id };
-                let taken = self.with_seat(ledger, io, |seat, cx| {
-                    Ok(seat.leader().map(|it| it.submit(asker, attempt, cx)))
+                let taken = self.with_participant(ledger, io, |participant, cx| {
+                    Ok(participant.leader().map(|it| it.submit(asker, attempt, cx)))
                 });
                 if taken.flatten().is_none() {
                     asker.tell(Verdict::NotNow, io);
                 }
             }
             Append::Detour { id, ledger, attempt } => {
-                match self.with_seat(ledger, io, |seat, cx| Ok(seat.backs(cx))).flatten() {
+                match self.with_participant(ledger, io, |participant, cx| Ok(participant.backs(cx))).flatten()
+                {
                     Some(leader) => {
                         self.detours.pass_on(Asker { peer: from, id }, ledger, attempt, leader, io)
                     }
@@ -155,8 +167,9 @@ impl LedgerNode {
             }
             Append::Verdict { id, verdict } => self.detours.pass_back(id, verdict, io),
             Append::Fetch(stamp) => {
-                let record =
-                    self.with_seat(stamp.ledger(), io, |seat, cx| seat.replica.fetch(stamp, cx.files));
+                let record = self.with_participant(stamp.ledger(), io, |participant, cx| {
+                    participant.replica.fetch(stamp, cx.files)
+                });
                 io.send(from, Append::Fetched(stamp, record.flatten()).into());
             }
             Append::Fetched(..) => {}
@@ -167,8 +180,8 @@ impl LedgerNode {
         match message {
             Publish::Follow { ledger, stream, after, spans } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
-                let taken = self.with_seat(ledger, io, |seat, _| {
-                    Ok(seat.leader().map(|it| it.publisher.follow(from, stream, after, spans)))
+                let taken = self.with_participant(ledger, io, |participant, _| {
+                    Ok(participant.leader().map(|it| it.publisher.follow(from, stream, after, spans)))
                 });
                 if taken.flatten().is_none() {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
@@ -176,8 +189,8 @@ impl LedgerNode {
             }
             Publish::Taken { ledger, stream, through, clock } => {
                 self.clock.hear(io.now(), clock);
-                self.with_seat(ledger, io, |seat, _| {
-                    Ok(seat.leader().map(|it| it.publisher.taken(from, stream, through)))
+                self.with_participant(ledger, io, |participant, _| {
+                    Ok(participant.leader().map(|it| it.publisher.taken(from, stream, through)))
                 });
             }
             Publish::Records { .. } | Publish::NotLeader { .. } | Publish::Trimmed { .. } => {}
@@ -187,13 +200,15 @@ impl LedgerNode {
     fn oversee(&mut self, from: Peer, message: Oversee, io: &mut dyn Io) {
         match message {
             Oversee::Recover { ledger, epoch } => {
-                self.with_seat(ledger, io, |seat, cx| {
-                    seat.force(epoch, cx);
+                self.with_participant(ledger, io, |participant, cx| {
+                    participant.force(epoch, cx);
                     Ok(())
                 });
             }
             Oversee::Describe(ledger) => {
-                if let Some(description) = self.with_seat(ledger, io, |seat, cx| Ok(seat.describe(cx))) {
+                if let Some(description) =
+                    self.with_participant(ledger, io, |participant, cx| Ok(participant.describe(cx)))
+                {
                     io.send(from, Oversee::Described { ledger, description }.into());
                 }
             }
@@ -207,21 +222,28 @@ impl LedgerNode {
     /// Reads one piece a turn, so that commits go on between them.
     fn advance_digest(&mut self, io: &mut dyn Io) {
         let Some((asker, ledger, mut digest)) = self.digests.pop_front() else { return };
-        match self.with_seat(ledger, io, |seat, cx| digest.advance(&mut seat.replica, cx)) {
+        match self
+            .with_participant(ledger, io, |participant, cx| digest.advance(&mut participant.replica, cx))
+        {
             Some(Some(answer)) => io.send(asker, answer.into()),
             Some(None) => self.digests.push_front((asker, ledger, digest)),
             None => {}
         }
     }
 
-    fn advance_patrol(&mut self, io: &mut dyn Io) -> Moment {
-        if io.now() >= self.patrol.due {
-            let mut patrol = std::mem::replace(&mut self.patrol, Patrol::first_due(Moment::NEVER));
-            if self.with_seat(patrol.ledger, io, |seat, cx| patrol.advance(&mut seat.replica, cx)).is_some() {
-                self.patrol = patrol;
+    fn advance_scrubber(&mut self, io: &mut dyn Io) -> Moment {
+        if io.now() >= self.scrubber.due {
+            let mut scrubber = std::mem::replace(&mut self.scrubber, Scrubber::first_due(Moment::NEVER));
+            if self
+                .with_participant(scrubber.ledger, io, |participant, cx| {
+                    scrubber.advance(&mut participant.replica, cx)
+                })
+                .is_some()
+            {
+                self.scrubber = scrubber;
             }
         }
-        self.patrol.due
+        self.scrubber.due
     }
 
     fn report(&mut self, io: &mut dyn Io) -> Report {
@@ -230,12 +252,12 @@ impl LedgerNode {
             files.measure_room(map.settings.disk_reserve_bytes);
             report.gauges.push(("disk_short".into(), f64::from(files.room != wire::Room::Ample)));
         }
-        self.each_seat(io, |seat, cx| {
-            ledgers.extend(seat.report(&mut report, cx));
+        self.each_participant(io, |participant, cx| {
+            ledgers.extend(participant.report(&mut report, cx));
             Ok(())
         });
         if let State::Running { files, .. } = &self.state {
-            report.gauges.push(("scrubs".into(), self.patrol.passes as f64));
+            report.gauges.push(("scrubs".into(), self.scrubber.passes as f64));
             report.gauges.push(("damaged_files".into(), files.damaged as f64));
             let kept = files.kept();
             report.gauges.push(("kept_files".into(), kept.len() as f64));
@@ -254,7 +276,7 @@ impl LedgerNode {
 impl Machine for LedgerNode {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
-            Message::Control(Control::RegistryAnswers) => self.knock.answered = true,
+            Message::Control(Control::RegistryAnswers) => self.registry_probe.answered = true,
             Message::Control(control) => {
                 let is_dated = matches!(&control, Control::Pulse(pulse) if pulse.wall > Time::ZERO);
                 let new_map = self.uplink.receive(from, control, io);
@@ -264,11 +286,15 @@ impl Machine for LedgerNode {
                 }
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));
-                    self.each_seat(io, |seat, cx| seat.learn(&cx.map.ledgers[usize::from(cx.ledger)], cx));
+                    self.each_participant(io, |participant, cx| {
+                        participant.learn(&cx.map.ledgers[usize::from(cx.ledger)], cx)
+                    });
                 }
             }
             Message::Replicate(Replicate { ledger, from: node, step }) => {
-                self.with_seat(ledger, io, |seat, cx| seat.receive(from, node, step, cx));
+                self.with_participant(ledger, io, |participant, cx| {
+                    participant.receive(from, node, step, cx)
+                });
             }
             Message::Append(message) => self.append(from, message, io),
             Message::Publish(message) => self.publish(from, message, io),
@@ -280,8 +306,8 @@ impl Machine for LedgerNode {
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.digests.retain(|(asker, ..)| *asker != peer);
         self.detours.lost(peer, io);
-        self.each_seat(io, |seat, cx| {
-            seat.lost(peer, cx);
+        self.each_participant(io, |participant, cx| {
+            participant.lost(peer, cx);
             Ok(())
         });
     }
@@ -290,11 +316,11 @@ impl Machine for LedgerNode {
         if let State::Running { files, .. } = &mut self.state {
             files.poll().unwrap_or_else(|error| self.halt(error, io));
         }
-        // These come first, so that seats see at once any gap that they leave.
+        // These come first, so that participants see at once any gap that they leave.
         self.advance_digest(io);
-        let mut next = self.advance_patrol(io);
-        self.each_seat(io, |seat, cx| seat.poll(cx).map(|due| next = next.min(due)));
-        self.knock.answered = false;
+        let mut next = self.advance_scrubber(io);
+        self.each_participant(io, |participant, cx| participant.poll(cx).map(|due| next = next.min(due)));
+        self.registry_probe.answered = false;
         if let Some((.., digest)) = self.digests.front() {
             next = next.min(io.now() + digest.pause());
         }
@@ -306,7 +332,11 @@ impl Machine for LedgerNode {
     }
 
     fn can_sleep_until(&self) -> Moment {
-        let State::Running { seats, .. } = &self.state else { return Moment(0) };
-        seats.iter().filter_map(Seat::can_sleep_until).min().map_or(Moment(0), |time| self.clock.when(time))
+        let State::Running { participants, .. } = &self.state else { return Moment(0) };
+        participants
+            .iter()
+            .filter_map(Participant::can_sleep_until)
+            .min()
+            .map_or(Moment(0), |time| self.clock.when(time))
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! 1. The leader pleads with both backups on some [`Terms`]. A backup unseals only if these cover
 //!    all that it has proposed: every newcomer, and every start. Otherwise it answers with its own.
-//! 2. From then on the newcomers are **guests**: nothing is saved in this epoch without them too.
+//! 2. From then on the newcomers are **joint members**: nothing is saved in this epoch without them too.
 //! 3. The leader has all of them sync a reservation above every start. Only then does it stamp an
 //!    empty entry above those starts. Until that is saved, it judges, closes and marks nothing.
 //!
@@ -53,13 +53,14 @@ pub struct Pledges {
 
 impl Pledges {
     pub fn proposed(&mut self, epoch: &Epoch, members: &[Member], start: Time) {
-        let guests = members.iter().copied().filter(|member| !epoch.members.contains(member)).collect();
-        self.terms.join(&Terms { guests, above: start });
+        let joint_members =
+            members.iter().copied().filter(|member| !epoch.members.contains(member)).collect();
+        self.terms.join(&Terms { joint_members, above: start });
     }
 
     /// A node answers for one process, so no round could include two of the same node.
     pub fn can_be_kept(&self, epoch: &Epoch) -> bool {
-        let everyone = epoch.members.iter().chain(&self.terms.guests);
+        let everyone = epoch.members.iter().chain(&self.terms.joint_members);
         let nodes: BTreeSet<NodeId> = everyone.clone().map(|member| member.node).collect();
         !self.sealed_for_good && nodes.len() == everyone.count()
     }

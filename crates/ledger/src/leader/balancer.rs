@@ -1,7 +1,7 @@
 //! Moving members when nothing has failed: off slow, full or draining nodes, into a third zone, onto new
-//! nodes. This decides on a move, and `plan` makes it.
+//! nodes. This decides on a move, and `handover` makes it.
 //!
-//! First the newcomer serves as an **apprentice**: it copies the
+//! First the newcomer serves as a **learner**: it copies the
 //! history, and so shows that it can be reached and can sync. There are three copies throughout.
 
 use std::collections::BTreeMap;
@@ -14,9 +14,9 @@ use wire::message::replicate::{Batch, Health, Standing, Step};
 
 use crate::context::Context;
 use crate::detector::Detector;
-use crate::laggards::laggards;
 use crate::placement::{self, Trio};
 use crate::replica::Replica;
+use crate::slow_disks::lagging_disks;
 
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
 const TURN: Duration = Duration::from_millis(500);
@@ -27,16 +27,16 @@ const SETTLING: u32 = 15;
 /// it is while a new cluster's machines are still joining, and its ledgers are all on the first few.
 const IDLE: u32 = 2;
 const LOOK: Duration = Duration::from_millis(100);
-/// How long a node that failed as an apprentice is passed over.
+/// How long a node that failed as a learner is passed over.
 const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Balancer {
     next_look: Moment,
-    apprentice: Option<Apprentice>,
+    learner: Option<Learner>,
     shunned: BTreeMap<NodeId, Moment>,
 }
 
-struct Apprentice {
+struct Learner {
     node: NodeId,
     /// It is ready if it is whole up to here: all that was saved when it was last told.
     goal: Option<Time>,
@@ -47,12 +47,12 @@ struct Apprentice {
 
 impl Balancer {
     pub fn new(cx: &Context) -> Balancer {
-        Balancer { next_look: cx.now() + cx.tuning.calm, apprentice: None, shunned: BTreeMap::new() }
+        Balancer { next_look: cx.now() + cx.tuning.calm, learner: None, shunned: BTreeMap::new() }
     }
 
     pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
-        if let Some(apprentice) = self.apprentice.as_mut().filter(|it| it.node == node) {
-            (apprentice.standing, apprentice.heard) = (Some(standing), now);
+        if let Some(learner) = self.learner.as_mut().filter(|it| it.node == node) {
+            (learner.standing, learner.heard) = (Some(standing), now);
         }
     }
 
@@ -69,11 +69,11 @@ impl Balancer {
             return None;
         }
         self.next_look = cx.now() + LOOK;
-        let apprentice = self.apprentice.as_ref().and_then(|it| it.standing).map(|it| it.member);
+        let learner = self.learner.as_ref().and_then(|it| it.standing).map(|it| it.member);
         let mut trio = self.look(epoch, health, detector, replica, cx)?;
         // Only a whole member can lead at once.
         trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
-        let process = |node| epoch.members.iter().copied().chain(apprentice).find(|it| it.node == node);
+        let process = |node| epoch.members.iter().copied().chain(learner).find(|it| it.node == node);
         trio.into_iter().map(process).collect()
     }
 
@@ -90,37 +90,37 @@ impl Balancer {
         let slow = unfit(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole);
-        // A slow or full member holds up every write, so unlike a laggard it waits neither for a turn nor for the copying.
+        // A slow or full member holds up every write, so unlike one that only lags a little it waits
+        // neither for a turn nor for the copying.
         let urgent = !placement::slow_or_full(disks.clone()).is_empty();
         let may_act = urgent || (calm && has_the_turn(cx));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let for_balance = idle || detector.is_settled(SETTLING * cx.tuning.calm, now);
 
-        if self.apprentice.is_none() && may_act {
+        if self.learner.is_none() && may_act {
             self.shunned.retain(|_, until| now < *until);
             let usable = |node| !self.shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node);
             let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
             let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
             cx.send(node, Step::Epoch(epoch.clone()));
-            self.apprentice =
-                Some(Apprentice { node, goal: None, told: marks.saved, heard: now, standing: None });
+            self.learner = Some(Learner { node, goal: None, told: marks.saved, heard: now, standing: None });
         }
 
-        let apprentice = self.apprentice.as_mut()?;
-        let Apprentice { node, goal, told, heard, standing } = *apprentice;
+        let learner = self.learner.as_mut()?;
+        let Learner { node, goal, told, heard, standing } = *learner;
         let is_slow = |it: Standing| unfit(disks.chain([(node, it.health)])).contains(&node);
         if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
             self.shunned.insert(node, now + SHUN);
-            self.apprentice = None;
+            self.learner = None;
             return None;
         }
         let caught_up = |it: Standing| it.health.whole && goal.is_some_and(|goal| it.last >= goal);
         if may_act && standing.is_some_and(|it| urgent || caught_up(it)) {
             // Other ledgers may have moved meanwhile, and perhaps to the same node.
-            self.apprentice = None;
+            self.learner = None;
             return placement::improve(cx.map, cx.ledger, members, &slow, for_balance, |other| other == node);
         }
-        (apprentice.goal, apprentice.told) = (standing.and(Some(told)), marks.saved);
+        (learner.goal, learner.told) = (standing.and(Some(told)), marks.saved);
         let saved = Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks };
         cx.send(node, Step::CatchUp { saved, log_bytes: replica.log.bytes() });
         None
@@ -128,7 +128,7 @@ impl Balancer {
 }
 
 fn unfit(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
-    [placement::slow_or_full(disks.clone()), laggards(disks.map(|(node, health)| (node, health.stalls)))]
+    [placement::slow_or_full(disks.clone()), lagging_disks(disks.map(|(node, health)| (node, health.stalls)))]
         .concat()
 }
 

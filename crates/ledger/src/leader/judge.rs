@@ -27,14 +27,14 @@ pub enum Ruling {
 
 /// A batch in the making.
 #[derive(Default)]
-pub struct Docket {
+pub struct PendingBatch {
     pub entries: Vec<Arc<Entry>>,
     pub bytes: usize,
     claims: Table<u128, usize>,
     guards: Table<u128, usize>,
 }
 
-impl Docket {
+impl PendingBatch {
     pub fn judge(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
         let ruling = match self.weigh(attempt, replica, cx)? {
             _ if rules::holds(4) && !replica.has_all_receipts() => Ruling::Now(Verdict::NotNow),

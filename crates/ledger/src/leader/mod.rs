@@ -6,8 +6,8 @@
 //! it. So a leader that has been replaced, and does not know, still says nothing false.
 
 mod balancer;
+mod handover;
 mod judge;
-mod plan;
 mod publisher;
 mod reading;
 mod round;
@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use balancer::Balancer;
 use causal::{Stamp, Time, assert_rule, rules};
-use judge::{Docket, Ruling};
+use handover::Handover;
+use judge::{PendingBatch, Ruling};
 use lattice::Write;
-use plan::Plan;
 use publisher::Publisher;
 use round::{REDIAL, Round};
 use wire::map::{Epoch, Member, NodeId};
@@ -54,9 +54,9 @@ pub struct Leader {
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     round: Option<Round>,
-    plan: Option<Plan>,
+    handover: Option<Handover>,
     /// Newcomers that have been or will be proposed. Nothing is saved without them.
-    guests: Vec<Member>,
+    joint_members: Vec<Member>,
     /// After a reprieve: all else waits until an entry above this is saved.
     to_overtake: Option<Time>,
     last_began: Moment,
@@ -121,10 +121,11 @@ impl Leader {
         // The last leader may have closed all that it reserved, and left a batch in flight.
         let above = epoch.start.max(replica.marks().reserved).max(pledges.terms.above);
         cx.hear(above);
-        let (reprieved, guests) = (pledges.terms.above > Time::ZERO, pledges.terms.guests.clone());
+        let (reprieved, joint_members) =
+            (pledges.terms.above > Time::ZERO, pledges.terms.joint_members.clone());
         let timeout = detector.cautious_timeout(cx.files.sync_estimate.timeout(), cx);
         let round = (reprieved || epoch.is_handed_over(replica.marks().reserved))
-            .then(|| Round::new(replica.tail(Time::ZERO), epoch, &guests, timeout, cx.now()));
+            .then(|| Round::new(replica.tail(Time::ZERO), epoch, &joint_members, timeout, cx.now()));
         let unsaved = round.as_ref().and_then(Round::first);
         let closable = unsaved.map_or(Time::MAX, |first| on_tick(Time(first.0 - 1), cx.map.settings.tick));
         let closed = epoch.start.max(pledges.closed).min(closable);
@@ -141,9 +142,9 @@ impl Leader {
             queue: VecDeque::new(),
             queued_bytes: 0,
             round,
-            // Only a new epoch lets the guests go.
-            plan: reprieved.then(|| Plan::new(epoch.members.clone())),
-            guests,
+            // Only a new epoch lets the joint members go.
+            handover: reprieved.then(|| Handover::new(epoch.members.clone())),
+            joint_members,
             to_overtake: reprieved.then_some(above),
             last_began: cx.now(),
             lone_batches: LONE_BATCHES,
@@ -204,8 +205,8 @@ impl Leader {
             self.round.iter_mut().for_each(|round| round.synced(backup, cx.now()));
         }
         let Some(round) = self.round.take_if(|round| round.is_saved()) else { return Ok(()) };
-        if let Some(plan) = self.plan.as_mut().filter(|_| round.includes(&self.guests)) {
-            plan.propose(&self.epoch, self.closed, cx);
+        if let Some(handover) = self.handover.as_mut().filter(|_| round.includes(&self.joint_members)) {
+            handover.propose(&self.epoch, self.closed, cx);
         }
         self.rounds.add(cx.now().since(self.last_began));
         self.was_late = cx.now() > self.late_at;
@@ -237,12 +238,12 @@ impl Leader {
         self.close(time, tick);
         self.assert_closed_time(replica);
         let next_publication = self.publisher.poll(self.closed, replica, cx)?;
-        if self.plan.is_none()
+        if self.handover.is_none()
             && let Some(members) = self.balancer.poll(&self.epoch, &self.health, detector, replica, cx)
         {
             tracing::info!(ledger = cx.ledger, epoch = self.epoch.number, "moving");
-            self.guests.extend(members.iter().filter(|member| !self.epoch.members.contains(member)));
-            self.plan = Some(Plan::new(members));
+            self.joint_members.extend(members.iter().filter(|member| !self.epoch.members.contains(member)));
+            self.handover = Some(Handover::new(members));
         }
 
         self.round.iter_mut().for_each(|round| round.send(&self.epoch, cx));
@@ -346,7 +347,7 @@ impl Leader {
 
     /// How late a member may be with a small batch.
     fn timeout(&self, detector: &Detector, cx: &Context) -> Duration {
-        let is_changing = !self.all_whole() || self.plan.is_some();
+        let is_changing = !self.all_whole() || self.handover.is_some();
         if !is_changing || self.was_late {
             detector.timeout(self.sync_timeout(), cx)
         } else {
@@ -378,27 +379,27 @@ impl Leader {
     }
 
     fn commit(&mut self, detector: &Detector, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
-        let (docket, verdicts) = self.gather(replica, cx)?;
-        if docket.entries.is_empty() && cx.now() < self.next_renewal(cx) {
+        let (pending, verdicts) = self.gather(replica, cx)?;
+        if pending.entries.is_empty() && cx.now() < self.next_renewal(cx) {
             return Ok(());
         }
         self.last_began = cx.now();
-        if !docket.entries.is_empty() {
-            self.filled = docket.entries.len() >= ENOUGH || docket.bytes >= cx.tuning.batch_bytes / 4;
+        if !pending.entries.is_empty() {
+            self.filled = pending.entries.len() >= ENOUGH || pending.bytes >= cx.tuning.batch_bytes / 4;
             self.lone_batches =
-                if docket.entries.len() > 1 { 0 } else { self.lone_batches.saturating_add(1) };
+                if pending.entries.len() > 1 { 0 } else { self.lone_batches.saturating_add(1) };
             self.next_paced = on_tick(cx.time() + BEFORE_TICK, cx.tuning.pace) + cx.tuning.pace - BEFORE_TICK;
         }
         let (after, marks) = (replica.log.last, self.marks(replica, cx));
-        let batch = Batch { epoch: self.epoch.number, after, entries: docket.entries, marks };
+        let batch = Batch { epoch: self.epoch.number, after, entries: pending.entries, marks };
         self.assert_batch(&batch, replica, cx);
 
-        let transfer = Duration::from_millis(docket.bytes as u64 / BYTES_PER_MILLISECOND);
+        let transfer = Duration::from_millis(pending.bytes as u64 / BYTES_PER_MILLISECOND);
         let timeout = self.timeout(detector, cx) + transfer;
         self.late_at = self.last_began + detector.timeout(self.sync_timeout(), cx) + transfer;
 
         let round =
-            self.round.insert(Round::new(batch.clone(), &self.epoch, &self.guests, timeout, cx.now()));
+            self.round.insert(Round::new(batch.clone(), &self.epoch, &self.joint_members, timeout, cx.now()));
         round.verdicts = verdicts;
         round.send(&self.epoch, cx);
         replica.append(&batch, cx)?;
@@ -413,22 +414,22 @@ impl Leader {
         &mut self,
         replica: &mut Replica,
         cx: &mut Context,
-    ) -> io::Result<(Docket, Vec<(Asker, Verdict)>)> {
-        let (mut docket, mut verdicts) = (Docket::default(), Vec::new());
+    ) -> io::Result<(PendingBatch, Vec<(Asker, Verdict)>)> {
+        let (mut pending, mut verdicts) = (PendingBatch::default(), Vec::new());
         let room = self.room(cx);
         // The clock has heard the ceiling of every view in the queue, so these are above them all.
         let mut time = cx.time().max(self.closed).max(replica.log.last);
         if self.to_overtake.is_some() && time < self.reserved {
             time.0 += 1;
-            docket.add_blank(Stamp::new(time, cx.ledger), cx);
+            pending.add_blank(Stamp::new(time, cx.ledger), cx);
         }
         while self.to_overtake.is_none()
-            && docket.bytes < cx.tuning.batch_bytes
+            && pending.bytes < cx.tuning.batch_bytes
             && (time < self.reserved || !rules::holds(2))
             && let Some(Submission { asker, attempt, bytes }) = self.queue.pop_front()
         {
             self.queued_bytes -= bytes;
-            match docket.judge(&attempt, replica, cx)? {
+            match pending.judge(&attempt, replica, cx)? {
                 Ruling::Now(verdict) => tell_saved(asker, verdict, replica, cx),
                 Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
                 // Rule 26. This comes after judging, so that a retry is still told its first outcome.
@@ -443,13 +444,13 @@ impl Leader {
                     );
                     time.0 += 1;
                     let stamp = Stamp::new(time, cx.ledger);
-                    docket.accept(attempt, stamp);
+                    pending.accept(attempt, stamp);
                     verdicts.push((asker, Verdict::Saved(stamp)));
                 }
             }
         }
         cx.hear(time);
-        Ok((docket, verdicts))
+        Ok((pending, verdicts))
     }
 
     fn marks(&self, replica: &mut Replica, cx: &Context) -> Marks {
@@ -467,7 +468,7 @@ impl Leader {
 
     /// Sends away everyone who is waiting. What was in flight may count or not: a retry finds out.
     pub fn resign(self, pledges: &mut Pledges, cx: &mut Context) {
-        pledges.proposed(&self.epoch, &self.guests, Time::ZERO);
+        pledges.proposed(&self.epoch, &self.joint_members, Time::ZERO);
         pledges.closed = self.closed;
         let in_flight = self.round.into_iter().flat_map(|round| round.verdicts).map(|(asker, _)| asker);
         let waiting = self.queue.into_iter().map(|submission| submission.asker);

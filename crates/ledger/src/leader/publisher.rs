@@ -28,7 +28,7 @@ use crate::context::Context;
 use crate::replica::Replica;
 
 /// In batches a turn. It is more than a turn can commit, so stragglers gain on the log.
-const STRAGGLERS_RATION: usize = 2;
+const STRAGGLER_BATCHES: usize = 2;
 
 #[derive(Default)]
 pub struct Publisher {
@@ -118,7 +118,7 @@ impl Publisher {
             self.pass(foremost, replica, cx)?;
         }
         let mut work = 0;
-        while work < STRAGGLERS_RATION * cx.tuning.batch_bytes
+        while work < STRAGGLER_BATCHES * cx.tuning.batch_bytes
             && let Some(after) = self.next_straggler()
         {
             work += self.pass(after, replica, cx)?.iter().map(|entry| entry.weight()).sum::<usize>();

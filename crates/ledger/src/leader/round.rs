@@ -23,7 +23,7 @@ pub struct Round {
     /// When it was sent, or a member last finished syncing it.
     pub progressed: Moment,
     pub verdicts: Vec<(Asker, Verdict)>,
-    guests: Vec<Member>,
+    joint_members: Vec<Member>,
     /// The backups that have not synced it yet.
     awaited: BTreeMap<NodeId, Delivery>,
 }
@@ -35,10 +35,23 @@ struct Delivery {
 }
 
 impl Round {
-    pub fn new(batch: Batch, epoch: &Epoch, guests: &[Member], timeout: Duration, now: Moment) -> Round {
-        let backups = epoch.members[1..].iter().chain(guests);
+    pub fn new(
+        batch: Batch,
+        epoch: &Epoch,
+        joint_members: &[Member],
+        timeout: Duration,
+        now: Moment,
+    ) -> Round {
+        let backups = epoch.members[1..].iter().chain(joint_members);
         let awaited = backups.map(|backup| (backup.node, Delivery::default())).collect();
-        Round { batch, timeout, progressed: now, verdicts: Vec::new(), guests: guests.to_vec(), awaited }
+        Round {
+            batch,
+            timeout,
+            progressed: now,
+            verdicts: Vec::new(),
+            joint_members: joint_members.to_vec(),
+            awaited,
+        }
     }
 
     pub fn first(&self) -> Option<Time> {
@@ -61,7 +74,7 @@ impl Round {
             if delivery.losses > 0 {
                 cx.send(node, Step::Epoch(epoch.clone()));
             }
-            if let Some(&member) = self.guests.iter().find(|guest| guest.node == node) {
+            if let Some(&member) = self.joint_members.iter().find(|member| member.node == node) {
                 cx.send(node, Step::Enlist { epoch: epoch.number, member });
             }
             cx.send(node, Step::Heartbeat { epoch: epoch.number, timeout });
@@ -92,9 +105,9 @@ impl Round {
         self.awaited.is_empty()
     }
 
-    /// False of a round that began before the last of `guests` was enlisted.
-    pub fn includes(&self, guests: &[Member]) -> bool {
-        self.guests == guests
+    /// False of a round that began before the last of `joint_members` was enlisted.
+    pub fn includes(&self, joint_members: &[Member]) -> bool {
+        self.joint_members == joint_members
     }
 
     pub fn awaited(&self) -> Vec<NodeId> {

@@ -20,7 +20,7 @@ use super::frames::{Framing, Kind, Name, decode};
 use super::table::Summary;
 use crate::clock::Timings;
 use crate::disk::{Chore, Disk, Inspection};
-use crate::laggards::Slowest;
+use crate::slow_disks::Slowest;
 
 /// The version of the files and their frames. A change to the types inside them needs no new one.
 const LAYOUT: u32 = 2;

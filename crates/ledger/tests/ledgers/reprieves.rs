@@ -139,7 +139,8 @@ fn a_seal_that_a_restarted_member_relies_on_is_not_taken_back() {
     script.kill(third);
     script.start(third);
     script.wait(millis(200));
-    let terms = wire::message::replicate::Terms { guests: Vec::new(), above: script.wall() + seconds(60) };
+    let terms =
+        wire::message::replicate::Terms { joint_members: Vec::new(), above: script.wall() + seconds(60) };
     script.tell(second, Replicate { ledger: 0, from: leader, step: Step::Resume { epoch: 1, terms } });
     script.world.resume(frozen);
     assert!(matches!(script.request(1), Verdict::NotNow));

@@ -53,7 +53,7 @@ pub enum Step {
         saved: Batch,
         log_bytes: u64,
     },
-    /// That node is to be a guest for the rest of this epoch, if it is still this process.
+    /// That node is to be a joint member for the rest of this epoch, if it is still this process.
     Enlist {
         epoch: u64,
         member: Member,
@@ -100,21 +100,22 @@ pub enum Step {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
     /// Their newcomers, who must sync every batch.
-    pub guests: Vec<Member>,
+    pub joint_members: Vec<Member>,
     /// None of them starts above this.
     pub above: Time,
 }
 
 impl Terms {
     pub fn cover(&self, other: &Terms) -> bool {
-        self.above >= other.above && other.guests.iter().all(|guest| self.guests.contains(guest))
+        self.above >= other.above
+            && other.joint_members.iter().all(|member| self.joint_members.contains(member))
     }
 
     pub fn join(&mut self, other: &Terms) {
         self.above = self.above.max(other.above);
-        for guest in &other.guests {
-            if !self.guests.contains(guest) {
-                self.guests.push(*guest);
+        for member in &other.joint_members {
+            if !self.joint_members.contains(member) {
+                self.joint_members.push(*member);
             }
         }
     }

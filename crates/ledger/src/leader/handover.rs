@@ -6,7 +6,7 @@
 //!
 //! It is safe whenever it lands, because the leader proposes only once every member of the next
 //! epoch has synced a batch, and from then on saves nothing without them all: a newcomer is a
-//! **guest** for the rest of the epoch. So each of them holds all that was saved, and stops the old
+//! **joint member** for the rest of the epoch. So each of them holds all that was saved, and stops the old
 //! epoch by entering the new. The new leader begins only with the old one's last entry, so every log
 //! is still a prefix of the leader's, and nothing is cut. If it never gets that, the new epoch is
 //! recovered like any other.
@@ -24,14 +24,14 @@ use crate::recovery;
 const PROPOSE_AGAIN: Duration = Duration::from_millis(100);
 
 /// It is never dropped but with the epoch.
-pub struct Plan {
+pub struct Handover {
     members: Vec<Member>,
     next_proposal: Moment,
 }
 
-impl Plan {
-    pub fn new(members: Vec<Member>) -> Plan {
-        Plan { members, next_proposal: Moment(0) }
+impl Handover {
+    pub fn new(members: Vec<Member>) -> Handover {
+        Handover { members, next_proposal: Moment(0) }
     }
 
     /// To be called when the old members and the new have all synced a batch.

@@ -18,7 +18,7 @@ const BYTES_A_SECOND: f64 = (4 << 20) as f64;
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub struct Patrol {
+pub struct Scrubber {
     /// Whose turn it is.
     pub ledger: LedgerId,
     scrub: Option<Scrub>,
@@ -26,10 +26,10 @@ pub struct Patrol {
     pub passes: u64,
 }
 
-impl Patrol {
+impl Scrubber {
     /// A node that has just started has read everything.
-    pub fn first_due(due: Moment) -> Patrol {
-        Patrol { due, ..Patrol::default() }
+    pub fn first_due(due: Moment) -> Scrubber {
+        Scrubber { due, ..Scrubber::default() }
     }
 
     pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {

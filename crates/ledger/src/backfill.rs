@@ -17,7 +17,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 const DISK_PAUSE: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
-pub struct Refill {
+pub struct Backfill {
     asked: Option<NodeId>,
     due: Moment,
     /// Which source is next.
@@ -26,7 +26,7 @@ pub struct Refill {
     failures: usize,
 }
 
-impl Refill {
+impl Backfill {
     pub fn poll(&mut self, epoch: &Epoch, replica: &mut Replica, cx: &mut Context) -> Moment {
         let now = cx.now();
         if now < self.due {
@@ -87,7 +87,7 @@ impl Refill {
     }
 
     fn failed(&mut self, now: Moment) {
-        *self = Refill { asked: None, due: now + PAUSE, turn: self.turn + 1, failures: self.failures + 1 };
+        *self = Backfill { asked: None, due: now + PAUSE, turn: self.turn + 1, failures: self.failures + 1 };
     }
 
     /// Whether every node has been asked twice in vain.

@@ -57,7 +57,7 @@ impl Slowest {
     }
 }
 
-pub fn laggards(disks: impl Iterator<Item = (NodeId, Stalls)> + Clone) -> Vec<NodeId> {
+pub fn lagging_disks(disks: impl Iterator<Item = (NodeId, Stalls)> + Clone) -> Vec<NodeId> {
     let known = disks.filter(|(_, stalls)| !stalls.seldom.is_zero());
     let betters = |often| known.clone().filter(|(_, other)| often > HARMLESS.max(2 * other.seldom)).count();
     known.clone().filter(|(_, stalls)| betters(stalls.often) >= 2).map(|(node, _)| node).collect()
@@ -70,7 +70,7 @@ mod tests {
     use super::*;
 
     /// Each disk takes so many milliseconds, and stalls in one sync out of so many. Returns all
-    /// that were ever called laggards.
+    /// that were ever found to lag.
     fn judge(disks: [(u64, u64); 3], windows: usize) -> Vec<NodeId> {
         let (mut random, mut all, mut found) = (Random::new(1), <[Slowest; 3]>::default(), Vec::new());
         for _ in 0..windows {
@@ -80,7 +80,7 @@ mod tests {
                     slowest.add(random.millis(if stalled { 40..100 } else { usual..2 * usual }), Moment(0));
                 }
             }
-            found.extend(laggards((0..).zip(all.iter().map(Slowest::best))));
+            found.extend(lagging_disks((0..).zip(all.iter().map(Slowest::best))));
         }
         found.dedup();
         found

@@ -1,6 +1,6 @@
 //! One node's part in one ledger, and how that changes from epoch to epoch.
 //!
-//! A seat is only ever put to work by an epoch that names this very process. So nothing about
+//! A participant is only ever put to work by an epoch that names this very process. So nothing about
 //! sealing is written down: a restart seals every epoch that the node was in (rule 5).
 
 mod oversight;
@@ -14,20 +14,20 @@ use wire::map::{Epoch, NodeId};
 use wire::message::replicate::{Standing, Step};
 use wire::{Moment, Peer};
 
+use crate::backfill::Backfill;
 use crate::backup::Backup;
 use crate::context::Context;
 use crate::detector::Detector;
-use crate::knock;
 use crate::leader::{Leader, Turn};
 use crate::recovery::Recovery;
-use crate::refill::Refill;
+use crate::registry_probe;
 use crate::replica::Replica;
 use crate::reprieve::{Plea, Pledges};
 
 const CLAIM_AGAIN: Duration = Duration::from_millis(50);
 const ASK_TO_LEAVE: Duration = Duration::from_secs(1);
 
-pub struct Seat {
+pub struct Participant {
     /// The newest that this node knows the registry to have held. `None` while the disk is of a
     /// later one than any map so far.
     epoch: Option<Epoch>,
@@ -35,10 +35,10 @@ pub struct Seat {
     /// The last epoch that this process led. No log of that epoch is longer than its own.
     led: Option<u64>,
     /// Whose log this process must take over before it leads this epoch.
-    heir_of: Option<NodeId>,
+    predecessor: Option<NodeId>,
     pledges: Pledges,
     pub replica: Replica,
-    refill: Refill,
+    backfill: Backfill,
     detector: Detector,
 }
 
@@ -46,7 +46,7 @@ enum Duty {
     Leading(Box<Leader>),
     Backing(Backup),
     /// It is to lead, once it has the end of the last leader's log.
-    Heir {
+    LeaderElect {
         since: Moment,
         next_claim: Moment,
     },
@@ -54,23 +54,23 @@ enum Duty {
     /// It was sealed, and asks the backups to go on with the same epoch.
     Pleading(Plea),
     /// Not a member, but it syncs every batch, as it has been proposed for the next epoch.
-    Guest,
+    JointMember,
     /// Not a member. It may still hold a copy, and will then ask whether that is needed.
     Aside {
         keep_until: Moment,
         next_ask: Moment,
     },
     /// Not a member, but copying the history in order to become one.
-    Apprentice {
+    Learner {
         until: Moment,
     },
     /// Not a member, but it has told a recovery what it holds, and must keep that.
-    Courted,
+    Candidate,
 }
 
 impl Duty {
-    fn heir(cx: &Context) -> Duty {
-        Duty::Heir { since: cx.now(), next_claim: cx.now() }
+    fn leader_elect(cx: &Context) -> Duty {
+        Duty::LeaderElect { since: cx.now(), next_claim: cx.now() }
     }
 
     fn aside(cx: &Context) -> Duty {
@@ -79,17 +79,17 @@ impl Duty {
     }
 }
 
-impl Seat {
-    pub fn new(replica: Replica) -> Seat {
+impl Participant {
+    pub fn new(replica: Replica) -> Participant {
         let duty = Duty::Aside { keep_until: Moment::NEVER, next_ask: Moment::NEVER };
-        Seat {
+        Participant {
             epoch: None,
             duty,
             led: None,
-            heir_of: None,
+            predecessor: None,
             pledges: Pledges::default(),
             replica,
-            refill: Refill::default(),
+            backfill: Backfill::default(),
             detector: Detector::default(),
         }
     }
@@ -113,7 +113,10 @@ impl Seat {
     }
 
     fn is_at_work(&self) -> bool {
-        matches!(self.duty, Duty::Leading(_) | Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_))
+        matches!(
+            self.duty,
+            Duty::Leading(_) | Duty::Backing(_) | Duty::LeaderElect { .. } | Duty::Pleading(_)
+        )
     }
 
     fn assert_not_sealed_if_at_work(&self, cx: &Context) {
@@ -124,8 +127,8 @@ impl Seat {
         }
     }
 
-    fn is_refilling(&self) -> bool {
-        self.is_at_work() || matches!(self.duty, Duty::Apprentice { .. } | Duty::Guest)
+    fn is_backfilling(&self) -> bool {
+        self.is_at_work() || matches!(self.duty, Duty::Learner { .. } | Duty::JointMember)
     }
 
     fn is_in(&self, number: u64) -> bool {
@@ -147,8 +150,8 @@ impl Seat {
         self.epoch.iter().for_each(|last| self.detector.epoch_changed(last, epoch, batches, cx));
         let (now, last_leader) = (cx.now(), self.leading_node());
         self.take_up(Duty::aside(cx), cx);
-        (self.epoch, self.refill) = (Some(epoch.clone()), Refill::default());
-        (self.heir_of, self.pledges) = (None, Pledges::default());
+        (self.epoch, self.backfill) = (Some(epoch.clone()), Backfill::default());
+        (self.predecessor, self.pledges) = (None, Pledges::default());
 
         let place = epoch.members.iter().position(|member| member.node == cx.me.node);
         let handed_over = epoch.is_handed_over(self.replica.marks().reserved);
@@ -159,8 +162,8 @@ impl Seat {
         self.duty = match place.map(|place| (place, epoch.members[place] == cx.me)) {
             Some((0, true)) if inherited => self.lead(epoch, cx),
             Some((0, true)) if handed_over && last_leader.is_some() => {
-                self.heir_of = last_leader;
-                Duty::heir(cx)
+                self.predecessor = last_leader;
+                Duty::leader_elect(cx)
             }
             Some((1.., true)) => Duty::Backing(Backup::new(now)),
             None if epoch.number > 0 => Duty::aside(cx),
@@ -172,7 +175,7 @@ impl Seat {
     fn lead(&mut self, epoch: &Epoch, cx: &mut Context) -> Duty {
         let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
         tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?members, "leading");
-        (self.led, self.heir_of) = (Some(epoch.number), None);
+        (self.led, self.predecessor) = (Some(epoch.number), None);
         Duty::Leading(Box::new(Leader::new(epoch, &self.pledges, &self.detector, &self.replica, cx)))
     }
 
@@ -183,8 +186,8 @@ impl Seat {
             tracing::info!(ledger = cx.ledger, epoch = epoch.number, ?suspects, "sealed: {why}");
             let recovery = Recovery::new(epoch, cx.now() + delay, suspects);
             self.take_up(Duty::Sealed(Box::new(recovery)), cx);
-        } else if !matches!(self.duty, Duty::Sealed(_) | Duty::Guest) {
-            self.duty = Duty::Courted;
+        } else if !matches!(self.duty, Duty::Sealed(_) | Duty::JointMember) {
+            self.duty = Duty::Candidate;
         }
     }
 
@@ -200,7 +203,7 @@ impl Seat {
         Standing {
             epoch: self.replica.log.epoch,
             member: cx.me,
-            sealed: matches!(self.duty, Duty::Sealed(_) | Duty::Courted | Duty::Guest),
+            sealed: matches!(self.duty, Duty::Sealed(_) | Duty::Candidate | Duty::JointMember),
             last: self.replica.log.last,
             reserved: self.replica.marks().reserved,
             health: self.replica.health(cx.files),
@@ -214,7 +217,7 @@ impl Seat {
             return Moment::NEVER;
         };
         let next = recovery.poll(mine, &mut self.pledges, &self.replica, cx);
-        let may_lead = self.led == Some(epoch.number) || self.heir_of.is_some();
+        let may_lead = self.led == Some(epoch.number) || self.predecessor.is_some();
         if !(may_lead && recovery.is_in_vain(cx.now()) && self.pledges.can_be_kept(epoch)) {
             return next;
         }
@@ -230,14 +233,14 @@ impl Seat {
         match plea.poll(&epoch, &self.pledges.terms, cx).filter(|_| self.pledges.can_be_kept(&epoch)) {
             None => self.seal("the backups will not go on", Duration::ZERO, Vec::new(), cx),
             Some(next) if !plea.is_granted(&epoch) => return next,
-            Some(_) if self.heir_of.is_some() => self.duty = Duty::heir(cx),
+            Some(_) if self.predecessor.is_some() => self.duty = Duty::leader_elect(cx),
             Some(_) => self.duty = self.lead(&epoch, cx),
         }
         cx.now()
     }
 
     pub fn lost(&mut self, peer: Peer, cx: &mut Context) {
-        self.refill.lost(peer, cx);
+        self.backfill.lost(peer, cx);
         let leading = self.leading_node();
         match &mut self.duty {
             Duty::Leading(leader) => leader.lost(peer, cx),
@@ -248,13 +251,13 @@ impl Seat {
     }
 
     pub fn poll(&mut self, cx: &mut Context) -> io::Result<Moment> {
-        if matches!(self.duty, Duty::Apprentice { until } if cx.now() >= until) {
+        if matches!(self.duty, Duty::Learner { until } if cx.now() >= until) {
             self.duty = Duty::aside(cx);
         }
         // Work comes first, so that any damage that it finds is asked for in the same turn.
         let mut next = self.work(cx)?;
-        if let Some(epoch) = self.epoch.as_ref().filter(|_| self.is_refilling()) {
-            next = next.min(self.refill.poll(epoch, &mut self.replica, cx));
+        if let Some(epoch) = self.epoch.as_ref().filter(|_| self.is_backfilling()) {
+            next = next.min(self.backfill.poll(epoch, &mut self.replica, cx));
         }
         if let Duty::Sealed(_) = self.duty {
             next = self.recover(cx);
@@ -283,18 +286,18 @@ impl Seat {
             },
             Duty::Backing(backup) => match backup.deadline(timeout, cx) {
                 deadline if cx.now() < deadline => return Ok(deadline),
-                _ if !cx.registry_answers() => return Ok(cx.now() + knock::AGAIN),
+                _ if !cx.registry_answers() => return Ok(cx.now() + registry_probe::AGAIN),
                 _ if backup.leader_is_gone() => {
                     self.seal("the leader is gone", Duration::ZERO, Vec::from_iter(self.leading_node()), cx);
                 }
                 _ => self.suspect(Vec::from_iter(self.leading_node()), cx),
             },
             Duty::Pleading(_) => return Ok(self.plead(cx)),
-            &mut Duty::Heir { since, .. } if cx.now() >= since + timeout && cx.registry_answers() => {
-                self.suspect(Vec::from_iter(self.heir_of), cx);
+            &mut Duty::LeaderElect { since, .. } if cx.now() >= since + timeout && cx.registry_answers() => {
+                self.suspect(Vec::from_iter(self.predecessor), cx);
             }
-            Duty::Heir { next_claim, .. } => {
-                if let (true, Some(of)) = (cx.now() >= *next_claim, self.heir_of) {
+            Duty::LeaderElect { next_claim, .. } => {
+                if let (true, Some(of)) = (cx.now() >= *next_claim, self.predecessor) {
                     *next_claim = cx.now() + CLAIM_AGAIN;
                     self.epoch.iter().for_each(|epoch| cx.send(of, Step::Claim(epoch.clone())));
                 }

@@ -1,4 +1,4 @@
-//! What a seat does with each message from another node.
+//! What a participant does with each message from another node.
 
 use std::io;
 use std::time::Duration;
@@ -8,17 +8,17 @@ use wire::Peer;
 use wire::map::{Epoch, NodeId};
 use wire::message::replicate::{Batch, Health, Piece, Standing, Step, Terms};
 
-use super::{Duty, Seat};
+use super::{Duty, Participant};
 use crate::backup::{self, Backup};
 use crate::context::Context;
 use crate::replica::is_in_order;
 
 /// How long a member that was sealed by another leaves the recovery to it.
 const DEFERENCE: Duration = Duration::from_millis(200);
-/// How long an apprentice goes on copying without word from the leader.
-const APPRENTICESHIP: Duration = Duration::from_secs(2);
+/// How long a learner goes on copying without word from the leader.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Seat {
+impl Participant {
     pub fn receive(&mut self, peer: Peer, node: NodeId, step: Step, cx: &mut Context) -> io::Result<()> {
         if let Step::Epoch(epoch) | Step::Claim(epoch) | Step::Seal { epoch, .. } = &step {
             self.learn(epoch, cx)?;
@@ -65,9 +65,9 @@ impl Seat {
             }
             Step::Enlist { member, .. } => {
                 if member == cx.me
-                    && matches!(self.duty, Duty::Apprentice { .. } | Duty::Aside { .. } | Duty::Courted)
+                    && matches!(self.duty, Duty::Learner { .. } | Duty::Aside { .. } | Duty::Candidate)
                 {
-                    self.duty = Duty::Guest;
+                    self.duty = Duty::JointMember;
                 }
             }
             Step::Claim(epoch) if self.led == Some(epoch.number - 1) => {
@@ -105,8 +105,8 @@ impl Seat {
                 let piece = self.replica.piece(part, gap, cx)?;
                 cx.reply(peer, Step::Copy(piece, self.replica.marks().horizon));
             }
-            Step::Copy(piece, horizon) if self.is_refilling() => {
-                self.refill.copied(node, piece, horizon, &mut self.replica, cx);
+            Step::Copy(piece, horizon) if self.is_backfilling() => {
+                self.backfill.copied(node, piece, horizon, &mut self.replica, cx);
                 self.leader().into_iter().for_each(|leader| leader.publisher.resume());
             }
             Step::Copy(..) => {}
@@ -118,7 +118,7 @@ impl Seat {
         self.assert_not_sealed_if_at_work(cx);
         match &mut self.duty {
             Duty::Backing(backup) => backup.sync(leader, batch, &mut self.replica, cx),
-            Duty::Guest => backup::acknowledge(leader, batch, &mut self.replica, cx),
+            Duty::JointMember => backup::acknowledge(leader, batch, &mut self.replica, cx),
             Duty::Sealed(_) if !rules::holds(5) => backup::acknowledge(leader, batch, &mut self.replica, cx),
             _ => Ok(()),
         }
@@ -137,8 +137,8 @@ impl Seat {
     }
 
     fn catch_up(&mut self, leader: Peer, saved: Batch, cx: &mut Context) -> io::Result<()> {
-        if let Duty::Aside { .. } | Duty::Apprentice { .. } = self.duty {
-            self.duty = Duty::Apprentice { until: cx.now() + APPRENTICESHIP };
+        if let Duty::Aside { .. } | Duty::Learner { .. } = self.duty {
+            self.duty = Duty::Learner { until: cx.now() + LEARNER_TIMEOUT };
             let before = self.standing(cx);
             // While it is still copying, a sync in the same place is enough to time the disk.
             self.replica
@@ -162,7 +162,7 @@ impl Seat {
     }
 
     fn inherit(&mut self, tail: Batch, cx: &mut Context) -> io::Result<()> {
-        if let (Duty::Heir { .. }, Some(epoch)) = (&self.duty, self.epoch.clone()) {
+        if let (Duty::LeaderElect { .. }, Some(epoch)) = (&self.duty, self.epoch.clone()) {
             self.replica.extend(tail, cx)?;
             self.duty = self.lead(&epoch, cx);
         }

@@ -13,13 +13,13 @@ use wire::{Io, Moment};
 pub const AGAIN: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub struct Knock {
+pub struct RegistryProbe {
     /// Set only for the turn in which an answer comes: an older one proves nothing.
     pub answered: bool,
     next: Moment,
 }
 
-impl Knock {
+impl RegistryProbe {
     /// If this is false, the question has been asked, and the answer will bring another turn.
     pub fn registry_answers(&mut self, uplink: &Uplink, io: &mut dyn Io) -> bool {
         if !self.answered && io.now() >= self.next {

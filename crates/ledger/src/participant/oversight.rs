@@ -1,4 +1,4 @@
-//! What a seat tells operators and controllers, and the one command that it takes from them.
+//! What a participant tells operators and controllers, and the one command that it takes from them.
 
 use std::time::Duration;
 
@@ -7,13 +7,13 @@ use wire::map::Epoch;
 use wire::message::control::{LedgerReport, Report};
 use wire::message::oversee::Description;
 
-use super::{Duty, Seat};
+use super::{Duty, Participant};
+use crate::backfill::Backfill;
 use crate::context::Context;
 use crate::expiry;
 use crate::recovery::Recovery;
-use crate::refill::Refill;
 
-impl Seat {
+impl Participant {
     /// An operator says that what this epoch is waiting for will never come.
     pub fn force(&mut self, number: u64, cx: &mut Context) {
         // A registry that was restored from an old copy has forgotten who was in this disk's epoch.
@@ -34,8 +34,8 @@ impl Seat {
                 self.pledges.sealed_for_good = true;
                 recovery.force(cx.now());
             }
-            Duty::Leading(_) if self.refill.is_stuck(cx) => {
-                Refill::give_up(&mut self.replica, cx);
+            Duty::Leading(_) if self.backfill.is_stuck(cx) => {
+                Backfill::give_up(&mut self.replica, cx);
                 self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
             }
             _ => {}
@@ -62,16 +62,16 @@ impl Seat {
                  that was restored from an old copy, start every ledger node and run `hence ledger recover {ledger}`",
                 self.replica.log.epoch
             )),
-            Duty::Aside { .. } | Duty::Apprentice { .. } | Duty::Courted | Duty::Guest => return None,
+            Duty::Aside { .. } | Duty::Learner { .. } | Duty::Candidate | Duty::JointMember => return None,
             Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
-            Duty::Backing(_) | Duty::Heir { .. } | Duty::Pleading(_) => {}
+            Duty::Backing(_) | Duty::LeaderElect { .. } | Duty::Pleading(_) => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;
                 let mut gauge =
                     |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
                 gauge("commit_seconds", leader.typical_round().as_secs_f64());
                 gauge("followers", leader.publisher.followers() as f64);
-                report.waiting_for.extend(self.refill.is_stuck(cx).then(|| {
+                report.waiting_for.extend(self.backfill.is_stuck(cx).then(|| {
                     format!(
                         "ledger {ledger} needs records or receipts that no running node has; start its \
                          former members, or give those up with `hence ledger recover {ledger}`"
