@@ -27,7 +27,7 @@ pub struct Settings {
     /// How long a storage node rests between one reading of all its files and the next.
     #[serde(default = "ten_minutes")]
     pub scrub_rest: Duration,
-    /// Data that is deleted or overwritten leaves the stores' disks within this time.
+    /// Data that is deleted or overwritten leaves the disks within this time.
     #[serde(default = "a_day")]
     pub purge_after: Duration,
     /// Each serving machine's cache, for all of its apps together.

@@ -86,7 +86,7 @@ flags! {
     repair_after_s: repair_after in SECONDS, 1.., "How long a store may be down before its ranges are copied elsewhere";
     recover_after_s: recover_after in SECONDS, 0.., "How long two restarted members of a ledger wait for the third; 0 is for ever. Only for disks that cannot roll back";
     scrub_rest_s: scrub_rest in SECONDS, 1.., "How long a storage node rests between scrubs of its files";
-    purge_after_s: purge_after in SECONDS, 1.., "How long deleted data may stay on the stores' disks";
+    purge_after_s: purge_after in SECONDS, 1.., "How long deleted data may stay on the disks";
 }
 
 impl Tuning {

@@ -20,4 +20,5 @@ mod machines;
 mod operating;
 mod restarts;
 mod sessions;
+mod store_files;
 mod watching;

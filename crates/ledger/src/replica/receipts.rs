@@ -243,8 +243,9 @@ impl Receipts {
         while let Some(oldest) = self.tables.first_entry().filter(|oldest| *oldest.key() <= through) {
             cx.files.remove(oldest.remove().name);
         }
-        // On a quiet ledger too, receipts must reach a table if they are ever to expire.
-        if self.open.since.is_some_and(|since| cx.now().since(since) > cx.map.settings.receipt_life / 8) {
+        // On a quiet ledger too, receipts must reach a table if they are to expire and their records to go.
+        let longest = cx.map.settings.receipt_life.min(cx.map.settings.purge_after) / 8;
+        if self.open.since.is_some_and(|since| cx.now().since(since) > longest) {
             self.close(cx);
         }
     }

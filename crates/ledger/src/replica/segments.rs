@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 
 use causal::Time;
+use wire::Moment;
 use wire::message::replicate::Batch;
 
 use super::files::{Files, Ticket};
@@ -24,6 +25,9 @@ pub struct Segments {
     next: Option<(Name, Ticket)>,
     /// A trimmed segment, kept to be made into a later one.
     spare: Option<Name>,
+    /// When all files are next retired, and the last one that was. None up to that is used again.
+    next_retirement: Moment,
+    retired: Option<Name>,
     buffer: Vec<u8>,
 }
 
@@ -59,8 +63,21 @@ impl Segments {
         }
     }
 
+    /// Has every file that there is now removed once it is trimmed. A segment that fills slowly, or is
+    /// used again, would otherwise keep deleted data on the disk for any length of time.
+    fn retire(&mut self, cx: &mut Context) {
+        self.next_retirement = cx.now() + cx.map.settings.purge_after / 4;
+        self.retired = self.newest.keys().copied().filter(|name| name.kind == Kind::Log).max();
+        self.active = None;
+        let unused = self.next.take().map(|(name, _)| name).into_iter().chain(self.spare.take());
+        unused.for_each(|name| cx.files.remove(name));
+    }
+
     /// Writes and syncs a batch, and says where it went.
     pub fn write(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<(Name, Range<u64>)> {
+        if cx.now() >= self.next_retirement {
+            self.retire(cx);
+        }
         let capacity = cx.tuning.segment_bytes;
         if self.active.as_ref().is_some_and(|active| active.length >= active.capacity)
             && let Some((name, _)) = self.next.take_if(|(_, ticket)| cx.files.is_done(*ticket))
@@ -100,7 +117,7 @@ impl Segments {
         for &name in done.keys() {
             self.lengths.remove(&name);
             remove_watermark(name, files);
-            let is_reusable = name.kind == Kind::Log && !files.must_keep(name);
+            let is_reusable = name.kind == Kind::Log && Some(name) > self.retired && !files.must_keep(name);
             let unwanted = if is_reusable { self.spare.replace(name) } else { Some(name) };
             unwanted.into_iter().for_each(|name| files.remove(name));
         }
