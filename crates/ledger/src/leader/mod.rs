@@ -42,8 +42,9 @@ const QUEUE_BYTES: usize = 64 << 20;
 const ENOUGH: usize = 64;
 /// Pacing stops after this many batches in a row with only one entry.
 const LONE_BATCHES: u32 = 3;
-/// Paced commits begin this long before a tick, so that their records are published with it.
-const BEFORE_TICK: Duration = Duration::from_micros(500);
+/// Paced commits begin this long before a tick, so that their records are published with it. It allows
+/// for a late wake-up: a record that is stamped just after a tick waits a whole tick more.
+const BEFORE_TICK: Duration = Duration::from_micros(1500);
 /// The slowest that a working network and disk are taken to be.
 const BYTES_PER_MILLISECOND: u64 = 10_000;
 /// A round that took longer met a pause, and says nothing of the next.
