@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use wire::Moment;
 
-/// The window is kept while a look finds at least this many sockets ready, on average.
+/// The window is kept while a look finds at least this many requests, on average.
 const MIN_BATCH: f32 = 1.1;
 /// That average is over about this many looks.
 const LOOKS: f32 = 32.0;
@@ -36,7 +36,7 @@ impl Coalescing {
         self.next_look
     }
 
-    /// Notes that a look has found this many sockets with new work.
+    /// Notes that a look has found this many requests.
     pub fn looked(&mut self, found: usize, now: Moment) {
         if found > 0 {
             self.batch += (found as f32 - self.batch) / LOOKS;

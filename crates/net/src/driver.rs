@@ -36,8 +36,8 @@ pub enum Ended {
 
 /// A machine with sockets of its own in the driver's [`Poller`].
 pub trait Host: Machine {
-    /// Part of a turn, like `receive`.
-    fn ready(&mut self, event: Event, io: &mut dyn Io);
+    /// Part of a turn, like `receive`. Returns how many requests the socket has brought.
+    fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize;
 }
 
 /// One of the machines that share a thread. At most one is a [`Host`].
@@ -134,19 +134,21 @@ impl Driver {
         let now = self.wait()?;
 
         let host = tenants.iter().position(|tenant| matches!(tenant, Tenant::Host(_)));
+        let mut requests = 0;
         for event in self.events.drain(..) {
             let is_hosts = event.token >= FIRST_HOST_TOKEN;
             let owner = if is_hosts { host } else { ((event.token >> OWNER_SHIFT) as usize).checked_sub(1) };
             let Some(owner) = owner else { continue };
-            match (&mut self.endpoints[owner], &mut tenants[owner]) {
-                (endpoint, _) if endpoint.links.halted.is_some() => {}
+            requests += match (&mut self.endpoints[owner], &mut tenants[owner]) {
+                (endpoint, _) if endpoint.links.halted.is_some() => 0,
                 (endpoint, Tenant::Host(host)) if is_hosts => {
                     endpoint.deadline = Moment(0);
-                    host.ready(event, &mut endpoint.links);
+                    host.ready(event, &mut endpoint.links)
                 }
                 (endpoint, tenant) => endpoint.ready(event, tenant.machine(), &mut self.buffers),
-            }
+            };
         }
+        self.coalescing.looked(requests, now);
         for (machine, (endpoint, tenant)) in self.endpoints.iter_mut().zip(tenants).enumerate() {
             endpoint.finish_turn(tenant.machine(), &mut self.buffers, now);
             if let Some(reason) = endpoint.links.halted.clone() {
@@ -173,9 +175,7 @@ impl Driver {
         }
         if began >= next_look || (self.events.is_empty() && until > next_look) {
             all.wait(until, &mut self.events)?;
-            let has_urgent = self.events.iter().any(|event| event.token == URGENT);
-            self.coalescing.looked(self.events.len() - usize::from(has_urgent), now());
-            if has_urgent {
+            if self.events.iter().any(|event| event.token == URGENT) {
                 urgent.wait(Moment(0), &mut self.events)?;
             }
         }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use wire::{Address, Machine, Message, Moment};
+use wire::{Address, Machine, Message, Moment, Peer};
 
 use crate::channel::Acceptor;
 use crate::links::{Links, count};
@@ -88,8 +88,8 @@ impl Endpoint {
         !self.waker.is_woken() && self.links.prepare_to_sleep()
     }
 
-    /// Deals with one of its sockets.
-    pub(crate) fn ready(&mut self, event: Event, machine: &mut dyn Machine, buffers: &mut Buffers) {
+    /// Deals with one of its sockets. Returns how many messages that has brought from a caller.
+    pub(crate) fn ready(&mut self, event: Event, machine: &mut dyn Machine, buffers: &mut Buffers) -> usize {
         self.deadline = Moment(0);
         match event.token - self.first_token {
             LISTENER => {
@@ -100,22 +100,25 @@ impl Endpoint {
                 let callers = std::iter::from_fn(|| self.local_listener.as_mut()?.accept());
                 callers.take(ACCEPTS_A_TURN).for_each(|socket| self.links.accept_local(socket));
             }
-            _ => {
-                if self.links.ready(event) {
-                    self.deliver(event.token, machine, buffers);
-                }
-            }
+            _ if self.links.ready(event) => return self.deliver(event.token, machine, buffers),
+            _ => {}
         }
+        0
     }
 
-    fn deliver(&mut self, token: u64, machine: &mut dyn Machine, buffers: &mut Buffers) {
-        let Some(peer) = self.links.read(token, &mut buffers.scratch, &mut buffers.messages) else { return };
+    /// Reads a link once. Returns how many messages that has brought, if the peer is a caller.
+    fn deliver(&mut self, token: u64, machine: &mut dyn Machine, buffers: &mut Buffers) -> usize {
+        let Some(peer) = self.links.read(token, &mut buffers.scratch, &mut buffers.messages) else {
+            return 0;
+        };
+        let requests = if let Peer::Caller(_) = peer { buffers.messages.len() } else { 0 };
         for message in buffers.messages.drain(..) {
             self.deadline = Moment(0);
             if self.links.exists(token) && self.links.halted.is_none() {
                 machine.receive(peer, message, &mut self.links);
             }
         }
+        requests
     }
 
     /// Delivers what has come without a socket, and then polls the machine, if it has any reason for a turn.

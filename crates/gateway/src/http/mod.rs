@@ -174,10 +174,12 @@ impl Server {
 }
 
 impl Host for Server {
-    fn ready(&mut self, event: Event, io: &mut dyn Io) {
+    fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize {
         if event.token == LISTENER {
-            return self.accept(io);
+            self.accept(io);
+            return 0;
         }
+        let serial = self.serial;
         self.step((event.token - FIRST_HOST_TOKEN) as usize, io, |connection, calls, scratch| {
             if event.writable {
                 connection.write(calls.now)?;
@@ -186,6 +188,7 @@ impl Host for Server {
             if event.readable { connection.read(scratch, calls) } else { Ok(()) }
         });
         self.limit_memory(io);
+        self.serial.saturating_sub(serial) as usize
     }
 }
 

@@ -15,8 +15,6 @@ use crate::terminal::print;
 
 /// How far above a node's `--port` its metrics and console are.
 const WATCH_PORT: u16 = 7;
-/// With this many cores, a machine may have more work for two roles than one thread can do.
-const MANY_CORES: u32 = 16;
 
 /// Makes the folder for a cluster on many machines, with its credentials. Copy it to each of them
 #[derive(clap::Args)]
@@ -146,10 +144,10 @@ pub struct Join {
     /// The most executors that it runs
     #[arg(long, value_name = "N", default_value_t = 1000)]
     executors: u16,
-    /// While busy, look for new work from the network only this often, and send fewer packets [default: 250 for a gateway, else 0]
+    /// While busy, look for new work from the network only this often, and send fewer packets [default: 500 for a gateway, else 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=10_000))]
     coalesce_us: Option<u64>,
-    /// Give each role a thread of its own [default: on a machine with 16 cores or more]
+    /// Give each role a thread of its own [default: on a machine with more than two cores]
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     thread_per_role: Option<bool>,
     /// Serve HTTPS, with a certificate that clients trust by way of credentials/authority.pem
@@ -230,7 +228,7 @@ impl Join {
                 node,
                 listen_everywhere: self.listen_everywhere,
                 window: self.coalesce_us.map(std::time::Duration::from_micros),
-                thread_per_role: self.thread_per_role.unwrap_or(crate::node::cores() >= MANY_CORES),
+                thread_per_role: self.thread_per_role,
                 has_own_address: true,
                 watch: Address::new(ip, port + WATCH_PORT),
                 http,

@@ -157,7 +157,7 @@ impl Plan {
             node: self.node(planned, cluster),
             listen_everywhere: false,
             window: None,
-            thread_per_role: false,
+            thread_per_role: None,
             has_own_address: self.machine(planned).is_some(),
             watch: self.watch_address(planned),
             http: self.http_address(planned).map(|address| (address, None)),

@@ -28,10 +28,12 @@ use crate::cluster::Cluster;
 use crate::watch;
 
 /// While a gateway is busy, it looks for new requests at most this often: see [`Driver::coalescing`].
-const GATEWAY_WINDOW: Duration = Duration::from_micros(250);
-/// The second role of each pair runs on the first one's thread, so that one wake-up serves both. None of
-/// them ever waits for a disk, as a ledger does, or for the kernel's tables of processes, as an agent does.
+const GATEWAY_WINDOW: Duration = Duration::from_micros(500);
+/// On a small machine each pair shares a thread, so that one wake-up serves both. None of these roles
+/// ever waits for a disk, as a ledger does, or for the kernel's tables of processes, as an agent does.
 const THREAD_MATES: [(Role, Role); 2] = [(Role::Gateway, Role::Cache), (Role::Relay, Role::Store)];
+/// With more cores than this, sharing a thread saves nothing that can be measured, and lengthens reads' p99.
+const SMALL_MACHINE_CORES: u32 = 2;
 
 pub struct Config {
     pub node: Node,
@@ -39,8 +41,8 @@ pub struct Config {
     pub listen_everywhere: bool,
     /// The window for coalescing wake-ups, on all threads. By default only a gateway's has one.
     pub window: Option<Duration>,
-    /// Whether the pairs in `THREAD_MATES` get a thread each, which suits a machine with cores to spare.
-    pub thread_per_role: bool,
+    /// Whether the pairs in `THREAD_MATES` get a thread each. By default they do unless the machine is small.
+    pub thread_per_role: Option<bool>,
     /// Whether processes with this node's IP address are on its machine. On a local cluster's 127.0.0.1
     /// they only stand for other machines.
     pub has_own_address: bool,
@@ -211,10 +213,11 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
 }
 
 fn roles_by_thread(config: &Config) -> Vec<Vec<Role>> {
+    let thread_per_role = config.thread_per_role.unwrap_or(cores() > SMALL_MACHINE_CORES);
     let mut threads: Vec<Vec<Role>> = Vec::new();
     for &role in config.node.roles.keys() {
         match threads.iter_mut().find(|thread| THREAD_MATES.contains(&(thread[0], role))) {
-            Some(thread) if !config.thread_per_role => thread.push(role),
+            Some(thread) if !thread_per_role => thread.push(role),
             _ => threads.push(vec![role]),
         }
     }

@@ -115,6 +115,16 @@ fn machines_join_in_any_order_and_outlive_the_loss_of_two() {
 }
 
 #[test]
+fn roles_that_share_threads_serve_as_on_a_small_machine() {
+    let fleet = Fleet::init("etcds", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let roles = format!("{EVERYTHING} --thread-per-role false --coalesce-us 200");
+    let nodes: Vec<_> = (0..3).map(|machine| fleet.join(machine, &roles)).collect();
+    fleet.wait_until_serving(nodes.len());
+    assert_eq!(fleet.client().write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([1]));
+}
+
+#[test]
 fn each_role_runs_alone_and_strangers_are_kept_out() {
     let fleet = Fleet::init("etcds", 1);
     let _etcd = fleet.start("etcd", 0);
