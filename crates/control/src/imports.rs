@@ -87,20 +87,6 @@ fn in_the_way(Import { app, name, ends, .. }: &Import) -> String {
     )
 }
 
-/// What `hence status` says of an import that is not over.
-pub fn notice(map: &Map) -> Option<String> {
-    let Import { app, ends, phase, .. } = map.import.as_ref().filter(|import| !import.is_over())?;
-    let state = match (phase, ends.iter().filter(|end| end.is_none()).count()) {
-        (Phase::Staging, 0) => "has been sent, and waits for every replica to prepare it".into(),
-        (Phase::Staging, unended) => format!("has {unended} of {} parts still to be sent", ends.len()),
-        _ => return Some(format!("an import into {app} is being committed")),
-    };
-    Some(format!(
-        "an import into {app} {state}, and ranges are not balanced meanwhile; if its command has \
-         stopped, run that again, or `hence import {app} --abort`"
-    ))
-}
-
 /// Whether ranges must stay as they are, because the time that their replicas must reach is not known yet.
 pub fn pins_ranges(map: &Map) -> bool {
     rules::holds(60) && map.import.as_ref().is_some_and(|import| import.phase == Phase::Committing)

@@ -319,7 +319,6 @@ impl Office {
         if self.leads(now) {
             report.waiting_for.extend(self.fleet.shortfalls());
             report.waiting_for.extend(placement::waiting_for(&self.map, &stores));
-            report.warnings.extend(imports::notice(&self.map));
             report.warnings.extend(placement::disk_warning(&self.map, &stores, self.pulse.room));
         }
         let frontier = self.leases.frontier();

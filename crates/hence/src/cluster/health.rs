@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::Time;
+use wire::import::{Import, Phase};
 use wire::map::Role;
 use wire::message::admin::Status;
 use wire::message::control::Detail;
@@ -52,7 +53,21 @@ pub fn warnings(status: &Status) -> Vec<String> {
         let name = &status.map.nodes[&role.node].name;
         warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
     }
+    warnings.extend(unfinished_import(&status.map));
     warnings
+}
+
+fn unfinished_import(map: &wire::map::Map) -> Option<String> {
+    let Import { app, ends, phase, .. } = map.import.as_ref().filter(|import| !import.is_over())?;
+    let state = match (phase, ends.iter().filter(|end| end.is_none()).count()) {
+        (Phase::Staging, 0) => "has been sent, and waits for every replica to prepare it".into(),
+        (Phase::Staging, unended) => format!("has {unended} of {} parts still to be sent", ends.len()),
+        _ => return Some(format!("an import into {app} is being committed")),
+    };
+    Some(format!(
+        "an import into {app} {state}, and ranges are not balanced meanwhile; if its command has \
+         stopped, run that again, or `hence import {app} --abort`"
+    ))
 }
 
 /// Why a request might not be answered yet. Once the frontier has passed `since`, every ledger has
