@@ -21,9 +21,9 @@ thread_local! {
 }
 
 /// Lets threads that serve requests run before this one, but not so much that it starves.
-pub fn give_way() {
+pub fn give_way(niceness: i32) {
     // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
-    unsafe { libc::nice(5) };
+    unsafe { libc::nice(niceness) };
 }
 
 /// Waits for work, and earns rest meanwhile.

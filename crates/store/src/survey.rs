@@ -180,7 +180,7 @@ impl Question {
 }
 
 fn read_page(asker: Asker, mut walk: Box<Walk>, workers: &mut Workers) {
-    workers.run(Lane::Bulk, move || {
+    workers.run(if walk.purpose == Purpose::Copy { Lane::Copy } else { Lane::Bulk }, move || {
         let page = walk.page();
         let (content, last) = walk.engine.unless_damaged(page)?.unzip();
         Ok(Done::Paged(Paged { asker, content, walk: (last == Some(false)).then_some(walk) }))

@@ -29,7 +29,7 @@ pub enum Lane {
     Merge,
     /// Writing and merging what is staged for an import.
     Import,
-    /// Writing what is copied from other stores.
+    /// Reading what is copied to other stores, and writing what is copied from them.
     Copy,
     /// Long scans, and freeing memory.
     Bulk,
@@ -38,6 +38,11 @@ pub enum Lane {
     /// Those of them that have much to read.
     LargeRead,
 }
+
+/// Threads that no request waits for have a third of the weight of one that serves.
+const NICENESS: i32 = 5;
+/// A repair keeps four threads busy, and together they should still weigh much less than one that serves.
+const COPY_NICENESS: i32 = 15;
 
 const THREADS: [(&str, usize); 7] = [
     ("store-write", 1),
@@ -127,7 +132,7 @@ impl Workers {
                 };
                 let work = move || {
                     if lane < Lane::Read as usize {
-                        leisure::give_way();
+                        leisure::give_way(if lane == Lane::Copy as usize { COPY_NICENESS } else { NICENESS });
                     }
                     let next = || leisure::idle(|| jobs.take());
                     while next().is_some_and(|job| report.send(timed(job)).is_ok()) {
