@@ -2,8 +2,12 @@
 
 use std::sync::{Arc, OnceLock};
 
+use causal::{Time, View};
+use lattice::Write;
 use wire::map::{self, AppKey, Manifest, Role};
 use wire::message::admin::Edit;
+use wire::message::append::{Append, Attempt, Claim, Issued};
+use wire::message::invoke::Outcome;
 use wire::message::oversee::Oversee;
 use wire::{Peer, Settings};
 use world::{GENESIS, Random};
@@ -105,6 +109,21 @@ impl Cluster {
                     );
                 }
             }
+        }
+    }
+
+    /// Appends an import's record once more, as a controller would whose receipt had been forgotten.
+    pub fn repeat_import_record(&mut self, id: Time) {
+        let attempt = Arc::new(Attempt {
+            claim: Claim { key: self.world.random().bits().into(), fingerprint: 0, issued: Issued::Unknown },
+            guard: None,
+            view: View::at(id),
+            writes: vec![Write::import(id)],
+            outcome: Outcome::Returned("null".into()),
+            barrier: true,
+        });
+        if let Some(leader) = self.map().leader(0) {
+            self.world.send(self.inspector, Peer::At(leader), Append::Submit { id: 0, ledger: 0, attempt });
         }
     }
 

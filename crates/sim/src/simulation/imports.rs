@@ -124,6 +124,10 @@ impl Importing {
         if let (Some(import), Some(entry)) = (import, cluster.history.borrow_mut().imports.last_mut()) {
             entry.id.get_or_insert(import.id);
         }
+        let committed = import.filter(|import| !matches!(import.phase, Phase::Staging | Phase::Aborted));
+        if let Some(import) = committed.filter(|_| now < self.calm_from && self.random.one_in(50)) {
+            cluster.repeat_import_record(import.id);
+        }
         if let Some(import) = import.filter(|_| self.abort_at.is_some_and(|at| now >= at)) {
             self.commands
                 .iter_mut()
