@@ -167,6 +167,7 @@ impl Store {
                         io,
                     );
                 }
+                Done::FoundLarge(rest) => rest.hand_to(&mut self.workers),
                 Done::Answered(to, answer) => self.server.answered(to, answer, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");

@@ -140,18 +140,23 @@ impl Server {
         };
         self.errands += 1;
         self.keys_handed_off += slow.len() as u64;
-        let is_large = overflowed || reader.cold_bytes() > INLINE_BYTES as u64;
         let excerpt = generation.excerpt(slow.iter().map(|(_, want)| &want.key));
-        let ration = self.ration.topped_up(io.now());
-        let mut rest =
-            Rest { engine, excerpt, reader, snapshot, allowance: SMALL_BYTES, ration, is_rationed: false };
-        workers.run(if is_large { Lane::LargeRead } else { Lane::Read }, move || {
-            rest.read(slow, &mut results)?;
-            if rest.is_rationed {
-                rest.ration.give_back(rest.allowance);
-            }
-            Ok(Done::Answered(from, Read::Got { id, results }))
-        });
+        slow.iter().for_each(|&(at, _)| results[at] = Err(Unable::Deferred));
+        let rest = Rest {
+            asker: (from, id),
+            results,
+            wants: slow,
+            is_large: overflowed || reader.cold_bytes() > INLINE_BYTES as u64,
+            rounds: 0,
+            engine,
+            excerpt,
+            reader,
+            snapshot,
+            allowance: SMALL_BYTES,
+            ration: self.ration.topped_up(io.now()),
+            is_rationed: false,
+        };
+        Box::new(rest).hand_to(workers);
         Ok(())
     }
 }
@@ -161,7 +166,15 @@ fn overloaded(uplink: &Uplink) -> Unable {
 }
 
 /// What a worker needs to finish a message.
-struct Rest {
+pub struct Rest {
+    asker: (Peer, u64),
+    results: Vec<Result<Fill, Unable>>,
+    /// Those that have yet to be read, each with the index of its result.
+    wants: Vec<(usize, Want)>,
+    /// Whether it is known to have much to read, and so must not take a thread from those that have little.
+    is_large: bool,
+    /// How many times it has waited for the disk.
+    rounds: usize,
     engine: Arc<Engine>,
     excerpt: Generation,
     reader: Reader,
@@ -174,26 +187,44 @@ struct Rest {
 }
 
 impl Rest {
-    /// Reads each want, and puts its result at the given index.
-    fn read(&mut self, mut wants: Vec<(usize, Want)>, results: &mut [Result<Fill, Unable>]) -> Result<()> {
-        wants.iter().for_each(|&(at, _)| results[at] = Err(Unable::Deferred));
-        for round in 1..=FETCH_ROUNDS {
-            self.reader.fetch()?;
-            if round == FETCH_ROUNDS {
-                self.reader.mode = Mode::Waiting;
+    /// Has a worker go on with it.
+    pub fn hand_to(mut self: Box<Rest>, workers: &mut Workers) {
+        workers.run(if self.is_large { Lane::LargeRead } else { Lane::Read }, move || {
+            while !self.wants.is_empty() {
+                if !self.is_large && self.reader.cold_bytes() > INLINE_BYTES as u64 {
+                    self.is_large = true;
+                    return Ok(Done::FoundLarge(self));
+                }
+                self.round()?;
             }
-            for (at, want) in std::mem::take(&mut wants) {
-                match self.attempt(&want)? {
-                    Attempt::Done(result) => results[at] = result,
-                    Attempt::Cold => wants.push((at, want)),
+            if self.is_rationed {
+                self.ration.give_back(self.allowance);
+            }
+            let (to, id) = self.asker;
+            Ok(Done::Answered(to, Read::Got { id, results: self.results }))
+        });
+    }
+
+    /// Fetches what the reader has missed, and tries each want again.
+    fn round(&mut self) -> Result<()> {
+        self.reader.fetch()?;
+        self.rounds += 1;
+        if self.rounds == FETCH_ROUNDS {
+            self.reader.mode = Mode::Waiting;
+        }
+        for (at, want) in std::mem::take(&mut self.wants) {
+            match self.attempt(&want)? {
+                Attempt::Done(result) => self.results[at] = result,
+                Attempt::Cold => self.wants.push((at, want)),
+                Attempt::TooLarge => {
                     // One that does not fit beside the others may yet fit in a message of its own.
-                    Attempt::TooLarge if self.allowance < LARGE_BYTES => return Ok(()),
-                    Attempt::TooLarge => {
-                        results[at] = Err(Unable::TooLarge);
+                    if self.allowance == LARGE_BYTES {
+                        self.results[at] = Err(Unable::TooLarge);
                         // To find that out cost as much as the largest answer.
                         self.allowance = 0;
-                        return Ok(());
                     }
+                    self.wants.clear();
+                    break;
                 }
             }
         }

@@ -17,6 +17,7 @@ use crate::engine::{Pass, Result};
 use crate::import::Staged;
 use crate::leisure;
 use crate::replica::{Ingested, Written};
+use crate::serve::Rest;
 use crate::survey::Paged;
 
 /// Each lane has threads of its own, so that one kind of job cannot hold up another. Their queues
@@ -64,6 +65,8 @@ pub enum Done {
     /// What the engine's files could grow to.
     Measured(u64),
     Answered(Peer, Read),
+    /// A read that has turned out to belong in [`Lane::LargeRead`].
+    FoundLarge(Box<Rest>),
     /// The pass, unless it is over.
     Scrubbed(Option<Box<Pass>>),
 }

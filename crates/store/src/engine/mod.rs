@@ -140,6 +140,8 @@ impl Shared {
 pub struct Engine {
     shared: Arc<Shared>,
     pub sizes: Sizes,
+    /// The memory that the index may take.
+    index_budget: u64,
     /// This is locked only for a moment, so the serving thread may take it.
     current: Mutex<Arc<Version>>,
     /// This is held while the manifest is written.
@@ -153,7 +155,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Engine {
-    /// Opens the rows on a disk, with a cache of this size for their index.
+    /// Opens the rows on a disk, with this much memory for their index.
     pub fn open(disk: &dyn Disk, cache_bytes: u64) -> Result<Engine> {
         let (folder, sizes) = disk.open()?;
         let shared = Shared {
@@ -162,13 +164,21 @@ impl Engine {
             last_number: AtomicU64::new(0),
         };
         let (version, damage) = manifest::load(&shared)?;
-        Ok(Engine {
+        let engine = Engine {
             shared: Arc::new(shared),
             sizes,
+            index_budget: cache_bytes,
             current: Mutex::new(Arc::new(version)),
             committing: Mutex::new(()),
             damage: Mutex::new(Vec::from_iter(damage)),
-        })
+        };
+        engine.size_cache(&engine.version());
+        Ok(engine)
+    }
+
+    /// Leaves the cache what the tables' footers do not take. Those take about 40 bytes for 700 ids.
+    fn size_cache(&self, version: &Version) {
+        self.shared.cache.set_capacity(self.index_budget.saturating_sub(version.footer_bytes));
     }
 
     /// Passes on an outcome, but turns damage into `None` and keeps it for [`Engine::take_damage`].
@@ -213,6 +223,7 @@ impl Engine {
             .filter(|(number, _)| !after.contains_key(number))
             .for_each(|(_, claim)| claim.set_listed(false));
         *lock(&self.current) = new.clone();
+        self.size_cache(&new);
         Ok(())
     }
 
@@ -243,7 +254,7 @@ impl Engine {
 
     /// The memory that its index takes.
     pub fn index_bytes(&self) -> u64 {
-        self.shared.cache.weight()
+        self.shared.cache.weight() + self.version().footer_bytes
     }
 
     /// Removes any folder that was set aside as unreadable.

@@ -127,11 +127,9 @@ impl Reader {
         let extents = self.extents.get_mut();
         let mut missed = std::mem::take(&mut extents.missed);
         let has_missed = !missed.is_empty();
-        let is_only_long = |&(_, start, end): &Address, file: &mut Arc<DataFile>| {
-            end - start > LONG_READ_BYTES && file.handle.is_cached(start..end)
-        };
-        for (address @ (_, start, end), file) in missed.extract_if(.., is_only_long) {
-            extents.fetched.insert(address, file.handle.read(start..end)?);
+        let is_long = |&(_, start, end): &Address, _: &mut Arc<DataFile>| end - start > LONG_READ_BYTES;
+        for (address @ (_, start, end), file) in missed.extract_if(.., is_long) {
+            extents.fetched.insert(address, read_long(&file, start..end)?);
         }
         let reads = Vec::from_iter(missed.iter().map(|(&(_, start, end), file)| (&**file, start..end)));
         extents.fetched.extend(missed.keys().copied().zip(read_together(&reads)?));
@@ -255,4 +253,17 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Reads a piece at a time, so that others' reads find little ahead of them at the disk.
+fn read_long(file: &DataFile, extent: Range<u64>) -> Result<Bytes> {
+    if file.handle.is_cached(extent.clone()) {
+        return file.handle.read(extent);
+    }
+    let mut bytes = Vec::with_capacity((extent.end - extent.start) as usize);
+    for start in extent.clone().step_by(medium::PIECE_BYTES) {
+        let piece = start..extent.end.min(start + medium::PIECE_BYTES as u64);
+        bytes.extend_from_slice(&read_together(&[(file, piece)])?[0]);
+    }
+    Ok(bytes.into())
 }

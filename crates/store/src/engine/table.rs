@@ -101,6 +101,13 @@ impl Table {
         segment.checked_sub(1).map_or(0, |previous| self.footer.segments[previous].extent.end)
     }
 
+    /// Roughly the memory that it takes, without any segments.
+    pub fn weight(&self) -> usize {
+        let Footer { segments, blobs, .. } = &self.footer;
+        let splits = segments.iter().filter_map(|handle| handle.split.as_ref()).map(|key| key.weight());
+        size_of_val(&segments[..]) + 2 * size_of_val(&blobs[..]) + splits.sum::<usize>()
+    }
+
     /// One of the files of blobs that it refers to.
     pub fn blob_file(&self, number: u64) -> Option<&Arc<DataFile>> {
         self.footer.blobs.binary_search_by_key(&number, |(own, _)| *own).ok().map(|at| &self.blob_files[at])

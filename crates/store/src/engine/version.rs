@@ -125,6 +125,8 @@ pub struct Version {
     pub imports: Imports,
     /// The size of all the files that its runs use, staged ones included.
     pub file_bytes: u64,
+    /// The memory that its tables take while they are open.
+    pub footer_bytes: u64,
     /// The part of that which is staged.
     pub staged_bytes: u64,
 }
@@ -298,6 +300,7 @@ impl Version {
         });
         let staged_bytes = BTreeMap::from_iter(staged).values().sum();
         self.file_bytes = tables.chain(blobs.values().map(|(length, _)| *length)).sum::<u64>() + staged_bytes;
+        self.footer_bytes = self.tables().into_values().map(|(table, _)| table.weight() as u64).sum();
         self.staged_bytes = staged_bytes;
     }
 }
