@@ -147,7 +147,14 @@ impl Executor {
             !rules::holds(13) || token.holds_all_of(&job.scope.view),
             "rule 13: {token:?} forgets what its request saw"
         );
-        let answer = Answer { outcome, token, barrier, stats: job.run.stats(), spans: job.take_spans(io) };
+        let answer = Answer {
+            outcome,
+            token,
+            barrier,
+            time_left: job.deadline.since(io.now()),
+            stats: job.run.stats(),
+            spans: job.take_spans(io),
+        };
         io.send(
             job.from,
             Invoke::Reply { id: job.ticket, reply: Ok(answer), load: self.work.ready.load() }.into(),

@@ -111,10 +111,11 @@ impl Executor {
         }
         let Some(mut job) = self.remove_job(id) else { return };
         let (id, stats, spans) = (job.ticket, job.run.stats(), job.take_spans(io));
+        let time_left = job.deadline.since(io.now());
         let message = match job.root.kind {
             RootKind::Request { .. } => Invoke::Reply {
                 id,
-                reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, stats, spans }),
+                reply: Ok(Answer { outcome, token: job.scope.view, barrier: None, time_left, stats, spans }),
                 load: self.work.ready.load(),
             },
             RootKind::Call { .. } => {

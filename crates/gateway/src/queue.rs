@@ -21,8 +21,12 @@ use crate::Ticket;
 const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// How often a longer one is measured.
 const INTERVAL: Duration = Duration::from_millis(250);
-/// A queue goes on shedding for this long after a refusal, and serving the newest first after it has grown.
+/// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
+const SHEDDING_LASTS: Duration = Duration::from_secs(3);
+/// For this long after it has grown, a queue counts as growing, and after a stall as recovering.
 const MEMORY: Duration = Duration::from_secs(1);
+/// A longer gap between answers is a stall, in which clients may give up without any overload.
+const STALL: Duration = Duration::from_millis(150);
 
 /// How many calls have come and have not been served. Those whose clients gave up still count, or a
 /// queue in which clients give up would never seem to grow.
@@ -51,13 +55,23 @@ pub struct Queue {
     max_growth: u32,
     standing: Option<Standing>,
     shedding_until: Moment,
+    answered_at: Moment,
+    /// When the last stall ended.
+    resumed_at: Moment,
 }
 
 impl Queue {
     /// Makes a queue that may grow for `grace` before it sheds.
     pub fn new(grace: Duration) -> Queue {
         let max_growth = grace.div_duration_f32(INTERVAL) as u32;
-        Queue { calls: VecDeque::new(), max_growth, standing: None, shedding_until: Moment(0) }
+        Queue {
+            calls: VecDeque::new(),
+            max_growth,
+            standing: None,
+            shedding_until: Moment(0),
+            answered_at: Moment(0),
+            resumed_at: Moment(0),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -78,7 +92,7 @@ impl Queue {
 
     /// Begins to shed, or goes on.
     pub fn shed(&mut self, now: Moment) {
-        self.shedding_until = now + MEMORY;
+        self.shedding_until = now + SHEDDING_LASTS;
         self.standing = None;
     }
 
@@ -119,9 +133,21 @@ impl Queue {
     }
 
     /// Notes that an executor has replied. Growth without replies is an outage, which may soon be over.
-    pub fn answered(&mut self) {
+    pub fn answered(&mut self, now: Moment) {
+        if now.since(std::mem::replace(&mut self.answered_at, now)) > STALL {
+            self.resumed_at = now;
+        }
         if let Some(standing) = &mut self.standing {
             standing.has_answered = true;
+        }
+    }
+
+    /// A client has given up on a call that was queued. Unless there has been a stall, the queue may
+    /// grow no more: such clients connect again and retry, which only adds to the load.
+    pub fn outwaited(&mut self, now: Moment) {
+        let is_steady = now.since(self.answered_at) <= STALL && now.since(self.resumed_at) > MEMORY;
+        if let Some(standing) = self.standing.as_mut().filter(|_| is_steady) {
+            standing.growth = standing.growth.max(self.max_growth - 1);
         }
     }
 

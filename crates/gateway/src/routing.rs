@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lattice::Text;
-use wire::flow::{Overloaded, Resource};
+use wire::flow::{Overloaded, Resource, Wait};
 use wire::map::CodeId;
 use wire::message::control::Demand;
 use wire::message::invoke::{Answer, IdempotencyKey, Load, Refusal, Roster};
@@ -32,6 +32,9 @@ const MAX_LOSSES: u32 = 12;
 const PERSIST_FOR: Duration = Duration::from_secs(5);
 /// A client that has hung up may still be listening, so only a wait longer than this is cut short.
 const ABANDONED_WAIT: Duration = Duration::from_millis(150);
+/// Time in transit counts for this much less than other waits, since some of it is distance, or other
+/// programs on the same cores, and a narrower window would not shorten that.
+const TRANSIT_DISCOUNT: u32 = 3;
 /// How often silences, deadlines and blocked queues are looked at.
 const WATCH_EVERY: Duration = Duration::from_millis(5);
 
@@ -46,6 +49,10 @@ pub struct Router {
     address: Option<Address>,
     warm_users: WarmUsers,
     next_watch: Moment,
+    /// When it last asked to be polled, if it did.
+    due: Option<Moment>,
+    /// How late its timer runs, as a moving average. It tells whether this thread is the one that is short of CPU.
+    lag: Duration,
     /// No request expires before this.
     next_expiry: Moment,
     pub finished: Vec<(Ticket, Job, Result<Answer, Problem>)>,
@@ -127,9 +134,12 @@ impl Router {
         self.pending.insert(ticket, pending);
     }
 
+    fn address(&self) -> Address {
+        self.address.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into())
+    }
+
     fn no_memory(&self) -> Overloaded {
-        let node = self.address.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
-        Overloaded { node, resource: Resource::Memory }
+        Overloaded { node: self.address(), resource: Resource::Memory }
     }
 
     /// The client has hung up. A request that is running is left to finish.
@@ -146,13 +156,18 @@ impl Router {
 
     pub fn reply(&mut self, from: Address, id: u64, reply: Result<Answer, Refusal>, load: Load, now: Moment) {
         self.executors.replied(from, id, load, !matches!(reply, Err(Refusal::Unavailable)), now);
-        let ticket = id >> ATTEMPT_BITS;
+        let (ticket, own_address) = (id >> ATTEMPT_BITS, self.address());
         let Some(pending) = self.pending.get_mut(&ticket) else { return };
         let is_latest = pending.on == Some(from) && pending.id(ticket) == id;
         let lane = lane_of(&mut self.apps, pending);
         let result = match reply {
             Ok(mut answer) => {
-                lane.answered(&answer.stats, pending.sent);
+                // Messages wait for a process that has no core where neither end has a queue that shows it.
+                let in_transit = answer.time_left.saturating_sub(pending.job.deadline.since(now));
+                let node = if in_transit > 2 * self.lag { from } else { own_address };
+                Wait { node, resource: Resource::Cpu, time: in_transit / TRANSIT_DISCOUNT }
+                    .keep_if_worse(&mut answer.stats.wait);
+                lane.answered(&answer.stats, pending.sent, now);
                 if let Some(user) = pending.cold_user {
                     self.warm_users.insert(user);
                 }
@@ -246,6 +261,9 @@ impl Router {
         let Some(pending) = self.pending.get(&ticket) else { return };
         let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
         let lane = &mut app.lanes[pending.lane];
+        if pending.on.is_none() {
+            lane.outwaited(now);
+        }
         let problem = if pending.attempts == 0 && app.reach.is_empty() {
             Problem::NoExecutor
         } else if now >= pending.job.deadline {
@@ -268,6 +286,8 @@ impl Router {
     ) -> Moment {
         if now >= self.next_watch {
             self.next_watch = now + WATCH_EVERY;
+            let late = self.due.map_or(Duration::ZERO, |due| now.since(due));
+            self.lag = (self.lag + late) / 2;
             if self.executors.watch(now, io) {
                 self.leave_the_frozen(now, io);
             }
@@ -281,7 +301,8 @@ impl Router {
                 report(demand, io);
             }
         }
-        if self.pending.is_empty() { Moment::NEVER } else { self.next_watch }
+        self.due = (!self.pending.is_empty()).then_some(self.next_watch);
+        self.due.unwrap_or(Moment::NEVER)
     }
 
     /// Sends what the windows have room for, and refuses what is no longer worth sending.

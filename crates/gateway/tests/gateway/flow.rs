@@ -161,3 +161,31 @@ fn an_executor_that_is_overloaded_is_asked_less_and_less() {
     let refusals = rig.world.inspect::<Executor>(rig.executors[0]).unwrap().refusals;
     assert!(refusals < 50, "{refusals}");
 }
+
+#[test]
+fn clients_that_hang_up_hasten_the_shedding_unless_there_was_a_stall() {
+    for stalls in [false, true] {
+        let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+        let host = rig.world.host_of(rig.executors[0]);
+        rig.offer(2, 1500);
+        let mut offered = VecDeque::new();
+        for millis in 0..700 {
+            match millis {
+                0 if stalls => rig.world.pause(host),
+                240 => rig.world.resume(host),
+                _ => {}
+            }
+            offered.push_back(rig.offer(if stalls { 4 } else { 10 }, 1));
+            if offered.len() > 200 {
+                let gone = offered.pop_front().into_iter().flatten();
+                rig.world.drive(rig.gateway, |gateway: &mut Gateway, io| {
+                    gone.for_each(|ticket| gateway.abandon(ticket as u64, io.now()))
+                });
+            }
+        }
+        let last = rig.send(call("echo", None));
+        let burst = rig.offer(200, 1);
+        let is_shedding = rig.calls[last..burst.end].iter().any(|sent| sent.status == Some(429));
+        assert_eq!(is_shedding, !stalls);
+    }
+}

@@ -201,7 +201,14 @@ impl Machine for Executor {
                 misses: 4,
                 wait: Some(Wait { node: CULPRIT, resource: self.bottleneck, time }),
             };
-            let answer = Answer { outcome, token: request.token, barrier, stats, spans: Vec::new() };
+            let answer = Answer {
+                outcome,
+                token: request.token,
+                barrier,
+                time_left: Duration::ZERO,
+                stats,
+                spans: Vec::new(),
+            };
             io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer), load: self.load() }.into());
         }
         self.queue.front().map_or(Moment::NEVER, |&(done, ..)| done)

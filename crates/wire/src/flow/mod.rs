@@ -23,7 +23,7 @@ pub use window::Window;
 /// Something that requests queue for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Resource {
-    /// An executor's thread.
+    /// The thread of an executor, or of a gateway.
     Cpu,
     /// An executor's second thread, which runs the calls that compute for long.
     SlowLane,

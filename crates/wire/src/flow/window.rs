@@ -117,8 +117,9 @@ impl Window {
         let Some(wait) = wait else { return };
         let is_storage = wait.resource != Resource::Cpu;
         let pressure = wait.pressure() / if is_storage { self.allowance } else { 1.0 };
-        // With this cap, a few very long waits, as a stall leaves behind, do not outweigh the rest.
-        self.round.pressure += pressure.min(2.0);
+        // The cap keeps a few very long waits from outweighing the rest. It is lower for commits, since
+        // narrowing the window for one slow ledger would hold up the writes of all the others.
+        self.round.pressure += pressure.min(if wait.resource == Resource::Commits { 2.0 } else { 8.0 });
         keep_least(&mut self.round.least_pressure, pressure);
         self.round.is_congested |= pressure > 1.0 && sent >= self.last_cut;
         if is_storage {
@@ -155,8 +156,9 @@ impl Window {
             }
             self.limit += gain + answers.min(self.limit) * (1.0 / mean - 1.0).min(1.0);
         } else if is_congested {
-            // If even the quickest answer waited many targets, the queue is at least that long.
-            let cut = self.limit / mean.max(least_pressure.unwrap_or(0.0)) + gain;
+            // It is halved at most, as a stall leaves a few long waits behind. But if even the quickest
+            // answer waited many targets, the queue is at least that long.
+            let cut = self.limit / mean.min(2.0).max(least_pressure.unwrap_or(0.0)) + gain;
             self.limit = cut.max(self.limit.min(2.0 * increment));
             self.last_cut = now;
         }

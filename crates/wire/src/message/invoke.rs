@@ -106,6 +106,8 @@ pub struct Answer {
     pub token: View,
     /// The gateway holds the answer until no gateway can start a request below this.
     pub barrier: Option<Time>,
+    /// By the executor's count, which leaves out the time that the request and the answer spend in between.
+    pub time_left: Duration,
     pub stats: Stats,
     pub spans: Vec<Span>,
 }
