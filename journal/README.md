@@ -28,7 +28,8 @@ Begin with the first two.
 | [a-restored-map](a-restored-map.md) | Finding every range again after etcd goes back to a snapshot |
 | [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |
-| [store-engine](store-engine.md) | Choosing the engine |
+| [store-engine](store-engine.md) | Choosing the first engine |
+| [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
 | [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |
 

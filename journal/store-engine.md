@@ -1,4 +1,6 @@
-# The store's engine
+# The store's first engine
+
+It has since been replaced by [sorted runs](sorted-runs.md).
 
 **Problem.** A store folds a batch of sorted rows every few seconds and answers point reads in between. It
 must notice a damaged disk, hold far more than its memory, and build with no libclang or cmake (which ruled

@@ -1,6 +1,7 @@
 # History, and how keys lie in rows
 
 Figures are CPU µs from `--example costs`, measured as in [store-engine.md](store-engine.md), noise and all.
+The layout has since been [rebuilt](sorted-runs.md); the chain of generations remains.
 
 ## History is a chain of engine snapshots
 
