@@ -47,6 +47,7 @@ Begin with the first two.
 | Requests and executors | |
 |---|---|
 | [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
+| [links-and-wake-ups](links-and-wake-ups.md) | Shared memory, one window in place of naps, and gateway and executor together or apart |
 | [gateway-cpu](gateway-cpu.md) | A target that was missed |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |

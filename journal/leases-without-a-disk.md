@@ -64,3 +64,5 @@ Grants could raise the floor only when a barrier is waiting. We raise it every t
 the frontier: a barrier then needs no message of its own, and the path that barriers depend on runs
 all day instead of rarely. The price is that a gateway whose executors' relays lag waits for them
 even in an app with no barriers. The other way was not built.
+
+**Later**, a barrier was given messages of its own after all, to be answered sooner: see [links-and-wake-ups](links-and-wake-ups.md#ticks-and-barriers).

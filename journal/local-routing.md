@@ -38,3 +38,5 @@ random gateway is as before, and so is the random gateway after a barrier.
 
 With 150 URLs (other spellings of two gateways), two driver threads at 5,000 requests/s used 49 µs of CPU a request, and
 held 2,159 connections after a cold start. With three URLs one thread had used 47 µs, at other rates. One run each, on a busy host.
+
+**Later**, local routing became the default: see [links-and-wake-ups](links-and-wake-ups.md#the-shape).
