@@ -39,12 +39,25 @@ pub enum Errand {
         effect: u64,
         cause: u64,
     },
+    /// A client tagged a key "first" and "both", and then another "both" and "second"; each put a draft. With its
+    /// old token and `onlySeen`, the first then removed every tag and put "late". This is all that was left.
+    LateWrite {
+        sent: Micros,
+        left: Vec<String>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Deed {
     Keyless,
+    /// With a `Hence-Timeout` of a few milliseconds, or abandoned after as many.
+    ShortTimeout,
+    Abandoned,
+    /// Most of its writes come from work that the function did not await.
+    Unawaited,
+    UnawaitedError,
+    WriteInMemo,
     /// A UUIDv7 that is older than any receipt.
     AncientKey,
     /// An idempotency key that has been used, but under other values of the guard, or in the other app.
@@ -70,12 +83,13 @@ impl Deed {
     pub fn statuses(self) -> &'static [u16] {
         use Deed::*;
         match self {
-            Keyless | KeyOfOtherGuard | KeyOfOtherApp => &[200],
+            Keyless | ShortTimeout | Abandoned | Unawaited | KeyOfOtherGuard | KeyOfOtherApp => &[200],
             AncientKey => &[200, 410],
             UnknownKey | RevokedKey | NeighboursKey => &[401, 403],
             NoSuchFunction => &[404],
             BadJson | ForgedToken => &[400],
             WriteInQuery | WithoutGuard | TooDeep | Hang | Spin | TooLargeWrites => &[422],
+            UnawaitedError | WriteInMemo => &[422],
             TooLargeBody => &[413],
         }
     }

@@ -12,6 +12,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{Browsing, Import};
 use crate::errand::Errand;
 use crate::faults::catalogue::HEALED;
 use crate::plan::Plan;
@@ -33,6 +34,8 @@ pub enum Event {
     Operation(Operation),
     Attempt(Attempt),
     Errand(Errand),
+    Import(Import),
+    Browsing(Browsing),
     Fault(Fault),
     Drought(Drought),
     Verification(Verification),
@@ -157,6 +160,8 @@ pub struct History {
     /// In the order in which they ended.
     pub attempts: Vec<Attempt>,
     pub errands: Vec<Errand>,
+    pub imports: Vec<Import>,
+    pub browsings: Vec<Browsing>,
     pub faults: Vec<Fault>,
     pub droughts: Vec<Drought>,
     pub verifications: Vec<Verification>,
@@ -175,6 +180,8 @@ impl History {
                 Event::Attempt(attempt) => history.attempts.push(attempt),
                 Event::ReceiptLife(life) => history.receipt_life = life,
                 Event::Errand(errand) => history.errands.push(errand),
+                Event::Import(import) => history.imports.push(import),
+                Event::Browsing(browsing) => history.browsings.push(browsing),
                 Event::Drought(drought) => history.droughts.push(drought),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Verification(verification) => history.verifications.push(verification),

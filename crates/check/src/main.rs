@@ -10,6 +10,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod catalog;
 mod errand;
 mod faults;
 mod history;

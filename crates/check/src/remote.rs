@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
+use crate::catalog;
 use crate::faults::catalogue::{HEALED, REFILLED};
 use crate::faults::{self, output_of};
 use crate::history::{Comparison, Event, Recording};
@@ -41,6 +42,12 @@ pub struct Record {
     /// ... but only from when this file appears until a run passes. The file is then made anew for each healing
     #[arg(long, requires = "verify_every", value_name = "FILE")]
     verify_cue: Option<PathBuf>,
+    /// A shell command that imports the file "$1" into the app. It is run again and again, faults or not
+    #[arg(long)]
+    import: Option<String>,
+    /// The pause between imports
+    #[arg(long, default_value_t = 20, value_name = "SECONDS")]
+    import_every: u64,
     #[command(flatten)]
     load: Load,
     #[command(flatten)]
@@ -61,8 +68,14 @@ pub fn record(options: Record) -> Result<()> {
         recording.since(0).as_secs() >= options.seconds
             || options.until_file.as_ref().is_some_and(|file| file.exists())
     };
+    let name = clients.name().to_owned();
     thread::scope(|scope| {
         scope.spawn(|| compare_meanwhile(&options, &recording, is_over));
+        scope.spawn(|| {
+            if let Err(error) = import_meanwhile(&options, &name, &recording, is_over) {
+                recording.add(&Event::Mishap(format!("an import failed: {error:#}")));
+            }
+        });
         while !is_over() {
             sleep(Duration::from_secs(1));
             if clients.longest_wait() > Duration::from_secs(1) {
@@ -82,6 +95,25 @@ pub fn record(options: Record) -> Result<()> {
     sleep(Duration::from_micros(HEALED));
     clients.audit()?;
     clients.finish()
+}
+
+fn import_meanwhile(
+    options: &Record,
+    name: &str,
+    recording: &Recording,
+    is_over: impl Fn() -> bool,
+) -> Result<()> {
+    let Some(script) = &options.import else { return Ok(()) };
+    let input = tempfile::NamedTempFile::new()?;
+    for generation in (1..).take_while(|_| !is_over()) {
+        catalog::write_input(input.path(), name, generation)?;
+        let mut command = Command::new("sh");
+        command.args(["-c", script, "import"]).arg(input.path());
+        faults::imports::run(command, generation, recording)?;
+        eprintln!("import {generation} was done at {:.1?}", recording.since(0));
+        (0..options.import_every).take_while(|_| !is_over()).for_each(|_| sleep(Duration::from_secs(1)));
+    }
+    Ok(())
 }
 
 fn compare_meanwhile(options: &Record, recording: &Recording, is_over: impl Fn() -> bool) {

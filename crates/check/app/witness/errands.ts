@@ -1,6 +1,6 @@
 // Functions for clients who break the rules, or cross from one app to another. See `src/errand.rs`.
 
-import { counter, max, mutation, query, register } from "hence";
+import { counter, max, memo, mutation, query, register, set, versions } from "hence";
 
 const tickets = counter("tickets");
 const batons = max("batons");
@@ -38,3 +38,44 @@ export const punchTooHard = mutation(async (ctx, { ticket }: Ticket) => {
 
 export const pass = mutation(async (ctx, { baton, lap }: { baton: string; lap: number }) => batons.raise(ctx, baton, lap));
 export const lap = query(async (ctx, { baton }: { baton: string }) => (await batons.get(ctx, baton)) ?? 0);
+
+export const unpunch = mutation(async (ctx, { ticket }: Ticket) => {
+  await ballast.get(ctx, `${ticket}/elsewhere`);
+  tickets.add(ctx, ticket, -2);
+});
+
+/** It awaits nothing, and each later part waits for a miss. Only all three parts add up to 1. */
+export const punchLater = mutation(async (ctx, { ticket }: Ticket) => {
+  tickets.add(ctx, ticket, 7);
+  ballast.get(ctx, ticket).then(() => tickets.add(ctx, ticket, -4));
+  ctx.call(unpunch, { ticket }, { affinity: ticket });
+});
+
+export const punchAndThrowLater = mutation(async (ctx, { ticket }: Ticket) => {
+  tickets.add(ctx, ticket, 1);
+  ballast.get(ctx, ticket).then(() => Promise.reject(new Error("too late")));
+});
+
+const punchingMemo = memo((ctx: any, ticket: string) => tickets.add(ctx, ticket, 1));
+export const punchInMemo = mutation(async (ctx, { ticket }: Ticket) => punchingMemo.get(ctx, ticket));
+
+const tags = set("tags");
+const drafts = versions<string>("drafts");
+
+type Edit = { id: string; add: string[]; draft: string };
+
+export const edit = mutation(async (ctx, { id, add, draft }: Edit) => {
+  for (const tag of add) tags.add(ctx, id, tag);
+  drafts.put(ctx, id, draft);
+});
+
+export const undoSeen = mutation(async (ctx, { id }: { id: string }) => {
+  for (const tag of await tags.members(ctx, id)) tags.remove(ctx, id, tag, { onlySeen: true });
+  drafts.put(ctx, id, "late", { onlySeen: true });
+});
+export const undoSeenElsewhere = mutation((ctx, args: { id: string }) => ctx.call(undoSeen, args, { affinity: args.id }));
+
+export const edits = query(async (ctx, { id }: { id: string }) => [
+  ...(await tags.members(ctx, id)),
+  ...[...(await drafts.get(ctx, id))].sort(),
+]);

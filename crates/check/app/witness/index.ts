@@ -6,6 +6,7 @@
 
 import { counter, feed, map, max, memo, mutation, query, register, set, versions } from "hence";
 
+export * from "./catalog";
 export * from "./errands";
 
 /** Writer, the number of the write, and a random draw that differs between attempts. */
@@ -101,6 +102,7 @@ async function answer(ctx: any, room: string, look: Look) {
 const remembered = memo(async (ctx, { room, look }: { room: string; look: Look }) => ({ value: await answer(ctx, room, look) }));
 const rememberedTwice = memo((ctx, asked: { room: string; look: Look }) => remembered.get(ctx, asked));
 const edition = memo(() => EDITION);
+const rememberedClock = memo((ctx, id: string) => clocks.get(ctx, id));
 
 /** Of every four looks, one goes through a memo and one through two. */
 async function answerSomehow(ctx: any, room: string, look: Look, index: number) {
@@ -137,8 +139,10 @@ async function onward(ctx: any, fn: any, args: { plan: Plan; hop: number }) {
 
 export const look = query(async (ctx, args: { plan: Plan; hop: number }): Promise<View[]> => {
   const { plan, hop } = args;
+  const ids = WRITERS.map((writer) => `${plan.room}/${writer}`);
   const [marks, values, later] = await Promise.all([
-    clocks.getMany(ctx, WRITERS.map((writer) => `${plan.room}/${writer}`)),
+    // With the clocks in memos too, sessions and barriers are judged on requests that read nothing else.
+    (plan.looks.length + hop) % 2 === 0 ? rememberedClock.getMany(ctx, ids) : clocks.getMany(ctx, ids),
     Promise.all(share(plan, hop, plan.looks).map((one, index) => answerSomehow(ctx, plan.room, one, hop + index))),
     onward(ctx, look, args),
   ]);

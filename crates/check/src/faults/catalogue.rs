@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use super::aimed::*;
 use super::cluster::{MACHINES, Role::*};
 use super::harms::*;
+use super::imports::*;
 use super::machines::*;
 use super::{Nemesis, disks};
 use crate::history::{Bound, Micros, SECOND, Service};
@@ -14,6 +15,9 @@ use crate::history::{Bound, Micros, SECOND, Service};
 /// The promised limits for replicas to agree, and for wiped nodes to be whole.
 pub const HEALED: Micros = 10 * SECOND;
 pub const REFILLED: Micros = 30 * SECOND;
+
+/// A fault with this in its name may make `ctx.now()` wrong.
+pub const ALL_CLOCKS: &str = "all wall clocks";
 
 pub struct Kind {
     pub name: &'static str,
@@ -123,7 +127,9 @@ pub const KINDS: &[Kind] = &[
     fault("mayhem", mayhem).needs_namespaces().may_stop_service(),
     fault("deploy and roll back", deploy_and_roll_back),
     fault("restart gateways without etcd", restart_gateways_without_etcd),
-    fault("restore etcd from an old copy", restore_old_registry).may_stop_service().loses_disks(),
+    fault("restore etcd from an old copy", |nemesis| restore_old_registry(nemesis, |_| Ok(())))
+        .may_stop_service()
+        .loses_disks(),
     fault("lose a zone for good", lose_zone).loses_disks(),
     fault("kill a ledger's leader", |nemesis| on_leader(nemesis, kill_node)).timed_as(Bound::MemberFailed),
     fault("kill a ledger's backup", |nemesis| on_backup(nemesis, kill_node)).timed_as(Bound::MemberFailed),
@@ -166,4 +172,34 @@ pub const KINDS: &[Kind] = &[
         .needs_namespaces()
         .may_stop_service(),
     fault("outlast requests' time limit", outlast_requests).may_stop_service(),
+    fault("kill a serving machine", |nemesis| signal_serving_machines(nemesis, 1, Signal::KILL)),
+    fault("kill two serving machines", |nemesis| signal_serving_machines(nemesis, 2, Signal::KILL)),
+    fault("freeze two serving machines", |nemesis| signal_serving_machines(nemesis, 2, Signal::STOP)),
+    fault("freeze caches but not executors", freeze_caches_alone),
+    fault("stutter executors", stutter_executors),
+    fault("jump all wall clocks", jump_all_clocks),
+    fault("flip a bit in three running stores", |nemesis| flip_bits(nemesis, false)).loses_disks(),
+    fault("flip a bit in three stores, restart", |nemesis| flip_bits(nemesis, true))
+        .may_stop_service()
+        .loses_disks(),
+    fault("fill all disks", fill_all_disks).needs_namespaces().may_stop_writes(),
+    fault("import", |nemesis| import_thrice(nemesis, |_| Ok(()))).short(),
+    fault("abort an import", abort_import),
+    fault("import as two storage nodes die", |nemesis| {
+        import_thrice(nemesis, |nemesis| kill(nemesis, 2, Storage))
+    }),
+    fault("import as two disks are wiped", |nemesis| import_during(nemesis, wipe_disks)).loses_disks(),
+    fault("import as a zone is cut off", |nemesis| import_during(nemesis, cut_off_zone)).needs_namespaces(),
+    fault("import as a gateway is cut off", |nemesis| {
+        import_thrice(nemesis, |nemesis| cut_off(nemesis, Gateway, 100, 100))
+    })
+    .needs_namespaces(),
+    fault("import as caches are frozen", |nemesis| import_during(nemesis, freeze_caches_alone)),
+    fault("import as everything is killed", |nemesis| import_thrice(nemesis, kill_everything))
+        .may_stop_service(),
+    fault("import, then lose power", lose_power_after_import).may_stop_service(),
+    fault("import, then restore two old disks", restore_disks_from_before_import).loses_disks(),
+    fault("import, then restore etcd", |nemesis| restore_old_registry(nemesis, import))
+        .may_stop_service()
+        .loses_disks(),
 ];

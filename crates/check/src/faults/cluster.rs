@@ -23,6 +23,7 @@ pub const ZONES: [&str; 3] = ["a", "b", "c"];
 pub const APP: &str = "witness";
 const SOURCE: &str = include_str!("../../app/witness/index.ts");
 const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
+const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
 const PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +127,7 @@ pub struct Cluster {
     pub network: Network,
     pub layout: Layout,
     program: PathBuf,
-    folder: PathBuf,
+    pub folder: PathBuf,
 }
 
 impl Cluster {
@@ -209,10 +210,20 @@ impl Cluster {
     }
 
     pub fn hence_within(&self, patience: Duration, arguments: &[&str]) -> Result<String> {
+        output_of(&mut self.command_within(patience, arguments))
+            .with_context(|| format!("hence {}", arguments[0]))
+    }
+
+    /// A command against the cluster, for another thread to run.
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        self.command_within(PATIENCE, arguments)
+    }
+
+    fn command_within(&self, patience: Duration, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
         command.arg(patience.as_secs().to_string()).arg(&self.program).args(arguments);
-        output_of(command.env("HENCE_DIR", self.folder.join("cluster")))
-            .with_context(|| format!("hence {}", arguments[0]))
+        command.env("HENCE_DIR", self.folder.join("cluster"));
+        command
     }
 
     /// Each edition is different code that does the same.
@@ -221,6 +232,7 @@ impl Cluster {
         fs::create_dir_all(&folder)?;
         fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
         fs::write(folder.join("errands.ts"), ERRANDS)?;
+        fs::write(folder.join("catalog.ts"), CATALOG)?;
         self.hence(&["deploy", &folder.to_string_lossy()])
     }
 

@@ -44,8 +44,12 @@ pub fn fill(folder: &Path) {
     let _ = File::create(folder.join(BALLAST)).map(|mut file| io::copy(&mut io::repeat(1), &mut file));
 }
 
+/// Undoes [`fill`].
+pub fn make_room(folder: &Path) -> Result<()> {
+    Ok(fs::remove_file(folder.join(BALLAST))?)
+}
+
 pub fn move_back(folder: &Path) -> Result<()> {
-    fs::remove_file(folder.join(BALLAST))?;
     back_up(folder)?;
     output_of(Command::new("umount").arg(folder))?;
     restore(folder)
@@ -54,6 +58,24 @@ pub fn move_back(folder: &Path) -> Result<()> {
 /// Flips a bit in about a third of the files.
 pub fn corrupt(folder: &Path, rng: &mut Rng) -> Result<()> {
     damage(folder, rng, |file, offset, byte| file.write_all_at(&[byte ^ 0x10], offset))
+}
+
+/// Flips one bit of all that the folder holds, and says where. Reserved space is left out.
+pub fn flip_one_bit(folder: &Path, rng: &mut Rng) -> Result<String> {
+    let listing = output_of(Command::new("find").arg(folder).args(["-type", "f", "!", "-name", BALLAST]))?;
+    let files: Vec<_> =
+        listing.lines().map(|path| Ok((path, fs::metadata(path)?.len()))).collect::<Result<_>>()?;
+    let mut offset = rng.u64(..files.iter().map(|(_, length)| length).sum::<u64>().max(1));
+    for (path, length) in files {
+        if offset < length {
+            let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[byte[0] ^ (1 << rng.u8(..8))], offset)?;
+            return Ok(format!("{}@{offset}", Path::new(path).strip_prefix(folder)?.display()));
+        }
+        offset -= length;
+    }
+    anyhow::bail!("{folder:?} holds nothing to damage")
 }
 
 /// Cuts about a third of the files short.

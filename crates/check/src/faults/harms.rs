@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use super::aimed::{kill_node, on_leader};
 use super::catalogue::REFILLED;
 use super::cluster::{APP, Role, Role::*, ZONES};
 use super::{Nemesis, disks};
+use crate::record::Mood;
 
 /// The promised limits for a dead executor to be replaced, and for `hence scale` to take effect.
 const REPLACED: Duration = Duration::from_secs(30);
@@ -40,6 +41,35 @@ pub fn kill_executors(nemesis: &mut Nemesis) -> Result<()> {
 
 pub fn freeze_executors(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.signal_executors(2, Signal::STOP)?;
+    nemesis.hold();
+    Ok(())
+}
+
+/// Each is stopped again and again, perhaps in the middle of a read, while its cache goes on reusing memory.
+pub fn stutter_executors(nemesis: &mut Nemesis) -> Result<()> {
+    let executors = nemesis.cluster.executors()?;
+    for pid in executors.into_iter().cycle().take(150) {
+        // It may have been given up on and replaced.
+        let _ = kill_process(pid, Signal::STOP);
+        nemesis.pause(0.0..0.06);
+        let _ = kill_process(pid, Signal::CONT);
+    }
+    Ok(())
+}
+
+/// A gateway, its machine's cache and its executors, all at once.
+pub fn signal_serving_machines(nemesis: &mut Nemesis, count: usize, signal: Signal) -> Result<()> {
+    let machines = nemesis.machines_with(count, Gateway);
+    signal_machines(nemesis, &machines, signal)
+}
+
+/// The executors run on, and can still read all that the cache held. Barriers must not be fooled by that.
+pub fn freeze_caches_alone(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.clients.set_mood(Mood::Watching);
+    for victim in nemesis.any(2, Executor) {
+        nemesis.cluster.nodes[victim].pid().map(|pid| kill_process(pid, Signal::STOP)).transpose()?;
+        nemesis.name_victim(nemesis.cluster.nodes[victim].name.clone());
+    }
     nemesis.hold();
     Ok(())
 }
@@ -94,12 +124,14 @@ pub fn kill_storage_without_etcd(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// The map goes back to before a ledger changed its members. The operator does as `hence status` says.
-pub fn restore_old_registry(nemesis: &mut Nemesis) -> Result<()> {
+/// `meanwhile` comes after the copy is made.
+pub fn restore_old_registry(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
     let etcd = nemesis.all(|node| node.role == Etcd);
     nemesis.signal(&etcd, Signal::STOP);
     nemesis.pause(0.02..0.05);
     etcd.iter().try_for_each(|&member| disks::back_up(&nemesis.cluster.nodes[member].folder))?;
     nemesis.signal(&etcd, Signal::CONT);
+    meanwhile(nemesis)?;
     on_leader(nemesis, kill_node)?;
     kill_everything(nemesis)?;
     etcd.iter().try_for_each(|&member| disks::restore(&nemesis.cluster.nodes[member].folder))?;
@@ -124,7 +156,11 @@ pub fn restore_old_registry(nemesis: &mut Nemesis) -> Result<()> {
 
 pub fn signal_zone(nemesis: &mut Nemesis, signal: Signal) -> Result<()> {
     let zone = nemesis.any_zone();
-    let victims = nemesis.nodes_on(&zone);
+    signal_machines(nemesis, &zone, signal)
+}
+
+fn signal_machines(nemesis: &mut Nemesis, machines: &[usize], signal: Signal) -> Result<()> {
+    let victims = nemesis.nodes_on(machines);
     if signal == Signal::KILL {
         nemesis.kill(&victims)
     } else {
@@ -188,6 +224,27 @@ fn harm(nemesis: &mut Nemesis, victims: &[usize], how: fn(&Path, &mut Rng) -> Re
     if nemesis.rng.bool() {
         nemesis.hold();
     }
+    Ok(())
+}
+
+/// One store in each zone, so that no range need have a replica without damage. They are running, or else start afresh.
+pub fn flip_bits(nemesis: &mut Nemesis, restarts: bool) -> Result<()> {
+    let stores = nemesis.any(usize::MAX, Storage);
+    let in_zone = |zone| stores.iter().copied().find(|&place| nemesis.cluster.nodes[place].zone() == zone);
+    let victims: Vec<usize> = (0..ZONES.len()).filter_map(in_zone).collect();
+    for &victim in &victims {
+        nemesis.signal(&[victim], Signal::STOP);
+        nemesis.pause(0.02..0.05);
+        let flipped =
+            disks::flip_one_bit(&nemesis.cluster.nodes[victim].folder.join("store"), &mut nemesis.rng)?;
+        nemesis.signal(&[victim], Signal::CONT);
+        nemesis.name_victim(flipped);
+    }
+    if restarts {
+        nemesis.kill(&victims);
+        nemesis.cluster.start_the_dead()?;
+    }
+    nemesis.hold();
     Ok(())
 }
 
@@ -352,7 +409,29 @@ pub fn fill_disk(nemesis: &mut Nemesis) -> Result<()> {
     for_long(nemesis, |_| Ok(()))?;
     let has_survived = nemesis.cluster.nodes[victim].is_running();
     nemesis.kill(&[victim]);
+    disks::make_room(&folder)?;
     disks::move_back(&folder)?;
     anyhow::ensure!(has_survived, "a node stopped because its disk was full");
     Ok(())
+}
+
+/// Reads must go on and no node may stop. Writes must resume by themselves once there is room.
+pub fn fill_all_disks(nemesis: &mut Nemesis) -> Result<()> {
+    let victims = nemesis.all(|node| node.role == Storage);
+    let folders: Vec<_> =
+        victims.iter().map(|&victim| nemesis.cluster.nodes[victim].folder.clone()).collect();
+    nemesis.kill(&victims);
+    folders.iter().try_for_each(|folder| disks::move_to_small_disk(folder))?;
+    nemesis.cluster.start_the_dead()?;
+    nemesis.hold();
+    folders.iter().for_each(|folder| disks::fill(folder));
+    nemesis.pause(17.0..19.0);
+    let explained = nemesis.require_explanation();
+    folders.iter().try_for_each(|folder| disks::make_room(folder))?;
+    nemesis.wait_for_service(nemesis.recording.now());
+    let has_resumed = nemesis.clients.longest_wait() < Duration::from_secs(2);
+    nemesis.kill(&victims);
+    folders.iter().try_for_each(|folder| disks::move_back(folder))?;
+    anyhow::ensure!(has_resumed, "writes did not resume when the disks had room again");
+    explained
 }

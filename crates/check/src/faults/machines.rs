@@ -78,6 +78,18 @@ pub fn lose_power_in_zone(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 pub fn lose_power(nemesis: &mut Nemesis, machines: &[usize]) -> Result<()> {
+    lose_power_after(nemesis, machines, |nemesis| {
+        nemesis.pause(1.0..2.0);
+        Ok(())
+    })
+}
+
+/// Only what is written during `meanwhile` can be lost.
+pub fn lose_power_after(
+    nemesis: &mut Nemesis,
+    machines: &[usize],
+    meanwhile: fn(&mut Nemesis) -> Result<()>,
+) -> Result<()> {
     let victims = nemesis.nodes_on(machines);
     let storage = nemesis.all(|node| node.role == Storage && machines.contains(&node.machine));
     for &node in &storage {
@@ -85,7 +97,7 @@ pub fn lose_power(nemesis: &mut Nemesis, machines: &[usize]) -> Result<()> {
         let sync_us = nemesis.rng.i64(0..40_000);
         nemesis.tamper(&[node], Condition { sync_us, lists_writes: true, ..Condition::SOUND })?;
     }
-    nemesis.pause(1.0..2.0);
+    meanwhile(nemesis)?;
     nemesis.kill(&victims);
     let (mut lost, rng) = (0, &mut nemesis.rng);
     for node in storage.iter().map(|&node| &nemesis.cluster.nodes[node]) {
@@ -111,5 +123,20 @@ pub fn jump_clocks(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.hold();
     }
     nemesis.victims = vec![format!("machines {machines:?}, {} hours", jump / 3600)];
+    Ok(())
+}
+
+/// Every machine's, first one way and then the other, and a leader dies each time. The clients' clock stays right.
+pub fn jump_all_clocks(nemesis: &mut Nemesis) -> Result<()> {
+    let jump = 3600 * nemesis.rng.i64(2..12) * if nemesis.rng.bool() { 1 } else { -1 };
+    nemesis.clients.set_mood(Mood::Replaying);
+    for clock_ahead_s in [jump, -jump] {
+        let leader = nemesis.any_ledger()?.leader;
+        nemesis.tamper(&nemesis.all(|_| true), Condition { clock_ahead_s, ..Condition::SOUND })?;
+        nemesis.hold();
+        nemesis.kill(&[leader]);
+        nemesis.hold();
+    }
+    nemesis.victims = vec![format!("{} hours", jump / 3600)];
     Ok(())
 }

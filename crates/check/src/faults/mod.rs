@@ -7,6 +7,7 @@ mod cluster;
 mod disks;
 mod hardware;
 mod harms;
+pub mod imports;
 mod machines;
 mod network;
 mod process;
@@ -43,6 +44,8 @@ pub struct Nemesis<'a> {
     service: Service,
     victims: Vec<String>,
     frozen_executors: Vec<Pid>,
+    /// Of the catalog's last import.
+    generation: i64,
 }
 
 impl<'a> Nemesis<'a> {
@@ -55,6 +58,7 @@ impl<'a> Nemesis<'a> {
             service: Service::All,
             victims: vec![],
             frozen_executors: vec![],
+            generation: 0,
         }
     }
 

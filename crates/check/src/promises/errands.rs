@@ -41,6 +41,15 @@ pub fn apps(graph: &Graph, findings: &mut Findings) {
     }
 }
 
+/// The late client takes away its own tag and draft, and leaves all that came after its token.
+pub fn late_writes(graph: &Graph, findings: &mut Findings) {
+    for errand in &graph.history.errands {
+        if let Errand::LateWrite { left, .. } = errand {
+            findings.require(left == &["both", "second", "late", "second"], || format!("{errand:?}"));
+        }
+    }
+}
+
 /// Of two tickets that race for a key, at most one is punched, and each status says truly which.
 pub fn rivals(graph: &Graph, findings: &mut Findings) {
     let audited = audited(graph);

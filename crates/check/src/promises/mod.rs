@@ -9,6 +9,7 @@ mod durability;
 mod errands;
 mod exactly_once;
 mod guards;
+mod imports;
 mod merge;
 mod one_snapshot;
 mod progress;
@@ -35,7 +36,7 @@ pub const PROMISES: &[Promise] = &[
     promise("causality", causality::check, "Whoever sees a write sees every write that it depended on."),
     promise("atomicity", atomicity::check, "A request's writes become visible all together or not at all."),
     promise("one snapshot", one_snapshot::check, "All functions of a request read one snapshot, plus its own writes."),
-    promise("context", context::check, "All functions of a request have one time, and no id is made twice."),
+    promise("context", context::check, "All functions of a request have one time, the right one, and no id is made twice."),
     promise("sessions", sessions::check, "A request sees all that the holders of its tokens saw and wrote."),
     promise("exactly once", exactly_once::check, "A key has one outcome, which every attempt gets, and only it is applied."),
     promise("reused keys", errands::rivals, "A 409 means that the other arguments were applied, and these never are."),
@@ -47,8 +48,10 @@ pub const PROMISES: &[Promise] = &[
     promise("counter", merge::numbers::counters, "A counter is the sum of its adds."),
     promise("max", merge::numbers::maxima, "A maximum is the highest value raised."),
     promise("set", merge::set::check, "An add wins over any remove that did not see it."),
+    promise("late writes", errands::late_writes, "With `onlySeen`, a remove or a put overrules just what its token had seen."),
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
+    promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
     promise("statuses", statuses::check, "Every answer is one that the reference allows, and no fault is a 422."),
     promise("refusals", errands::refusals, "A call that breaks a rule gets its status and applies nothing; a keyless one applies once."),

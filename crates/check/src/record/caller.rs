@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bench::Target;
-use bench::http::{Gateway, Request};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use super::http::{Gateway, Request};
 use super::{Mood, Shared};
 use crate::history::{Attempt, Event, Id, Operation, Purpose, Recording};
 use crate::plan::Plan;
@@ -144,8 +144,15 @@ impl Caller {
         let request = Request { function, arguments, token: tokens, key, affinity: &affinity };
         let (recording, gateway) = (&self.shared.recording, gateway % self.gateways.len());
         let sent = recording.now();
-        let (status, token, body) = match timeout(ATTEMPT_LIFE, self.gateways[gateway].send(request)).await {
-            Ok(Ok(response)) => (Some(response.status), response.token.clone(), response.text()),
+        let exchange = async {
+            match fastrand::u8(..100) {
+                // A deadline that ends in the middle of the request must leave its key with one outcome.
+                0 => self.gateways[gateway].send_http2(request, Some(short_timeout())).await,
+                _ => self.gateways[gateway].send(request).await,
+            }
+        };
+        let (status, token, body) = match timeout(ATTEMPT_LIFE, exchange).await {
+            Ok(Ok(response)) => (Some(response.status), response.token, response.body),
             Ok(Err(error)) => (None, String::new(), error.to_string()),
             Err(_) => (None, String::new(), "timed out".to_owned()),
         };
@@ -159,4 +166,9 @@ impl Caller {
         self.last_id.set(self.last_id.get() + 1);
         self.last_id.get()
     }
+}
+
+/// About as long as a request takes.
+pub fn short_timeout() -> Duration {
+    Duration::from_millis(fastrand::u64(1..10))
 }

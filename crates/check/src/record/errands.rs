@@ -1,4 +1,4 @@
-//! The clients who run [errands](crate::errand). They never retry, so they keep coming during an outage.
+//! The clients who run [errands](crate::errand). Most never retry, so they keep coming during an outage.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -6,16 +6,17 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use bench::Target;
-use bench::http::{Gateway, Request, Response};
 use fastrand::Rng;
+use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::caller::{ATTEMPT_LIFE, Caller, GIVE_UP};
+use super::caller::{ATTEMPT_LIFE, Caller, GIVE_UP, short_timeout};
+use super::http::{Gateway, Request, Response};
 use super::{Mood, OtherKeys};
 use crate::errand::{Deed, Errand};
-use crate::history::Event;
+use crate::history::{Event, Recording};
 
 pub const NEIGHBOUR: &str = "neighbour";
 const DOERS: usize = 4;
@@ -97,6 +98,14 @@ impl Errands {
                 let _ = timeout(LAP_LIFE, errands.chase_baton()).await;
             }
         });
+        for _ in 0..2 {
+            let errands = self.clone();
+            tasks.spawn_local(async move {
+                while errands.rest(50).await {
+                    errands.write_late().await;
+                }
+            });
+        }
     }
 
     pub fn audit(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
@@ -114,7 +123,39 @@ impl Errands {
         });
     }
 
-    async fn rest(&self, milliseconds: u64) -> bool {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn recording(&self) -> &Recording {
+        self.caller.recording()
+    }
+
+    /// Sends the request with one key until it gets a 200, and returns its result and token. Any other final
+    /// answer is a mishap, and so is having none long after the run has ended.
+    pub async fn insist<T: DeserializeOwned>(&self, request: Request<'_>) -> Option<(T, String)> {
+        let (key, began) = (uuid::Uuid::now_v7().to_string(), Instant::now());
+        let mut complaint = "no final answer".to_owned();
+        while !self.caller.is_stopping() || began.elapsed() < GIVE_UP {
+            match timeout(COUNT_LIFE, send(&self.home, Request { key: &key, ..request })).await.ok().flatten()
+            {
+                None | Some(Response { status: 429 | 500.., .. }) => sleep(Duration::from_millis(50)).await,
+                Some(Response { status, token, body }) => match serde_json::from_str(&body) {
+                    Ok(result) if status == 200 => return Some((result, token)),
+                    _ => {
+                        complaint = format!("{status} {body}");
+                        break;
+                    }
+                },
+            }
+        }
+        let (function, now) = (request.function, self.recording().since(0));
+        self.recording().add(&Event::Mishap(format!("at {now:.1?}, `{function}` got {complaint}")));
+        None
+    }
+
+    /// Pauses, and says whether to go on.
+    pub async fn rest(&self, milliseconds: u64) -> bool {
         sleep(Duration::from_millis(milliseconds)).await;
         while self.caller.mood() == Mood::Lull {
             sleep(Duration::from_millis(10)).await;
@@ -137,6 +178,12 @@ impl Errands {
             WithoutGuard,
             TooDeep,
             Hang,
+            ShortTimeout,
+            Abandoned,
+            Unawaited,
+            Unawaited,
+            UnawaitedError,
+            WriteInMemo,
         ];
         let deed = match rng.usize(..400) {
             dear @ 0..3 => [Spin, TooLargeWrites, TooLargeBody][dear],
@@ -150,6 +197,9 @@ impl Errands {
             WithoutGuard => "punchWithoutGuard",
             TooDeep => "punchTooDeep",
             Hang => "punchAndHang",
+            Unawaited => "punchLater",
+            UnawaitedError => "punchAndThrowLater",
+            WriteInMemo => "punchInMemo",
             Spin => "punchAndSpin",
             TooLargeWrites => "punchTooHard",
             _ => "punch",
@@ -176,8 +226,16 @@ impl Errands {
         }
         let request = Request { function, arguments: &arguments, token: &token, key: &key, affinity: "" };
         let sent = self.caller.recording().now();
-        let response = send(if deed == *back_deed { back_door } else { &self.home }, request).await;
-        let (status, body) = response.map(|response| (response.status, response.text())).unzip();
+        let response = match deed {
+            ShortTimeout => {
+                let gateway = &self.home[rng.usize(..self.home.len())];
+                let exchange = gateway.send_http2(request, Some(short_timeout()));
+                timeout(ATTEMPT_LIFE, exchange).await.ok().and_then(Result::ok)
+            }
+            Abandoned => timeout(short_timeout(), send(&self.home, request)).await.ok().flatten(),
+            _ => send(if deed == *back_deed { back_door } else { &self.home }, request).await,
+        };
+        let (status, body) = response.map(|response| (response.status, response.body)).unzip();
         self.note(Errand::Deed { deed, ticket, sent, status, body: body.unwrap_or_default() });
     }
 
@@ -204,6 +262,28 @@ impl Errands {
         tokio::join!(rival(first, first + 1), rival(first + 1, first));
     }
 
+    /// See [`Errand::LateWrite`]. The late request's snapshot usually holds the second edit, and must not count.
+    async fn write_late(&self) -> Option<()> {
+        let (id, sent) = (format!("{}/{}", self.name, fastrand::u64(..)), self.recording().now());
+        let step = async |function, add: &[&str], draft: &str, token: &str| {
+            let arguments = &json!({"id": id, "add": add, "draft": draft}).to_string();
+            self.insist::<Option<Vec<String>>>(Request { function, arguments, token, ..Request::default() })
+                .await
+        };
+        let (_, old) = step("edit", &["first", "both"], "first", "").await?;
+        let (_, second) = step("edit", &["both", "second"], "second", &old).await?;
+        sleep(Duration::from_millis(fastrand::u64(..80))).await;
+        let undo = if fastrand::bool() { "undoSeen" } else { "undoSeenElsewhere" };
+        let (_, late) = step(undo, &[], "", &old).await?;
+        // At once the writes come by reference, and later from the stores.
+        for pause in [0, 60] {
+            sleep(Duration::from_millis(pause)).await;
+            let (left, _) = step("edits", &[], "", &format!("{second},{late}")).await?;
+            self.note(Errand::LateWrite { sent, left: left.unwrap_or_default() });
+        }
+        Some(())
+    }
+
     async fn pass_baton(&self, lap: u64) -> Option<Response> {
         let arguments = json!({"baton": self.name, "lap": lap}).to_string();
         let request = Request { function: "pass", arguments: &arguments, ..Request::default() };
@@ -224,7 +304,7 @@ impl Errands {
         let response =
             send(door, Request { function: "lap", arguments: &arguments, token, ..Request::default() })
                 .await?;
-        Some((serde_json::from_slice(response.body()).ok()?, response.token))
+        Some((serde_json::from_str(&response.body).ok()?, response.token))
     }
 
     async fn count(&self, door: &[Gateway], first: usize) -> Option<Vec<i64>> {
@@ -234,7 +314,7 @@ impl Errands {
         while began.elapsed() < GIVE_UP {
             let request = Request { function: "punches", arguments: &arguments, ..Request::default() };
             let response = timeout(COUNT_LIFE, send(door, request)).await.ok().flatten();
-            match response.and_then(|response| serde_json::from_slice(response.body()).ok()) {
+            match response.and_then(|response| serde_json::from_str(&response.body).ok()) {
                 None => sleep(Duration::from_millis(500)).await,
                 counts => return counts,
             }

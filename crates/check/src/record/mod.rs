@@ -1,8 +1,10 @@
 //! The clients. They only send and write down; nothing here judges an answer.
 
+mod browsers;
 mod caller;
 mod errands;
 mod generate;
+mod http;
 mod room;
 
 use std::collections::BTreeMap;
@@ -76,6 +78,7 @@ struct Shared {
 
 /// Running clients, as their director sees them.
 pub struct Clients {
+    name: String,
     shared: Arc<Shared>,
     audits: mpsc::UnboundedSender<()>,
     done: std::sync::mpsc::Receiver<()>,
@@ -85,7 +88,7 @@ pub struct Clients {
 impl Clients {
     pub fn start(target: Target, keys: OtherKeys, load: Load, recording: Arc<Recording>) -> Result<Clients> {
         // Reports a bad target now, rather than when the thread is joined.
-        bench::http::Gateway::all(&target, 0)?;
+        http::Gateway::all(&target, 0)?;
         recording.add(&Event::ReceiptLife(load.receipt_life_s * SECOND));
         let shared = Arc::new(Shared {
             recording,
@@ -95,18 +98,20 @@ impl Clients {
         });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
         let (say_done, done) = std::sync::mpsc::channel();
-        let for_thread = shared.clone();
+        let (name, for_thread) = (format!("{:x}", fastrand::u32(..)), shared.clone());
+        let run = name.clone();
         let thread = std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             LocalSet::new().block_on(&runtime, async {
                 let caller = Rc::new(Caller::new(&target, for_thread)?);
-                let (run, mut rng) = (fastrand::u32(..), Rng::with_seed(load.seed));
-                let room = |number| Rc::new(Room::new(format!("{run:x}-{number}"), caller.clone(), &load));
+                let mut rng = Rng::with_seed(load.seed);
+                let room = |number| Rc::new(Room::new(format!("{run}-{number}"), caller.clone(), &load));
                 let rooms: Vec<_> = (0..load.rooms).map(room).collect();
                 let mut tasks = JoinSet::new();
                 rooms.iter().for_each(|room| room.open(&mut tasks, &mut rng));
-                let errands = Rc::new(Errands::new(format!("{run:x}"), caller.clone(), &target, &keys)?);
+                let errands = Rc::new(Errands::new(run, caller.clone(), &target, &keys)?);
                 errands.open(&mut tasks, &mut rng);
+                browsers::open(&errands, &mut tasks, &mut rng);
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
                     while caller.is_waiting() {
@@ -116,10 +121,16 @@ impl Clients {
                     let Some(()) = audits_wanted.recv().await else { return Ok(()) };
                     rooms.iter().for_each(|room| room.audit(&mut tasks));
                     errands.audit(&mut tasks);
+                    browsers::audit(&errands, &mut tasks);
                 }
             })
         });
-        Ok(Clients { shared, audits, done, thread })
+        Ok(Clients { name, shared, audits, done, thread })
+    }
+
+    /// Begins the id of every key that these clients use.
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     pub fn set_mood(&self, mood: Mood) {

@@ -5,6 +5,7 @@ mod story;
 use serde_json::{Value, json};
 use story::*;
 
+use crate::catalog::{Browsing, Import, Outcome, Page};
 use crate::errand::{Deed, Errand};
 use crate::history::{Comparison, Drought, Fault, Purpose, SECOND, Service, Verification};
 use crate::plan::{Family, Look, Part, Plan, REFUSAL};
@@ -330,4 +331,35 @@ fn deeds_and_their_tickets() {
 fn an_effect_in_one_app_without_its_cause_in_another() {
     let baton = Errand::Baton { sent: 0, effect: 2, cause: 1 };
     assert_eq!(broken_by(|story| story.history.errands.push(baton)), ["apps"]);
+}
+
+#[test]
+fn a_late_remove_that_takes_what_it_never_saw() {
+    let left = ["second", "late", "second"].map(String::from).into();
+    assert_eq!(
+        broken_by(|story| story.history.errands.push(Errand::LateWrite { sent: 0, left })),
+        ["late writes"]
+    );
+}
+
+#[test]
+fn imports() {
+    // One session's pages, as (when, generations, visits, last visit). The import runs from 10 to 20.
+    let is_fine = |outcome, pages: &[(u64, &[i64], i64, i64)]| {
+        let browsing = |&(when, generations, visits, last): &(u64, &[i64], i64, i64)| {
+            let page = Page { generations: generations.into(), visits: vec![visits], last };
+            Browsing { session: Some(0), visit: None, began: when, ended: when, page }
+        };
+        let broken = broken_by(|story| {
+            story.history.imports = vec![Import { generation: 1, began: 10, ended: 20, outcome }];
+            story.history.browsings = pages.iter().map(browsing).collect();
+        });
+        broken.is_empty()
+    };
+    assert!(is_fine(Outcome::Done, &[(12, &[0], 5, 5), (15, &[1], 0, 0), (25, &[1], 2, 8)]));
+    assert!(!is_fine(Outcome::Done, &[(15, &[0, 1], 0, 0)]), "half of it");
+    assert!(!is_fine(Outcome::Done, &[(25, &[0], 0, 0)]), "missed afterwards");
+    assert!(!is_fine(Outcome::Done, &[(12, &[1], 0, 0), (15, &[0], 0, 0)]), "taken back");
+    assert!(!is_fine(Outcome::Done, &[(12, &[1], 1, 6), (15, &[1], 3, 7)]), "at two moments");
+    assert!(!is_fine(Outcome::Aborted, &[(25, &[1], 0, 0)]), "given up, yet shown");
 }

@@ -1,0 +1,77 @@
+//! The clients who browse the [catalog](crate::catalog), and so keep it in caches and memos.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use super::errands::Errands;
+use super::http::Request;
+use crate::catalog::{Browsing, HOT_ITEMS, ITEMS};
+use crate::history::Event;
+
+/// The only session that visits.
+const VISITOR: usize = 0;
+
+pub fn open(errands: &Rc<Errands>, tasks: &mut JoinSet<()>, rng: &mut Rng) {
+    for session in [Some(VISITOR), Some(VISITOR + 1), None, None] {
+        let mut browser =
+            Browser { errands: errands.clone(), session, token: String::new(), rng: rng.fork() };
+        tasks.spawn_local(async move {
+            let mut visits = 0;
+            while browser.errands.rest(browser.rng.u64(..40)).await {
+                let is_visit = session == Some(VISITOR) && browser.rng.bool();
+                visits += i64::from(is_visit);
+                let Some(()) = browser.browse(is_visit.then_some(visits)).await else { return };
+            }
+        });
+    }
+}
+
+pub fn audit(errands: &Rc<Errands>, tasks: &mut JoinSet<()>) {
+    let mut browser =
+        Browser { errands: errands.clone(), session: None, token: String::new(), rng: Rng::new() };
+    tasks.spawn_local(async move {
+        for _ in 0..100 {
+            let Some(()) = browser.browse(None).await else { return };
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
+}
+
+struct Browser {
+    errands: Rc<Errands>,
+    session: Option<usize>,
+    token: String,
+    rng: Rng,
+}
+
+impl Browser {
+    async fn browse(&mut self, visit: Option<i64>) -> Option<()> {
+        let rng = &mut self.rng;
+        // A request that misses nothing is the one that a stale cache gets wrong unnoticed.
+        let items = if rng.bool() { ITEMS } else { HOT_ITEMS };
+        let cold: Vec<_> = (0..3).map(|_| rng.u32(..items)).collect();
+        let affinity = if rng.u8(..3) == 0 { rng.u8(..64).to_string() } else { String::new() };
+        let (catalog, hot) = (self.errands.name(), rng.u32(..HOT_ITEMS));
+        let arguments =
+            json!({"catalog": catalog, "hot": hot, "cold": cold, "affinity": affinity, "number": visit});
+        let request = Request {
+            function: if visit.is_some() { "visit" } else { "browse" },
+            arguments: &arguments.to_string(),
+            token: &self.token,
+            ..Request::default()
+        };
+        let recording = self.errands.recording();
+        let began = recording.now();
+        let (page, token) = self.errands.insist(request).await?;
+        let (session, ended) = (self.session, recording.now());
+        recording.add(&Event::Browsing(Browsing { session, visit, began, ended, page }));
+        if session.is_some() {
+            self.token = token;
+        }
+        Some(())
+    }
+}
