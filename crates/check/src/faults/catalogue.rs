@@ -1,7 +1,6 @@
 //! The faults, and what is promised during and after each.
 
 use anyhow::Result;
-use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::aimed::*;
@@ -141,8 +140,8 @@ pub const KINDS: &[Kind] = &[
         .timed_as(Bound::MemberFailed),
     fault("hang a ledger's backup's disk", |nemesis| on_backup(nemesis, hang_disk))
         .timed_as(Bound::MemberFailed),
-    fault("fail a member's disk", |nemesis| fail_disk(nemesis, Errno::IO)),
-    fault("fill a member's disk", |nemesis| fail_disk(nemesis, Errno::NOSPC)),
+    fault("fail a member's disk", fail_disk),
+    fault("fill a member's disk", refuse_syncs),
     fault("hang all disks but two", hang_all_disks_but_two).may_stop_service().short(),
     fault("hang all disks but a zone's", |nemesis| move_storage(nemesis, hang_all_disks_but_a_zones))
         .may_stop_service()

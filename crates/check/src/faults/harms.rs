@@ -229,6 +229,8 @@ fn harm(nemesis: &mut Nemesis, victims: &[usize], how: fn(&Path, &mut Rng) -> Re
 
 /// One store in each zone, so that no range need have a replica without damage. They are running, or else start afresh.
 pub fn flip_bits(nemesis: &mut Nemesis, restarts: bool) -> Result<()> {
+    // A young store has little on its disk but a manifest.
+    super::imports::import(nemesis)?;
     let stores = nemesis.any(usize::MAX, Storage);
     let in_zone = |zone| stores.iter().copied().find(|&place| nemesis.cluster.nodes[place].zone() == zone);
     let victims: Vec<usize> = (0..ZONES.len()).filter_map(in_zone).collect();

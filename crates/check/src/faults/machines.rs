@@ -30,7 +30,8 @@ fn spoil_disk(nemesis: &mut Nemesis, node: usize, condition: Condition) -> Resul
     Ok(())
 }
 
-pub fn fail_disk(nemesis: &mut Nemesis, error: Errno) -> Result<()> {
+pub fn fail_disk(nemesis: &mut Nemesis) -> Result<()> {
+    let error = Errno::IO;
     let victim = nemesis.any_ledger()?.members()[nemesis.rng.usize(..3)];
     nemesis.cluster.nodes[victim].may_stop = true;
     spoil_disk(nemesis, victim, Condition { sync_error: error.raw_os_error(), ..Condition::SOUND })?;
@@ -40,6 +41,19 @@ pub fn fail_disk(nemesis: &mut Nemesis, error: Errno) -> Result<()> {
         nemesis.pause(0.1..0.2);
     }
     nemesis.cluster.nodes[victim].require_last_words(&error.to_string())
+}
+
+/// Every sync says that there is no room. The node must stay up, but no ledger may go on counting on it.
+pub fn refuse_syncs(nemesis: &mut Nemesis) -> Result<()> {
+    let victim = nemesis.any_ledger()?.members()[nemesis.rng.usize(..3)];
+    spoil_disk(nemesis, victim, Condition { sync_error: Errno::NOSPC.raw_os_error(), ..Condition::SOUND })?;
+    let deadline = Instant::now() + NOTICE;
+    while nemesis.cluster.ledgers()?.iter().any(|ledger| ledger.members().contains(&victim)) {
+        ensure!(Instant::now() < deadline, "a ledger kept a member that cannot sync");
+        nemesis.pause(0.1..0.2);
+    }
+    // If it has ended by itself, the healing reports that.
+    Ok(())
 }
 
 /// Two disks are not enough, even those of a leader and its backup.
