@@ -37,7 +37,7 @@ enum Step {
     /// Starts a cluster on this machine, injects faults under load, and judges the record
     Run(run::Run),
     /// Records clients of a running cluster, whose faults are someone else's to inject
-    Record(remote::Record),
+    Record(Box<remote::Record>),
     /// Judges histories
     Judge {
         #[arg(required = true)]
@@ -54,7 +54,7 @@ enum Step {
 fn main() -> ExitCode {
     let outcome = match Step::parse() {
         Step::Run(options) => run::run(options),
-        Step::Record(options) => remote::record(options).map(|()| true),
+        Step::Record(options) => remote::record(*options).map(|()| true),
         Step::Judge { histories, faults } => judge_all(&histories, faults),
         Step::List => {
             promises::PROMISES.iter().for_each(|promise| println!("{:<14}{}", promise.name, promise.text));

@@ -7,6 +7,7 @@ mod outage;
 mod tests;
 mod vector;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 pub use graph::{Graph, Observation, Room, Step, Write};
@@ -64,7 +65,13 @@ pub fn judge(history: &History) -> bool {
     let acknowledged =
         graph.rooms.values().flat_map(|room| room.writes.iter().flatten()).filter_map(Write::mark);
     let (operations, attempts) = (history.operations.len(), history.attempts.len());
-    println!("{operations} operations, {attempts} attempts, {} writes acknowledged\n", acknowledged.count());
+    println!("{operations} operations, {attempts} attempts, {} writes acknowledged", acknowledged.count());
+    let mut statuses = BTreeMap::<u16, usize>::new();
+    history
+        .attempts
+        .iter()
+        .for_each(|attempt| *statuses.entry(attempt.status.unwrap_or(0)).or_default() += 1);
+    println!("{} imports; attempts by status, with 0 for no answer: {statuses:?}\n", history.imports.len());
     let all = findings(&graph);
     for (promise, Findings { checked, broken, examples }) in PROMISES.iter().zip(&all) {
         match broken {
