@@ -70,14 +70,14 @@ impl Lane {
     }
 
     /// Takes what an answer reports, and when its call was sent.
-    pub fn answered(&mut self, stats: &Stats, sent: Moment, now: Moment) {
+    pub fn answered(&mut self, stats: &Stats, sent: Moment) {
         let weight = if self.is_cold { COLD_WAIT_WEIGHT } else { 1.0 };
         let wait = stats.wait.map(|wait| Wait { time: wait.time.min(MAX_WAIT).mul_f32(weight), ..wait });
         if let Some(wait) = wait.filter(|wait| wait.pressure() > 1.0 || self.bottleneck.is_none()) {
             self.bottleneck = Some(wait.cause());
         }
         self.window.answered(wait, stats.misses as f32 / ORDINARY_MISSES, sent);
-        self.queue.answered(now);
+        self.queue.answered();
         self.hop.succeed();
     }
 
@@ -85,14 +85,14 @@ impl Lane {
     pub fn pushed_back(&mut self, cause: Overloaded, sent: Moment, now: Moment) {
         self.bottleneck = Some(cause);
         self.window.refused(sent, now);
-        self.queue.answered(now);
+        self.queue.answered();
         self.hop.fail(now);
     }
 
     /// A client has given up on a call that was queued. A cold one's retry may well find its user warm.
-    pub fn outwaited(&mut self, now: Moment) {
+    pub fn outwaited(&mut self) {
         if !self.is_cold {
-            self.queue.outwaited(now);
+            self.queue.outwaited();
         }
     }
 

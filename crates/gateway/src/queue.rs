@@ -23,10 +23,10 @@ const SHORT_WAIT: Duration = Duration::from_millis(20);
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
 const SHEDDING_LASTS: Duration = Duration::from_secs(3);
-/// For this long after it has grown, a queue counts as growing, and after a stall as recovering.
+/// For this long after it has grown, a queue serves the newest first.
 const MEMORY: Duration = Duration::from_secs(1);
-/// A longer gap between answers is a stall, in which clients may give up without any overload.
-const STALL: Duration = Duration::from_millis(150);
+/// Answers that come at less than this share of their earlier rate show a stall, and not a surge.
+const STALLED_BELOW: f32 = 0.75;
 
 /// How many calls have come and have not been served. Those whose clients gave up still count, or a
 /// queue in which clients give up would never seem to grow.
@@ -39,13 +39,13 @@ pub struct Deficit {
 
 /// A queue that has been more than a burst, and has not been empty since.
 struct Standing {
-    measured_at: Moment,
     last: Deficit,
     highest: Deficit,
     grew_at: Moment,
     /// The intervals in which it has reached a new height, less those in which it has shrunk.
     growth: u32,
-    has_answered: bool,
+    has_stalled: bool,
+    has_been_outwaited: bool,
 }
 
 pub struct Queue {
@@ -55,9 +55,11 @@ pub struct Queue {
     max_growth: u32,
     standing: Option<Standing>,
     shedding_until: Moment,
-    answered_at: Moment,
-    /// When the last stall ended.
-    resumed_at: Moment,
+    /// The answers since `counted_since`.
+    answers: u32,
+    counted_since: Moment,
+    /// Answers a second, in the last interval before it stood.
+    usual_rate: f32,
 }
 
 impl Queue {
@@ -69,8 +71,9 @@ impl Queue {
             max_growth,
             standing: None,
             shedding_until: Moment(0),
-            answered_at: Moment(0),
-            resumed_at: Moment(0),
+            answers: 0,
+            counted_since: Moment(0),
+            usual_rate: 0.0,
         }
     }
 
@@ -133,21 +136,15 @@ impl Queue {
     }
 
     /// Notes that an executor has replied. Growth without replies is an outage, which may soon be over.
-    pub fn answered(&mut self, now: Moment) {
-        if now.since(std::mem::replace(&mut self.answered_at, now)) > STALL {
-            self.resumed_at = now;
-        }
-        if let Some(standing) = &mut self.standing {
-            standing.has_answered = true;
-        }
+    pub fn answered(&mut self) {
+        self.answers += 1;
     }
 
-    /// A client has given up on a call that was queued. Unless there has been a stall, the queue may
-    /// grow no more: such clients connect again and retry, which only adds to the load.
-    pub fn outwaited(&mut self, now: Moment) {
-        let is_steady = now.since(self.answered_at) <= STALL && now.since(self.resumed_at) > MEMORY;
-        if let Some(standing) = self.standing.as_mut().filter(|_| is_steady) {
-            standing.growth = standing.growth.max(self.max_growth - 1);
+    /// Notes that a client has given up on a call that was queued. Unless there has been a stall, the
+    /// queue may grow no more: such clients connect again and retry, which only adds to the load.
+    pub fn outwaited(&mut self) {
+        if let Some(standing) = &mut self.standing {
+            standing.has_been_outwaited = true;
         }
     }
 
@@ -163,22 +160,29 @@ impl Queue {
         if self.is_empty() {
             self.standing = None;
         } else if self.standing.is_none() && self.longest_wait(now) >= SHORT_WAIT && !self.is_shedding(now) {
-            let (last, highest) = (deficit, deficit);
             self.standing = Some(Standing {
-                measured_at: now,
-                last,
-                highest,
+                last: deficit,
+                highest: deficit,
                 grew_at: now,
                 growth: 0,
-                has_answered: false,
+                has_stalled: false,
+                has_been_outwaited: false,
             });
+            self.answers = 0;
+            self.counted_since = now;
         }
-        let Some(standing) = self.standing.as_mut().filter(|it| now.since(it.measured_at) >= INTERVAL) else {
+        let interval = now.since(self.counted_since);
+        if interval < INTERVAL {
             return;
-        };
-        let Standing { last, highest, has_answered, .. } = *standing;
+        }
+        let rate = std::mem::take(&mut self.answers) as f32 / interval.as_secs_f32();
+        self.counted_since = now;
+        let Some(standing) = &mut self.standing else { return self.usual_rate = rate };
+        standing.has_stalled |= rate <= STALLED_BELOW * self.usual_rate;
+        let Standing { last, highest, .. } = *standing;
         if deficit.lane > highest.lane && deficit.app > highest.app {
-            standing.growth += u32::from(has_answered);
+            let is_urgent = standing.has_been_outwaited && !standing.has_stalled;
+            standing.growth += if is_urgent { self.max_growth } else { u32::from(rate > 0.0) };
             standing.grew_at = now;
         } else if deficit.lane < last.lane {
             standing.growth = standing.growth.saturating_sub(1);
@@ -186,8 +190,6 @@ impl Queue {
         standing.highest =
             Deficit { lane: highest.lane.max(deficit.lane), app: highest.app.max(deficit.app) };
         standing.last = deficit;
-        standing.measured_at = now;
-        standing.has_answered = false;
         if standing.growth >= self.max_growth {
             self.shed(now);
         }

@@ -167,7 +167,7 @@ impl Router {
                 let node = if in_transit > 2 * self.lag { from } else { own_address };
                 Wait { node, resource: Resource::Cpu, time: in_transit / TRANSIT_DISCOUNT }
                     .keep_if_worse(&mut answer.stats.wait);
-                lane.answered(&answer.stats, pending.sent, now);
+                lane.answered(&answer.stats, pending.sent);
                 if let Some(user) = pending.cold_user {
                     self.warm_users.insert(user);
                 }
@@ -262,7 +262,7 @@ impl Router {
         let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
         let lane = &mut app.lanes[pending.lane];
         if pending.on.is_none() {
-            lane.outwaited(now);
+            lane.outwaited();
         }
         let problem = if pending.attempts == 0 && app.reach.is_empty() {
             Problem::NoExecutor

@@ -189,3 +189,44 @@ fn clients_that_hang_up_hasten_the_shedding_unless_there_was_a_stall() {
         assert_eq!(is_shedding, !stalls);
     }
 }
+
+#[test]
+fn a_queue_that_no_executor_sees_is_kept_short_too() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.is_unaware = true);
+    rig.offer(10, 2000);
+    let flood = rig.offer(10, 1000);
+    rig.run(200);
+    let served: Vec<_> = rig.calls[flood].iter().filter(|sent| sent.status == Some(200)).collect();
+    assert!(served.len() > 4700 && served.iter().all(|sent| sent.took < 100 * MILLISECOND));
+}
+
+#[test]
+fn clients_that_wait_for_their_answers_are_neither_starved_nor_refused_as_they_come_and_go() {
+    let mut rig = rig(MILLISECOND, Duration::ZERO);
+    for millis in 0..20_000 {
+        // Every third second there are more of them than ever before.
+        let clients = if millis / 1000 % 3 == 0 { 200 + millis / 1000 * 5 } else { 150 };
+        let waiting = rig.calls.iter().rev().take(5000).filter(|sent| sent.status.is_none()).count();
+        (waiting..clients).for_each(|_| _ = rig.send(call("echo", None)));
+        rig.run(1);
+    }
+    rig.run(1000);
+    assert!(rig.slowest(0..rig.calls.len()) < 2000 * MILLISECOND);
+}
+
+#[test]
+fn a_few_reads_that_can_be_answered_are_not_held_up_by_many_that_are_stuck() {
+    let mut rig = rig(Duration::ZERO, Duration::ZERO);
+    let mut others = Vec::new();
+    for millis in 0..3000 {
+        if millis % 8 == 0 {
+            others.push(rig.send(call("echo", None)));
+        } else if millis % 2 == 0 {
+            rig.send(Call { arguments: STUCK, ..call("echo", None) });
+        }
+        rig.run(1);
+    }
+    rig.run(200);
+    assert!(others.into_iter().all(|ticket| rig.slowest(ticket..ticket + 1) < 200 * MILLISECOND));
+}

@@ -90,8 +90,11 @@ fn executors_that_stall_by_turns_do_not_pass_a_request_back_and_forth() {
         rig.world.pause(host);
         rig.run(300);
         rig.world.resume(host);
+        // Quick answers make the gateway forget how long the executors can take.
+        rig.offer(2, 100);
     }
-    assert!(rig.seen(0).len() + rig.seen(1).len() <= 3);
+    let attempts = rig.seen(0).iter().chain(rig.seen(1)).filter(|request| request.function == "stall");
+    assert!(attempts.count() <= 3);
 }
 
 #[test]

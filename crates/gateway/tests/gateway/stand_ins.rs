@@ -130,6 +130,8 @@ pub struct Executor {
     /// What its requests queue for. Only a queue for its CPU counts as its load.
     pub bottleneck: Resource,
     pub refusal: Option<Refusal>,
+    /// Whether its queue is in the network, so that it knows of no wait itself.
+    pub is_unaware: bool,
     pub refusals: usize,
     pub seen: Vec<Request>,
     queue: VecDeque<(Moment, Peer, Request, Duration)>,
@@ -143,6 +145,7 @@ impl Default for Executor {
             room: 128,
             bottleneck: Resource::Cpu,
             refusal: None,
+            is_unaware: false,
             refusals: 0,
             seen: Vec::new(),
             queue: VecDeque::new(),
@@ -193,6 +196,8 @@ impl Machine for Executor {
                 }),
                 _ => Outcome::Returned(request.arguments),
             };
+            let (time, time_left) =
+                if self.is_unaware { (Duration::ZERO, request.time_left) } else { (time, Duration::ZERO) };
             let barrier = (request.function == "hide").then_some(BARRIER);
             let stats = Stats {
                 calls: 1,
@@ -201,14 +206,8 @@ impl Machine for Executor {
                 misses: 4,
                 wait: Some(Wait { node: CULPRIT, resource: self.bottleneck, time }),
             };
-            let answer = Answer {
-                outcome,
-                token: request.token,
-                barrier,
-                time_left: Duration::ZERO,
-                stats,
-                spans: Vec::new(),
-            };
+            let answer =
+                Answer { outcome, token: request.token, barrier, time_left, stats, spans: Vec::new() };
             io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer), load: self.load() }.into());
         }
         self.queue.front().map_or(Moment::NEVER, |&(done, ..)| done)
