@@ -51,7 +51,7 @@ impl Source {
 
     /// The share of all keys that it follows.
     pub fn fraction(&self) -> f64 {
-        self.spans.iter().map(|span| span.fraction()).sum()
+        self.spans.iter().fold(0.0, |sum, span| sum + span.fraction())
     }
 
     /// Whether it gets the changes to keys with this id.

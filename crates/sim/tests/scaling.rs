@@ -21,6 +21,7 @@ use gateway::Gateway;
 use serde_json::json;
 use wire::map::{AppKey, Map, Node, Role};
 use wire::message::admin::{Admin, Command, Edit};
+use wire::message::control::Control;
 use wire::message::invoke::Bundle;
 use wire::{Address, Io, Machine, Message, Moment, Peer, Routing, Settings, Table};
 use world::{Fate, Host, Random, World};
@@ -63,6 +64,8 @@ const CACHED_USERS: usize = 30;
 /// With three keys each, a cold page misses about as many keys as one of Murmurline's.
 const COLD_POSTS: usize = 12;
 const VIRAL_POSTS: usize = 20;
+/// The percentage of the load that keeps caches subscribed through a long fault.
+const TRICKLE: usize = 4;
 
 const APP: &str = "app";
 const BEARER: &str = "a key";
@@ -82,7 +85,8 @@ const fn budget(packets: u64, megabytes: u64) -> Traffic {
 /// What the clients have been answered.
 #[derive(Default)]
 struct Answers {
-    is_calling: bool,
+    /// The percentage of the full load that they offer.
+    load: usize,
     served: u64,
     failed: u64,
     timelines: u64,
@@ -148,11 +152,11 @@ impl Machine for Clients {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         if io.now() >= self.next_call {
-            let is_calling = self.answers.borrow().is_calling;
-            let mean = Duration::from_secs(1)
-                / if is_calling { MIX.iter().map(|&(_, rate)| rate as u32).sum() } else { 10 };
-            self.next_call = io.now() + self.random.span(&(Duration::ZERO..2 * mean));
-            if is_calling {
+            let load = self.answers.borrow().load;
+            let rate = MIX.iter().map(|&(_, rate)| rate).sum::<usize>() * load.max(TRICKLE) / 100;
+            self.next_call =
+                io.now() + self.random.span(&(Duration::ZERO..Duration::from_secs(2) / rate as u32));
+            if load > 0 {
                 self.call(io);
             }
         }
@@ -356,6 +360,13 @@ impl Fleet {
         assert_eq!(self.world.take_halts().first().map(|(_, reason)| reason), None);
     }
 
+    /// Starts the load, and counts answers from when the caches have filled.
+    fn warm_up(&mut self) {
+        self.answers.borrow_mut().load = 100;
+        self.run_for(Duration::from_millis(1500));
+        self.answers.replace(Answers { load: 100, ..Answers::default() });
+    }
+
     /// Runs for a second, and returns each machine's traffic with each tier.
     fn listen(&mut self) -> Table<IpAddr, [Traffic; TIERS.len()]> {
         let traffic = Rc::<RefCell<Table<IpAddr, [Traffic; TIERS.len()]>>>::default();
@@ -397,9 +408,7 @@ struct Outcome {
 fn measure(size: usize, shards: u8) -> Outcome {
     let mut fleet = Fleet::start(size, shards);
     fleet.run_for(Duration::from_secs(2));
-    fleet.answers.borrow_mut().is_calling = true;
-    fleet.run_for(Duration::from_millis(1500));
-    fleet.answers.replace(Answers { is_calling: true, ..Answers::default() });
+    fleet.warm_up();
     let traffic = fleet.listen();
 
     let (answers, map) = (fleet.answers.take(), fleet.registry.map());
@@ -434,10 +443,14 @@ fn measure(size: usize, shards: u8) -> Outcome {
     outcome
 }
 
-/// Measures on a thread with room for the function runtime.
-fn measured(size: usize, shards: u8) -> Outcome {
-    let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(move || measure(size, shards));
+/// Runs a fleet on a thread with room for the function runtime.
+fn with_stack<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> T {
+    let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(run);
     thread.expect("a thread starts").join().expect("the fleet serves its load")
+}
+
+fn measured(size: usize, shards: u8) -> Outcome {
+    with_stack(move || measure(size, shards))
 }
 
 fn assert_within_budgets(outcome: &Outcome) {
@@ -457,6 +470,64 @@ fn with_two_shards_a_relay_takes_in_fewer_writes_and_new_rows_are_still_pushed()
     let [whole, half] = [1, 2].map(|shards| measured(60, shards));
     assert!(half.relay_intake.bytes < whole.relay_intake.bytes * 7 / 10);
     assert!(whole.waited < 10 && half.waited < 10);
+}
+
+/// Runs a small fleet of two shards through a fault, and returns the share of the keys that each live relay
+/// follows a moment after it. New rows must then be reaching caches again.
+fn followed_after(fault: fn(&mut Fleet, &Map)) -> Vec<f64> {
+    with_stack(move || {
+        let mut fleet = Fleet::start(60, 2);
+        fleet.run_for(Duration::from_secs(2));
+        fleet.answers.borrow_mut().load = TRICKLE;
+        fleet.run_for(Duration::from_secs(2));
+        let map = fleet.registry.map();
+        fault(&mut fleet, &map);
+        let followed = Rc::<RefCell<Table<Address, f64>>>::default();
+        let heard = followed.clone();
+        fleet.world.set_filter(move |envelope| {
+            if let Message::Control(Control::Heartbeat(heartbeat)) = envelope.message {
+                let gauge = heartbeat.report.gauges.iter().find(|(name, _)| *name == "followed_fraction");
+                heard.borrow_mut().extend(gauge.map(|&(_, fraction)| (envelope.from, fraction)));
+            }
+            Fate::Deliver
+        });
+        fleet.run_for(Duration::from_secs(3));
+        let followed = followed.take().into_values().collect();
+        fleet.warm_up();
+        fleet.run_for(Duration::from_secs(1));
+        let Answers { failed, timelines, timelines_that_waited, .. } = fleet.answers.take();
+        assert!(
+            failed == 0 && timelines_that_waited < timelines / 10,
+            "{timelines_that_waited} of {timelines}"
+        );
+        followed
+    })
+}
+
+#[test]
+fn other_relays_stand_in_for_a_shard_that_has_lost_all_of_its_own() {
+    let followed = followed_after(|fleet, map| {
+        for &node in &map.relays_by_shard()[0] {
+            fleet
+                .world
+                .cut_power(fleet.world.host_of(map.address(node, Role::Relay).expect("it is a relay")));
+        }
+        fleet.run_for(Duration::from_secs(20));
+    });
+    assert!(followed.contains(&1.0), "{followed:?}");
+}
+
+#[test]
+fn caches_that_were_cut_off_come_back_to_their_own_shards_relays() {
+    let followed = followed_after(|fleet, map| {
+        let hosts: Vec<Host> =
+            map.with_role(Role::Cache).map(|(_, at)| fleet.world.host_of(at)).step_by(3).collect();
+        fleet.world.isolate(&hosts);
+        fleet.run_for(Duration::from_secs(20));
+        fleet.world.heal();
+        fleet.run_for(Duration::from_secs(2));
+    });
+    assert_eq!(followed, [0.5; 6]);
 }
 
 #[test]
