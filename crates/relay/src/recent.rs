@@ -9,12 +9,19 @@ use lattice::Record;
 const KEEP: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 32 << 20;
 
+/// A record, with its stamp beside it so that a search follows no pointers.
+struct Kept {
+    stamp: Stamp,
+    weight: usize,
+    record: Arc<Record>,
+}
+
 /// The last few seconds of records, for caches that come over from another relay.
 pub struct Recent {
     /// It holds every record after this.
     after: Time,
     frontier: Time,
-    records: VecDeque<(Arc<Record>, usize)>,
+    records: VecDeque<Kept>,
     bytes: usize,
 }
 
@@ -37,25 +44,25 @@ impl Recent {
         for record in advance.records {
             let weight = record.weight();
             self.bytes += weight;
-            self.records.push_back((record, weight));
+            self.records.push_back(Kept { stamp: record.stamp(), weight, record });
         }
-        while let Some((record, weight)) =
-            self.records.pop_front_if(|(record, _)| record.stamp().time() < horizon || self.bytes > MAX_BYTES)
+        while let Some(Kept { stamp, weight, .. }) =
+            self.records.pop_front_if(|kept| kept.stamp.time() < horizon || self.bytes > MAX_BYTES)
         {
-            self.after = record.stamp().time();
+            self.after = stamp.time();
             self.bytes -= weight;
         }
     }
 
     /// The record with this stamp, if it is still here.
     pub fn get(&self, stamp: Stamp) -> Option<&Arc<Record>> {
-        let index = self.records.binary_search_by_key(&stamp, |(record, _)| record.stamp()).ok()?;
-        Some(&self.records[index].0)
+        let index = self.records.binary_search_by_key(&stamp, |kept| kept.stamp).ok()?;
+        Some(&self.records[index].record)
     }
 
     /// Every record after `time`, if they are all still here.
     pub fn after(&self, time: Time) -> Option<impl Iterator<Item = &Arc<Record>>> {
-        let first = self.records.partition_point(|(record, _)| record.stamp().time() <= time);
-        (time >= self.after).then(|| self.records.range(first..).map(|(record, _)| record))
+        let first = self.records.partition_point(|kept| kept.stamp.time() <= time);
+        (time >= self.after).then(|| self.records.range(first..).map(|kept| &kept.record))
     }
 }
