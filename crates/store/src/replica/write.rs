@@ -283,7 +283,10 @@ impl Writer {
             tracing::warn!(
                 "an import has taken effect that this store lacks a part of, so it copies those ranges"
             );
+            // Copies from after the import will replace their rows, under the earlier snapshots too.
+            history.restrict(&whole);
         }
+        let newest = &history.newest;
         let Some(staging) = staging.filter(|_| !whole.is_empty()) else {
             return history.succeed(newest.rows.clone(), base, whole, now);
         };
