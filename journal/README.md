@@ -69,6 +69,7 @@ Begin with the first two.
 | [baseline](baseline.md) | The first commit that served |
 | [pushes-misses-and-ticks](pushes-misses-and-ticks.md) | Both sides of three trade-offs |
 | [pushing-new-rows](pushing-new-rows.md) | Sending a post with the change that names it, and learning what is read with it |
+| [shards](shards.md) | Dividing the keys among relays, and what still grows too fast in simulated fleets |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
 
 | Evidence | |
