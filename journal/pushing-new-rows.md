@@ -25,7 +25,7 @@ came with *something* count.
 
 ## Pushing against fetching
 
-All three sides are in 460f986, behind `--push-rows`. *Fetching* has the relay keep the new rows and their companions, so
+All three sides are in 460f986, behind `--push-rows`, which e7a19c3 removed. *Fetching* has the relay keep the new rows and their companions, so
 that a miss needs no store. 25,000 users at 3,000 requests/s, three runs each ([all figures](runs/pushing-new-rows.txt)):
 
 | | 3 caches: neither | fetching | pushing | 40 caches: neither | fetching | pushing |
@@ -51,7 +51,7 @@ would wait with 40 caches. We think that the other 4% miss a new reply's parent 
 A fill is safe because its read began a watch on the same ordered connection. A pushed row has no read, and that opens a race. A cache
 may have a `Forget` of the same tag on the wire, which the relay takes after it has pushed the row, and which ends the new watch.
 So a push says how many `Forget` messages the relay had taken, and the cache refuses a row that a later one names (rule 42).
-Without that, seed 13 gives a wrong value.
+Without that, the simulator finds a wrong value within a few dozen seeds.
 
 ## Hot keys
 

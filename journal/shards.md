@@ -1,6 +1,6 @@
 # Dividing the keys among relays
 
-**Problem.** Every relay took in every write. On 200 real machines that was a fifth of a relay's core, and it grows with the
+**Problem.** Every relay took in every write. On real machines 24 MB/s of them took a fifth of a relay's core, and they grow with the
 fleet. A run on 1,000 machines can be paid for about once, so we first wanted the growth in the simulator.
 
 ## Counting before changing
@@ -27,7 +27,7 @@ at 3,500**, and says what is left:
 
 - Every ledger ticks every store and relay: 22,000 of a ledger's 26,500 packets at 3,500. That needs a tier between them.
 - Every gateway, agent and cache talks to every controller.
-- A cold page is split among nearly as many stores as it has ids, and among all the shards. That is two thirds of a relay's packets at
+- A cold page is split among nearly as many stores as it has ids, and among all the shards. Such reads are about half of a relay's packets or more at
   any size. We gave relays 9% of the machines, and by this count they need 15% at 1,000. Ranges are placed with no regard to shards, so a relay
   still talks to most of its zone's stores.
 
