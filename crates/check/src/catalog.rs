@@ -54,7 +54,7 @@ pub struct Browsing {
 pub struct Page {
     /// The distinct generations of all the keys that it read.
     pub generations: Vec<i64>,
-    /// How many visits there have been since the import, by a counter, a memo, a set and a feed.
+    /// How many visits there have been since the import, by a counter, a memo, a set, a feed and merged feeds.
     pub visits: Vec<i64>,
     /// The number of the last of them, or 0.
     pub last: i64,
@@ -82,6 +82,7 @@ pub fn write_input(path: &Path, catalog: &str, generation: i64) -> Result<()> {
     line("visitCount", catalog, json!(0))?;
     line("visitSet", catalog, json!([]))?;
     line("visitFeed", catalog, json!([]))?;
+    (0..3).try_for_each(|lane| line("visitLanes", &format!("{catalog}/{lane}"), json!([])))?;
     line("lastVisit", catalog, json!(0))?;
     Ok(file.flush()?)
 }

@@ -12,6 +12,7 @@ const itemFeeds = feed<number>("itemFeeds");
 const visitCount = counter("visitCount");
 const visitSet = set("visitSet");
 const visitFeed = feed<number>("visitFeed");
+const visitLanes = feed<number>("visitLanes");
 const lastVisit = max("lastVisit");
 
 /** The one element that an import gave a collection, 0 if it has none, and -1 if it has kept others. */
@@ -35,6 +36,9 @@ const rememberedItem = memo(generationOf);
 const rememberedKinds = memo(generationsOf);
 const rememberedVisits = memo((ctx, id: string) => visitCount.get(ctx, id));
 
+/** Visits are also spread over these feeds, which merge into the last few numbers. */
+const LANES = [0, 1, 2];
+
 type Browse = { catalog: string; hot: number; cold: number[]; affinity?: string };
 
 export const browse = query(async (ctx, args: Browse): Promise<any> => {
@@ -54,6 +58,9 @@ export const browse = query(async (ctx, args: Browse): Promise<any> => {
     visitFeed.size(ctx, catalog),
   ]);
   const last = (await lastVisit.get(ctx, catalog)) ?? 0;
+  const merged = await visitLanes.mergeNewest(ctx, LANES.map((lane) => `${catalog}/${lane}`), 5);
+  const isRun = merged.length === Math.min(visits[0], 5) && merged.every((number, index) => number === last - index);
+  visits.push(isRun ? visits[0] : -1);
   return { generations: [...new Set(parts.flat().map((generation) => generation + 0))], visits, last };
 });
 
@@ -62,6 +69,7 @@ export const visit = mutation(async (ctx, args: Browse & { number: number }) => 
   visitCount.add(ctx, args.catalog, 1);
   visitSet.add(ctx, args.catalog, `${args.number}`);
   visitFeed.append(ctx, args.catalog, args.number);
+  visitLanes.append(ctx, `${args.catalog}/${args.number % LANES.length}`, args.number);
   lastVisit.raise(ctx, args.catalog, args.number);
   return seen;
 });

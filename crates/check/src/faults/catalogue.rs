@@ -196,6 +196,15 @@ pub const KINDS: &[Kind] = &[
     fault("import as caches are frozen", |nemesis| import_during(nemesis, freeze_caches_alone)),
     fault("import as everything is killed", |nemesis| import_thrice(nemesis, kill_everything))
         .may_stop_service(),
+    fault("import as all controllers restart", |nemesis| import_thrice(nemesis, restart_controllers))
+        .may_stop_service(),
+    fault("import as storage grows", |nemesis| {
+        move_storage(nemesis, |nemesis| import_thrice(nemesis, |_| Ok(())))
+    })
+    .loses_disks(),
+    fault("import amid mayhem", |nemesis| import_during(nemesis, mayhem))
+        .needs_namespaces()
+        .may_stop_service(),
     fault("import, then lose power", lose_power_after_import).may_stop_service(),
     fault("import, then restore two old disks", restore_disks_from_before_import).loses_disks(),
     fault("import, then restore etcd", |nemesis| restore_old_registry(nemesis, import))
