@@ -42,6 +42,9 @@ names the families would confine that to one app. It is not built.
   filled with pieces that had long been synced. The simulation found that in the first 200 seeds.
 - Found by reasoning: while a committed import waits for its record, two replicas can be wiped and refilled from the third. The
   cluster then looks whole, though one disk has the import. Such a replica now reports its range as lacking.
+- **A wrong answer got past 3,000 seeds.** A store that had missed an import copied those spans, and the copy replaced their rows under its
+  earlier snapshots too, which still counted as whole. A read from before the import then saw it. A later seed found that, and such
+  spans now leave the whole history.
 - A relay that treated the record as it treats a trimmed log would go back to rest, wake with its look-back before the record, and meet
   it again.
 

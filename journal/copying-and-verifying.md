@@ -41,7 +41,8 @@ snapshots, though it promises one.
 - Keeping the history for as long as a comparison runs would hold every record in memory meanwhile.
 - Asking for all ranges as separate surveys would fold the recent records once for each, and break the bound on surveys.
 - **One survey a store, with a digest for each range.** A survey already held the files of its snapshot, and needs no history after its
-  first page. The price is disk: what compaction replaces stays until the survey has passed it.
+  first page. The price is disk: what compaction replaces stays until the survey has passed it. A seed with 2,000 tiny ranges on a store
+  made a question too large for its frames, so one survey now takes 512 ranges.
 
 A store of 1.5 GB and 4.8 million keys is compared in 2.5 s from memory. The quick form compares a stretch of each range, which is a fair
 sample as places are hashes, and took 0.05 s for 1%. Digests kept up to date by folds would make a whole comparison quick, but folds

@@ -1,6 +1,6 @@
 //! `hence verify`: every replica of every range hashes its rows at one snapshot.
 //!
-//! Each store is asked once, at the start, about all its ranges. It holds on to that snapshot's files until it
+//! Each store is asked at the start about all its ranges. It holds on to that snapshot's files until it
 //! has been through them, so the comparison may take far longer than the history lasts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,8 @@ use wire::{Io, Machine, Message, Moment, Peer};
 use super::errand::{Errand, Failure};
 
 const COPIES: usize = 3;
+/// This bounds the size of a question. A store with more ranges is sent several at once.
+const MAX_RANGES_A_SURVEY: usize = 512;
 /// How often all stores are asked again at a later snapshot, because one no longer had the last.
 const MAX_RESTARTS: u32 = 5;
 
@@ -29,8 +31,9 @@ pub struct Findings {
     pub problems: Vec<String>,
 }
 
-/// One store's part in a comparison.
+/// One survey of one store.
 struct Replica {
+    node: NodeId,
     /// `None` if the store is known to be down.
     survey: Option<Errand>,
     /// The indexes of its ranges in the map, in order.
@@ -49,7 +52,7 @@ pub struct Verify {
     snapshot: Time,
     restarts: u32,
     /// Empty until the first turn.
-    stores: BTreeMap<NodeId, Replica>,
+    stores: Vec<Replica>,
     problems: Vec<String>,
 }
 
@@ -72,21 +75,21 @@ impl Verify {
             sample,
             snapshot: status.frontier,
             restarts: 0,
-            stores: BTreeMap::new(),
+            stores: Vec::new(),
             problems,
         }
     }
 
     /// The share of the ranges that the slowest store has been through.
     pub fn progress(&self) -> f64 {
-        let running = self.stores.values().filter(|store| store.is_running());
+        let running = self.stores.iter().filter(|store| store.is_running());
         running.map(|store| store.passed as f64 / store.ranges.len() as f64).reduce(f64::min).unwrap_or(0.0)
     }
 
     /// `None` while it goes on.
     pub fn outcome(&self) -> Option<Findings> {
         let has_begun = !self.stores.is_empty() || self.map.ranges.is_empty();
-        (has_begun && !self.stores.values().any(Replica::is_running)).then(|| self.judge())
+        (has_begun && !self.stores.iter().any(Replica::is_running)).then(|| self.judge())
     }
 
     fn begin(&mut self, io: &mut dyn Io) {
@@ -96,24 +99,23 @@ impl Verify {
                 .iter()
                 .for_each(|&&node| held.entry(node).or_default().push(index));
         }
-        let ask = |(node, ranges): (NodeId, Vec<usize>)| {
+        for (node, ranges) in held {
             let address = self.map.address(node, Role::Store).filter(|_| !self.down.contains(&node));
-            let spans = ranges.iter().map(|&index| self.map.ranges[index].span).collect();
-            let survey =
-                address.map(|at| Errand::new(at, spans, self.snapshot, Purpose::Compare(self.sample), io));
-            (
-                node,
-                Replica { survey, digests: vec![Some(Digest::default()); ranges.len()], ranges, passed: 0 },
-            )
-        };
-        self.stores = held.into_iter().map(ask).collect();
+            for ranges in ranges.chunks(MAX_RANGES_A_SURVEY) {
+                let spans = ranges.iter().map(|&index| self.map.ranges[index].span).collect();
+                let purpose = Purpose::Compare(self.sample);
+                let survey = address.map(|at| Errand::new(at, spans, self.snapshot, purpose, io));
+                let digests = vec![Some(Digest::default()); ranges.len()];
+                self.stores.push(Replica { node, survey, ranges: ranges.into(), digests, passed: 0 });
+            }
+        }
     }
 
     fn judge(&self) -> Findings {
         let (map, problems) = (&self.map, self.problems.clone());
         let mut findings = Findings { snapshot: self.snapshot, problems, ..Findings::default() };
         let mut answers = vec![Vec::new(); map.ranges.len()];
-        for (&node, store) in &self.stores {
+        for store @ &Replica { node, .. } in &self.stores {
             let why = match store.survey.as_ref().map(|survey| survey.end) {
                 None => "is down".into(),
                 Some(Some(Err(failure))) => failure.to_string(),
@@ -171,7 +173,7 @@ impl Replica {
 
 impl Machine for Verify {
     fn receive(&mut self, _from: Peer, message: Message, io: &mut dyn Io) {
-        for store in self.stores.values_mut() {
+        for store in &mut self.stores {
             let page = store.survey.as_mut().and_then(|survey| survey.receive(&message, io));
             if let Some(Content::Digests { digests, lacking }) = page {
                 store.add(digests, lacking);
@@ -180,11 +182,11 @@ impl Machine for Verify {
     }
 
     fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
-        self.stores.values_mut().flat_map(|store| &mut store.survey).for_each(|survey| survey.lost(peer));
+        self.stores.iter_mut().flat_map(|store| &mut store.survey).for_each(|survey| survey.lost(peer));
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let ends = self.stores.values().filter_map(|store| store.survey.as_ref()?.end?.err());
+        let ends = self.stores.iter().filter_map(|store| store.survey.as_ref()?.end?.err());
         let later =
             ends.filter_map(|end| if let Failure::Expired(frontier) = end { Some(frontier) } else { None });
         if let Some(frontier) = later.max().filter(|_| self.restarts < MAX_RESTARTS) {
@@ -195,7 +197,7 @@ impl Machine for Verify {
         if self.stores.is_empty() {
             self.begin(io);
         }
-        let surveys = self.stores.values_mut().flat_map(|store| &mut store.survey);
+        let surveys = self.stores.iter_mut().flat_map(|store| &mut store.survey);
         surveys.map(|survey| survey.poll(io)).min().unwrap_or(Moment::NEVER)
     }
 }
