@@ -30,16 +30,16 @@ A dead executor's affinities go to a spare for good, as its replacement starts c
 | None | 169 (156 to 188) | 214 | 1.28 | 4.6 (4.2 to 10.4) |
 | 125 µs | 176 (162 to 183) | 226 | 1.36 | 4.2 (3.6 to 5.2) |
 | 250 µs | 166 (156 to 171) | 211 | 1.44 | 4.3 (3.5 to 5.5) |
-| **500 µs** | 148 (138 to 157) | 194 | 1.64 | 4.4 (3.5 to 4.9) |
-| 1 ms | 127 (118 to 140) | 176 | 2.04 | 4.9 (4.0 to 6.1) |
+| 500 µs | 148 (138 to 157) | 194 | 1.64 | 4.4 (3.5 to 4.9) |
+| **1 ms** | 127 (118 to 140) | 176 | 2.04 | 4.9 (4.0 to 6.1) |
 | Naps of 1 ms everywhere, much as before | 112 (103 to 133) | 168 | 3.12 | 9.2 (8.4 to 10.2) |
 
 Only new work from the network is held back, and only at gateways: a batch that forms there stays a batch on the later hops.
-We took the longest window that leaves p99 alone. **It costs 26 µs more than the naps did**, for half their median and half
-their p99. An operator who wants the CPU can have most of it with `--coalesce-us 1000`. No window reaches a median of 1 ms on
-this host.
+We first took 500 µs, the longest window that leaves p99 alone, and then 1 ms: the main job counts CPU within a p99 of 20 ms, and
+1 ms saves a tenth of the cluster's for 0.4 ms of median. **It still costs 8 µs more than the naps did**, for two thirds of their
+median and half their p99. No window reaches a median of 1 ms on this host. The other tables on this page are from before that change.
 
-A few clients that each wait for their answer are slowed: once two overlap, each may make only 2,000 requests a second. One
+A few clients that each wait for their answer are slowed: once two overlap, each may make only 1,000 requests a second. One
 alone is not held back, as it never brings two requests at once.
 
 **Wrong guess.** We first chose 250 µs, which saves nothing. A gateway gets a request every 190 µs, so such a window gathers

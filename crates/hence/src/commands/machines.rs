@@ -144,7 +144,7 @@ pub struct Join {
     /// The most executors that it runs
     #[arg(long, value_name = "N", default_value_t = 1000)]
     executors: u16,
-    /// While busy, look for new work from the network only this often, and send fewer packets [default: 500 for a gateway, else 0]
+    /// While busy, look for new work from the network only this often, and send fewer packets [default: 1000 for a gateway, else 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=10_000))]
     coalesce_us: Option<u64>,
     /// Give each role a thread of its own [default: on a machine with more than two cores]

@@ -28,7 +28,7 @@ use crate::cluster::Cluster;
 use crate::watch;
 
 /// While a gateway is busy, it looks for new requests at most this often: see [`Driver::coalescing`].
-const GATEWAY_WINDOW: Duration = Duration::from_micros(500);
+const GATEWAY_WINDOW: Duration = Duration::from_millis(1);
 /// On a small machine each pair shares a thread, so that one wake-up serves both. None of these roles
 /// ever waits for a disk, as a ledger does, or for the kernel's tables of processes, as an agent does.
 const THREAD_MATES: [(Role, Role); 2] = [(Role::Gateway, Role::Cache), (Role::Relay, Role::Store)];
