@@ -6,10 +6,12 @@
 //! that. So a reader either cannot reach the memory, or learns that it must try again. Unlike a
 //! seqlock, this has no state in which readers wait, so a writer that dies holds nobody up either.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use causal::{Time, rules};
-use lattice::{Family, Part, Selector, Tag, Value};
+use lattice::{Family, Kind, Part, Selector, Tag, Value};
+use wire::Table;
 
 use crate::hint;
 use crate::index::{self, Hash, Slot};
@@ -22,6 +24,10 @@ use crate::rows::Entry;
 const ATTEMPTS: usize = 4;
 /// A buffer that one large value has grown past this is not kept.
 const MAX_KEPT_BUFFER: usize = 1 << 20;
+/// A register of this size is copied once, not for each read. The copies are dropped together when they
+/// pass their limit.
+const MIN_KEPT_REGISTER: usize = 8 << 10;
+const MAX_KEPT_REGISTERS: usize = 32 << 20;
 
 /// A key, borrowed.
 pub type Name<'a> = (Tag, Family, &'a str);
@@ -33,6 +39,8 @@ pub struct Reader {
     buffer: Vec<u8>,
     value: Option<Value>,
     items: String,
+    registers: Table<RowId, Box<str>>,
+    register_bytes: usize,
     /// The part of a tag that the last key to be read alone had from its id.
     last_id: u64,
 }
@@ -53,7 +61,9 @@ pub struct Bookmark {
 
 enum Copied {
     Plain(Part<'static>),
-    Text(payload::Form, std::ops::Range<usize>),
+    Text(payload::Form, Range<usize>),
+    /// A large register, with where its copy is unless that has been kept from an earlier read.
+    Register(Option<Range<usize>>),
     Value,
 }
 
@@ -115,6 +125,8 @@ impl Reader {
             buffer: Vec::new(),
             value: None,
             items: String::new(),
+            registers: Table::default(),
+            register_bytes: 0,
             last_id: 0,
         }
     }
@@ -164,11 +176,17 @@ impl Reader {
         if self.buffer.len() > MAX_KEPT_BUFFER {
             (self.buffer, self.value, self.items) = Default::default();
         }
-        let Reader { region, seed, buffer, value, .. } = self;
+        let Reader { region, seed, buffer, value, registers, .. } = self;
         read((region, *seed), name, snapshot, |_, row| {
+            let id = row.id();
             let copy = match payload::locate(&row, name.1.kind(), selector)? {
                 Located::Nowhere => return None,
                 Located::Plain(part) => Copied::Plain(part),
+                Located::Text(_, bytes)
+                    if bytes.len() >= MIN_KEPT_REGISTER && name.1.kind() == Kind::Register =>
+                {
+                    Copied::Register((!registers.contains_key(&id)).then(|| bytes.copy(buffer)))
+                }
                 Located::Text(form, bytes) => Copied::Text(form, bytes.copy(buffer)),
                 Located::InValue => {
                     *value = payload::unpack(
@@ -179,18 +197,27 @@ impl Reader {
                     value.as_ref().filter(|value| value.answers(selector)).map(|_| Copied::Value)?
                 }
             };
-            Some(Hit { row: row.id(), copy }).filter(|hit| hit.row.is_valid())
+            Some(Hit { row: id, copy }).filter(|hit| hit.row.is_valid())
         })
     }
 
     /// The answer that the last [`Reader::find`] found.
     #[inline]
     pub fn part(&mut self, hit: Hit, selector: &Selector) -> Part<'_> {
+        let text = |range: Range<usize>| {
+            simdutf8::basic::from_utf8(&self.buffer[range]).expect("a checked copy is what was packed")
+        };
         match hit.copy {
             Copied::Plain(part) => part,
-            Copied::Text(form, range) => form
-                .of(simdutf8::basic::from_utf8(&self.buffer[range])
-                    .expect("a checked copy is what was packed")),
+            Copied::Text(form, range) => form.of(text(range)),
+            Copied::Register(None) => Part::Json(&self.registers[&hit.row]),
+            Copied::Register(Some(range)) => {
+                if self.register_bytes + range.len() > MAX_KEPT_REGISTERS {
+                    (self.registers, self.register_bytes) = Default::default();
+                }
+                self.register_bytes += range.len();
+                Part::Json(self.registers.entry(hit.row).or_insert(text(range).into()))
+            }
             Copied::Value => self.value.as_ref().expect("a hit has left it").part(selector, &mut self.items),
         }
     }
