@@ -58,6 +58,8 @@ Begin with the first two.
 | [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
 | [overload-on-a-fleet](overload-on-a-fleet.md) | Timeouts that fed an overload on 200 machines |
 | [hubs](hubs.md) | Making a machine, not a process, the unit that the network sees |
+| [one-cache-a-machine](one-cache-a-machine.md) | Packed rows in shared memory, readers that hold nobody up, and S3-FIFO |
+| [threads-or-processes](threads-or-processes.md) | What executors cost as processes, and what a death costs as threads |
 | [throttling-by-delay](throttling-by-delay.md) | Two collapses that outlasted their cause, and what ended them |
 | [local-routing](local-routing.md) | Gateways × executors, removed |
 | [a-quiet-fleet](a-quiet-fleet.md) | What controllers hear from 200 machines, and not replacing a lost zone |

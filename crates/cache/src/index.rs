@@ -159,13 +159,6 @@ pub fn prefetch(region: &Region, hash: Hash) {
     lattice::prefetch(&region.hints()[home]);
 }
 
-/// The slots of the whole table, if all of its shards have one size.
-pub fn settled_table(region: &Region) -> Option<Range<usize>> {
-    let first = Shard::of(region, 0);
-    let is_settled = (1..SHARDS).all(|shard| Shard::of(region, shard).mask == first.mask);
-    is_settled.then(|| first.first..2 * first.first)
-}
-
 /// The slot at a place where one once was, unless that is empty now or its shard has moved.
 #[inline]
 pub fn slot_at(region: &Region, place: usize) -> Option<Slot> {

@@ -18,8 +18,6 @@ use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const PAGE: usize = 4 << 10;
 pub const HUGE_PAGE: usize = 2 << 20;
-/// Linux 6.1.
-const MADV_COLLAPSE: libc::c_int = 25;
 
 /// A file of `bytes` zeroes, which takes memory only where it is written, and cannot change size.
 pub fn create(name: &str, bytes: usize) -> io::Result<OwnedFd> {
@@ -37,7 +35,7 @@ pub fn read_only(file: &OwnedFd) -> io::Result<OwnedFd> {
 
 /// The whole of a file that [`create`] made.
 pub struct Mapping {
-    /// Address space that is a little larger than the file, so that huge pages can line up.
+    /// Address space that is a little larger than the file, so that huge pages line up where the kernel gives them.
     reserved: *mut c_void,
     start: *mut c_void,
     bytes: usize,
@@ -92,12 +90,6 @@ impl Mapping {
             let removed = unsafe { mm::madvise(start, bytes, Advice::LinuxRemove) };
             removed.expect("a writable mapping of shared memory can be released");
         });
-    }
-
-    /// Asks for huge pages in place of the small ones in `range`. Kernels may refuse, which does no harm.
-    pub fn collapse(&self, range: Range<usize>) {
-        // SAFETY: the advice changes nothing that a program can see.
-        self.advise(range, |start, bytes| _ = unsafe { libc::madvise(start, bytes, MADV_COLLAPSE) });
     }
 
     fn advise(&self, range: Range<usize>, advise: impl FnOnce(*mut c_void, usize)) {

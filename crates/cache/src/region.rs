@@ -166,21 +166,6 @@ impl Region {
         self.rows.release((LOG + words.start) * 8..(LOG + words.end) * 8);
     }
 
-    /// Asks for huge pages wherever the log or the index fills one. The kernel may take milliseconds over
-    /// each, so this is for a thread of its own.
-    fn use_huge_pages(&self) {
-        let segments_a_page = HUGE_PAGE / 8 / SEGMENT_WORDS;
-        let in_use = |page: &[AtomicU64]| page.iter().filter(|serial| serial.load(Relaxed) != 0).count();
-        let pages = self.serials().chunks(segments_a_page).map(in_use).take_while(|&in_use| in_use > 0);
-        for (page, _) in pages.enumerate().filter(|&(_, in_use)| in_use == segments_a_page) {
-            self.rows.collapse(LOG * 8 + page * HUGE_PAGE..LOG * 8 + (page + 1) * HUGE_PAGE);
-        }
-        let slots = index::settled_table(self).filter(|slots| slots.len() * 8 >= HUGE_PAGE);
-        slots
-            .into_iter()
-            .for_each(|slots| self.rows.collapse((INDEX + slots.start) * 8..(INDEX + slots.end) * 8));
-    }
-
     /// Empties it, and leaves it with no frontier.
     pub(crate) fn clear(&self) {
         self.set_frontier(Time::ZERO);
@@ -218,12 +203,6 @@ impl Regions {
         let region = Arc::new(Region::create(random(), random())?);
         regions.insert(app.into(), Arc::downgrade(&region));
         Ok(region)
-    }
-
-    /// Asks for huge pages in every region. It may block for milliseconds.
-    pub fn use_huge_pages(&self) {
-        let regions = self.0.lock().expect("nothing panics while it holds the lock").clone();
-        regions.values().filter_map(Weak::upgrade).for_each(|region| region.use_huge_pages());
     }
 
     /// The app's region, if it has one.

@@ -6,7 +6,6 @@
 mod enrol;
 mod executor;
 mod huge_pages;
-mod threads;
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -90,14 +89,9 @@ pub fn cores() -> u32 {
 /// Returns only with the reason that the node cannot go on.
 pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     prepare_process(16_384);
-    let mode = threads::mode().filter(|_| config.node.roles.contains_key(&Role::Agent));
-    mode.iter().for_each(|_| threads::supervise());
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
-    if mode.is_none()
-        && config.node.roles.contains_key(&Role::Agent)
-        && !config.node.roles.contains_key(&Role::Store)
-    {
+    if config.node.roles.contains_key(&Role::Agent) && !config.node.roles.contains_key(&Role::Store) {
         // For its executors, whose allocator takes a huge page before they can say no.
         huge_pages::allow(false);
     }
@@ -119,7 +113,6 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         None => None,
     };
     let (mut threads, mut vitals) = (Vec::new(), watch::Vitals(Vec::new()));
-    let mut inline = None;
     for roles in roles_by_thread(&config) {
         let usual = if roles.contains(&Role::Gateway) { GATEWAY_WINDOW } else { Duration::ZERO };
         let (mut driver, mut wakers) = (Driver::coalescing(config.window.unwrap_or(usual))?, Vec::new());
@@ -135,10 +128,6 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
             vitals.0.push((role, endpoint.counters()));
             wakers.push((role, endpoint.waker()));
         }
-        if mode.as_deref() == Some("inline") && wakers[0].0 == Role::Gateway {
-            let address = Address::new(config.executors.host, config.executors.ports[0]);
-            inline = Some(threads::Place::add(&mut driver, address)?);
-        }
         threads.push((driver, wakers));
     }
     watch::serve(
@@ -147,12 +136,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
         cluster.dir.clone(),
     )?;
 
-    let mut identity = enrol::enrol(cluster, &config.node)?;
-    if mode.is_some() {
-        // The node goes by its supervisor's number, and its executors by this process's.
-        identity.pid = std::os::unix::process::parent_id();
-        crate::local::Presence::open(&cluster.dir)?.take(crate::local::Slot::Executor(std::process::id()))?;
-    }
+    let identity = enrol::enrol(cluster, &config.node)?;
     tracing::info!(
         "{} is node {}, in zone {}: {:?}",
         config.node.name,
@@ -162,17 +146,6 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     );
 
     let regions = cache::Regions::default();
-    if config.node.roles.contains_key(&Role::Cache) && std::env::var_os("HENCE_HUGE").is_some() {
-        let regions = regions.clone();
-        std::thread::spawn(move || {
-            loop {
-                std::thread::sleep(Duration::from_secs(1));
-                huge_pages::allow(true);
-                regions.use_huge_pages();
-                huge_pages::allow(false);
-            }
-        });
-    }
     let (ended, first_to_end) = mpsc::channel();
     for (driver, roles) in threads {
         let mut starts = Vec::new();
@@ -189,25 +162,13 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
                 Role::Ledger => ledger(identity, dir),
                 Role::Store => machine(|| Ok(store::Store::on_disk(identity, dir, move || waker.wake()))),
                 Role::Controller => controller(identity, cluster.registry()?, waker),
-                Role::Agent if mode.is_some() => {
-                    let launcher = Box::new(threads::Threads::new(regions, inline.clone(), waker));
-                    let config = config.executors.clone();
-                    machine(|| Ok(control::Agent::new(identity, config, launcher)))
-                }
                 Role::Agent => agent(identity, config.executors.clone(), regions, waker),
             };
             starts.push((role, start));
         }
-        if let Some(place) = inline.clone().filter(|_| starts[0].0 == Role::Gateway) {
-            let regions = regions.clone();
-            starts.push((Role::Agent, machine(|| Ok(place.tenant(regions, false)))));
-        }
         let names: Vec<_> = starts.iter().map(|(role, _)| role_name(*role)).collect();
         let ended = ended.clone();
-        std::thread::Builder::new()
-            .name(names.join("+"))
-            .stack_size(8 << 20)
-            .spawn(move || ended.send(run(driver, starts)))?;
+        std::thread::Builder::new().name(names.join("+")).spawn(move || ended.send(run(driver, starts)))?;
     }
     first_to_end.recv()?
 }
