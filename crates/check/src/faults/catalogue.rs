@@ -189,10 +189,7 @@ pub const KINDS: &[Kind] = &[
     }),
     fault("import as two disks are wiped", |nemesis| import_during(nemesis, wipe_disks)).loses_disks(),
     fault("import as a zone is cut off", |nemesis| import_during(nemesis, cut_off_zone)).needs_namespaces(),
-    fault("import as a gateway is cut off", |nemesis| {
-        import_thrice(nemesis, |nemesis| cut_off(nemesis, Gateway, 100, 100))
-    })
-    .needs_namespaces(),
+    fault("import as a gateway is cut off", import_behind_gateway).needs_namespaces(),
     fault("import as caches are frozen", |nemesis| import_during(nemesis, freeze_caches_alone)),
     fault("import as everything is killed", |nemesis| import_thrice(nemesis, kill_everything))
         .may_stop_service(),

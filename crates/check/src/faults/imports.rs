@@ -8,17 +8,18 @@ use std::thread;
 use anyhow::{Result, ensure};
 
 use super::cluster::{APP, MACHINES, Role::*};
-use super::harms::back_up_these;
+use super::harms::{back_up_these, cut_off};
 use super::machines::lose_power_after;
 use super::{Nemesis, disks, output_of};
 use crate::catalog::{self, Import, Outcome};
 use crate::history::{Event, Recording};
+use crate::record::Mood;
 
 pub fn import(nemesis: &mut Nemesis) -> Result<()> {
     import_during(nemesis, |_| Ok(()))
 }
 
-/// Several times, as the command takes about a second and has many steps that a fault might meet.
+/// Several times, as the command takes about two seconds and has many steps that a fault might meet.
 pub fn import_thrice(nemesis: &mut Nemesis, fault: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
     (0..3).try_for_each(|_| {
         nemesis.pause(0.5..1.0);
@@ -34,9 +35,17 @@ pub fn import_during(nemesis: &mut Nemesis, fault: fn(&mut Nemesis) -> Result<()
         (nemesis.cluster.command(&["import", APP, &input, "--name", &name]), nemesis.recording);
     thread::scope(|scope| {
         let running = scope.spawn(move || run(command, generation, recording));
-        nemesis.pause(0.0..0.8);
+        nemesis.pause(0.0..2.0);
         let inflicted = fault(nemesis).and(nemesis.heal());
         running.join().expect("running a command does not panic").and(inflicted)
+    })
+}
+
+/// The gateway serves from its cache until its lease ends, and the command must outwait that.
+pub fn import_behind_gateway(nemesis: &mut Nemesis) -> Result<()> {
+    import_thrice(nemesis, |nemesis| {
+        nemesis.clients.set_mood(Mood::Watching);
+        cut_off(nemesis, Gateway, 100, 100)
     })
 }
 

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use serde_json::json;
 use tokio::task::JoinSet;
 
+use super::Mood;
 use super::errands::Errands;
 use super::http::Request;
 use crate::catalog::{Browsing, HOT_ITEMS, ITEMS};
@@ -14,6 +15,7 @@ use crate::history::Event;
 
 /// The only session that visits.
 const VISITOR: usize = 0;
+const MAX_WATCHERS: usize = 100;
 
 pub fn open(errands: &Rc<Errands>, tasks: &mut JoinSet<()>, rng: &mut Rng) {
     for session in [Some(VISITOR), Some(VISITOR + 1), None, None] {
@@ -28,6 +30,22 @@ pub fn open(errands: &Rc<Errands>, tasks: &mut JoinSet<()>, rng: &mut Rng) {
             }
         });
     }
+    tasks.spawn_local(watch(errands.clone()));
+}
+
+/// Browsers wait for their answers, and so get stuck at a gateway that is cut off just when it might serve a
+/// stale page. These do not, and read only what it has cached.
+async fn watch(errands: Rc<Errands>) {
+    let mut under_way = JoinSet::new();
+    while errands.rest(8).await {
+        while under_way.try_join_next().is_some() {}
+        if errands.mood() == Mood::Watching && under_way.len() < MAX_WATCHERS {
+            let mut browser =
+                Browser { errands: errands.clone(), session: None, token: String::new(), rng: Rng::new() };
+            under_way.spawn_local(async move { browser.send(None, HOT_ITEMS, "").await });
+        }
+    }
+    under_way.join_all().await;
 }
 
 pub fn audit(errands: &Rc<Errands>, tasks: &mut JoinSet<()>) {
@@ -53,8 +71,14 @@ impl Browser {
         let rng = &mut self.rng;
         // A request that misses nothing is the one that a stale cache gets wrong unnoticed.
         let items = if rng.bool() { ITEMS } else { HOT_ITEMS };
-        let cold: Vec<_> = (0..3).map(|_| rng.u32(..items)).collect();
         let affinity = if rng.u8(..3) == 0 { rng.u8(..64).to_string() } else { String::new() };
+        self.send(visit, items, &affinity).await
+    }
+
+    /// Reads some of the first `items`, and with an `affinity` reads them on a second executor too.
+    async fn send(&mut self, visit: Option<i64>, items: u32, affinity: &str) -> Option<()> {
+        let rng = &mut self.rng;
+        let cold: Vec<_> = (0..3).map(|_| rng.u32(..items)).collect();
         let (catalog, hot) = (self.errands.name(), rng.u32(..HOT_ITEMS));
         let arguments =
             json!({"catalog": catalog, "hot": hot, "cold": cold, "affinity": affinity, "number": visit});

@@ -127,6 +127,10 @@ impl Errands {
         &self.name
     }
 
+    pub fn mood(&self) -> Mood {
+        self.caller.mood()
+    }
+
     pub fn recording(&self) -> &Recording {
         self.caller.recording()
     }
