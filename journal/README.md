@@ -18,6 +18,7 @@ Begin with the first two.
 | [restarting-without-an-operator](restarting-without-an-operator.md) | Going on from two members, and the stalls that a helpful operator hid |
 | [wrong-clocks](wrong-clocks.md) | Three kinds of time, and knowing an old key when the date cannot be trusted |
 | [failover-times](failover-times.md) | etcd's elections, cut-off leaders and disks that lag |
+| [a-late-member](a-late-member.md) | One timeout for frozen members and slow disks, and the write that waited 2.7 s |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
@@ -50,6 +51,7 @@ Begin with the first two.
 | [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
 | [links-and-wake-ups](links-and-wake-ups.md) | Shared memory, one window in place of naps, and gateway and executor together or apart |
 | [gateway-cpu](gateway-cpu.md) | A target that was missed |
+| [http-2](http-2.md) | It costs more CPU, not less; and why HTTP/1.1 is still our own |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
 | [what-limits-the-rate](what-limits-the-rate.md) | Folds, and not kills; and longer naps |
