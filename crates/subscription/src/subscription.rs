@@ -28,12 +28,9 @@ const RETRY: Duration = Duration::from_millis(10);
 const SUBSCRIBING: Duration = Duration::from_millis(250);
 /// How long requests may keep bringing floors above the frontier before the relay is blamed.
 const LAGGING: Duration = Duration::from_millis(500);
-/// If the next relay is slow too, the cause is load, and every move adds to it. So all these waits
+/// If the next relay is slow too, the cause is load, and every move adds to it. So these two waits
 /// grow with each relay that is given up on, until one has lasted for `SETTLED`.
 const MOST_PATIENCE: u32 = 16;
-/// A busy relay still says something. One that says nothing at all also keeps back the news of a
-/// ledger's next leader, and writes must not wait long for that.
-const MOST_PATIENCE_WITH_SILENCE: u32 = 4;
 const SETTLED: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -374,8 +371,9 @@ impl Subscription {
             State::Off(when) => when,
             State::Subscribing => self.heard + self.patiently(SUBSCRIBING.max(self.longest_silence())),
             State::On => {
-                let silence = self.longest_silence();
-                let silent = self.heard + self.patiently(silence).min(silence * MOST_PATIENCE_WITH_SILENCE);
+                // This wait never grows. A busy relay still says something, and one that says nothing keeps
+                // back the news of a ledger's next leader, which every write is waiting for.
+                let silent = self.heard + self.longest_silence();
                 let lag = self.patiently(LAGGING);
                 silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + lag))
             }
