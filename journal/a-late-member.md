@@ -53,6 +53,19 @@ With every member replaced within 195 ms, a few frozen leaders still cost 604, a
 their machine's relay, which shares a node with it. A cache that had left a relay in the last 30 s waited four times as long for the next. With that wait fixed at
 150 ms, pauses of the leader cost 180 to 198 ms in place of 458. We did not measure what it costs on an overloaded cluster, where relays may now be changed more often.
 
+## All 128 faults
+
+| Build, and how it ran | Median | Worst | Frozen leader: median / worst |
+|---|--:|--:|--:|
+| Before, at `34761e3` | 255 | 517 | 426 / 517 |
+| The new detector | 155 | 604 | 173 / 604 |
+| With the relay's wait fixed; four clusters at once, beside the simulator | 174 to 186 | 469 | 172 to 188 / 221 |
+| The same; two clusters at once | 158 | 729 | 166 to 172 / 186 |
+
+**The goal of 250 ms at p99 is missed**, in these conditions at least. In the last run a backup with a very slow disk was twice replaced only after 560 and 700 ms. We did
+not trace that. The shared disk stalled at times, which raises the median member's estimate, and there were four failovers that no fault had caused, after which the detector is cautious.
+Kills also took longer than before (medians of 72 to 111 against 63), though members were replaced as quickly, so that time goes elsewhere.
+
 ## What is left
 
 - A disk whose syncs take 85 to 140 ms is under the timeout, and costs up to three syncs until the planned move.
