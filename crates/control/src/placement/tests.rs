@@ -301,6 +301,9 @@ fn spares_come_and_go_with_the_load() {
     model.operations.0 = 500e3;
     model.settle();
     assert_eq!(serving(&model), 9);
+    model.operations.0 = 850e3;
+    model.settle();
+    assert_eq!(serving(&model), 12);
     model.operations.0 = 0.0;
     model.settle();
     assert_eq!(serving(&model), 3);

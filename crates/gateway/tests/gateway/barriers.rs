@@ -1,7 +1,10 @@
 use std::time::Duration;
 
+use wire::Peer;
+use wire::message::control::Control;
+
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::BARRIER;
+use crate::stand_ins::{BARRIER, Controller};
 
 #[test]
 fn a_barrier_is_answered_once_a_majority_has_cleared_it() {
@@ -29,6 +32,18 @@ fn one_controller_can_raise_the_floor() {
     rig.set(&[1], |controller| controller.floor = BARRIER);
     // That is the time between renewals.
     rig.run(100);
+    rig.offer(1, 5);
+    assert_eq!(rig.seen(0)[0].token.snapshot(), BARRIER);
+}
+
+#[test]
+fn one_controller_can_raise_the_floor_between_renewals() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let gateway = Peer::At(rig.gateway);
+    rig.world.drive(rig.controllers[1], |_: &mut Controller, io| {
+        io.send(gateway, Control::RaiseFloor(BARRIER).into())
+    });
+    rig.run(5);
     rig.offer(1, 5);
     assert_eq!(rig.seen(0)[0].token.snapshot(), BARRIER);
 }

@@ -22,8 +22,9 @@ fn rig(cost: Duration, delay: Duration) -> Rig {
 
 #[test]
 fn a_bottleneck_behind_the_executors_is_kept_busy_and_no_more() {
-    for offered in [6, 8, 25] {
+    for (offered, is_unaware) in [6, 8, 25].into_iter().flat_map(|rate| [(rate, false), (rate, true)]) {
         let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+        rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.is_unaware = is_unaware);
         rig.offer(offered, 3000);
         let flood = rig.offer(offered, 2000);
         rig.offer(3, 500);

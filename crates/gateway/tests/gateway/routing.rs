@@ -83,18 +83,22 @@ fn a_stall_of_every_executor_is_ridden_out_without_a_storm() {
 
 #[test]
 fn executors_that_stall_by_turns_do_not_pass_a_request_back_and_forth() {
-    let mut rig = Rig::new(2, COST);
-    rig.send(call("stall", None));
-    for turn in 0..40 {
-        let host = rig.world.host_of(rig.executors[turn % 2]);
-        rig.world.pause(host);
-        rig.run(300);
-        rig.world.resume(host);
-        // Quick answers make the gateway forget how long the executors can take.
-        rig.offer(2, 100);
+    for has_other_requests in [false, true] {
+        let mut rig = Rig::new(2, COST);
+        rig.send(call("stall", None));
+        for turn in 0..40 {
+            let host = rig.world.host_of(rig.executors[turn % 2]);
+            rig.world.pause(host);
+            rig.run(300);
+            rig.world.resume(host);
+            // Quick answers make the gateway forget how long the executors can take.
+            if has_other_requests {
+                rig.offer(2, 100);
+            }
+        }
+        let attempts = rig.seen(0).iter().chain(rig.seen(1)).filter(|request| request.function == "stall");
+        assert!(attempts.count() <= 3);
     }
-    let attempts = rig.seen(0).iter().chain(rig.seen(1)).filter(|request| request.function == "stall");
-    assert!(attempts.count() <= 3);
 }
 
 #[test]

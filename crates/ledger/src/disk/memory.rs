@@ -81,9 +81,14 @@ impl MemoryDisk {
 
     /// Flips a bit in one file. The node may be running.
     pub fn corrupt(&self, draw: u64) {
+        self.corrupt_one_of(|_| true, draw);
+    }
+
+    /// Like [`MemoryDisk::corrupt`], but only a file whose name passes `may_harm` is chosen.
+    pub fn corrupt_one_of(&self, may_harm: impl Fn(&str) -> bool, draw: u64) {
         let mut state = self.state();
         let in_use = state.files.0.iter_mut().filter(|(name, _)| !name.ends_with(".damaged"));
-        let mut files: Vec<_> = in_use.map(|(_, bytes)| bytes).collect();
+        let mut files: Vec<_> = in_use.filter(|(name, _)| may_harm(name)).map(|(_, bytes)| bytes).collect();
         let count = files.len().max(1);
         if let Some(file) = files.get_mut(draw as usize % count) {
             let used = file.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);

@@ -18,6 +18,24 @@ pub struct Disks {
 #[derive(Clone)]
 pub struct DisksImage(ledger::Image, store::DiskImage);
 
+/// Which of the ledgers' files may be harmed. Harm to both a log's end and its watermark leaves no trace.
+#[derive(Clone, Copy)]
+pub enum Reach {
+    AllFiles,
+    AllButLogs,
+    AllButWatermarks,
+}
+
+impl Reach {
+    fn includes(self, name: &str) -> bool {
+        match self {
+            Reach::AllFiles => true,
+            Reach::AllButLogs => !name.ends_with(".log"),
+            Reach::AllButWatermarks => !name.ends_with(".synced"),
+        }
+    }
+}
+
 impl Default for Disks {
     fn default() -> Disks {
         let volume = Volume::default();
@@ -71,20 +89,21 @@ impl Disks {
         self.store.wipe();
     }
 
-    pub fn corrupt(&self, draw: u64) {
+    /// Flips a bit in one of the ledgers' files, and damages the store's.
+    pub fn corrupt(&self, draw: u64, reach: Reach) {
         self.damaged.set(true);
-        self.ledger.corrupt(draw);
+        self.ledger.corrupt_one_of(|name| reach.includes(name), draw);
         self.store.corrupt(draw);
     }
 
     /// Makes part of one of the ledgers' files unreadable, or removes the file. The node must be down.
-    pub fn make_unreadable(&self, draw: u64, spare_watermarks: bool) {
+    pub fn make_unreadable(&self, draw: u64, reach: Reach) {
         self.damaged.set(true);
         let names = self.ledger.clone().list().expect("a disk in memory can be listed");
         // Half the time it is the newest segment of some ledger, whose loss nothing later shows.
         let newest = names.iter().rfind(|name| name.ends_with(".log")).filter(|_| draw.is_multiple_of(2));
         if let Some(name) = newest.or(names.get((draw >> 8) as usize % names.len().max(1)))
-            && !(spare_watermarks && name.ends_with(".synced"))
+            && reach.includes(name)
         {
             let damage = Damage::ALL[(draw >> 32) as usize % Damage::ALL.len()];
             self.ledger.damage(name, damage, (draw >> 58) as usize);

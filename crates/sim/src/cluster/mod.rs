@@ -28,7 +28,7 @@ use crate::history::History;
 use crate::plan::Plan;
 use crate::workload::Response;
 pub use clocks::Clocks;
-pub use disks::{Disks, DisksImage};
+pub use disks::{Disks, DisksImage, Reach};
 use executors::Executors;
 use front::Front;
 use lag::Lag;

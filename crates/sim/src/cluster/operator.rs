@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use wire::import::ImportEdit;
 use wire::message::admin::{Admin, Command, Declined, Edit};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
@@ -31,7 +32,7 @@ impl Machine for Operator {
                 Err(Declined::Invalid(reason))
                     if !matches!(
                         self.edits[0],
-                        Edit::Drain { .. } | Edit::Remove { .. } | Edit::Import(_)
+                        Edit::Drain { .. } | Edit::Remove { .. } | Edit::Import(ImportEdit::Abort { .. })
                     ) =>
                 {
                     io.halt(reason)

@@ -89,7 +89,7 @@ pub struct Nemesis {
     slow_motion: u32,
     /// Computers.
     victims: Vec<usize>,
-    /// The nodes whose disks may be damaged or rolled back. They are the victims, or only one of them
+    /// The nodes whose disks may be rolled back, or damaged without a trace. They are the victims, or only one of them
     /// where `recover_after` is set, as that setting assumes that two disks do not both lose their end.
     pub unsound: Vec<usize>,
     /// A ledger whose members have all restarted waits to hear from each, so if one of them is gone

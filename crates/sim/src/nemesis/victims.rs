@@ -6,7 +6,7 @@ use wire::map::Role;
 use world::Random;
 
 use super::{Action, Nemesis};
-use crate::cluster::{Cluster, Disks, ZONES};
+use crate::cluster::{Cluster, Disks, Reach, ZONES};
 
 /// One zone or any two computers, so long as the others are enough to serve on.
 pub fn choose(random: &mut Random, cluster: &Cluster) -> Vec<usize> {
@@ -61,23 +61,34 @@ impl Nemesis {
     }
 
     pub(super) fn corrupt_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
-        let (node, draw) = (self.choose(self.unsound.clone())?, self.random.bits());
-        self.tamper(node, cluster, |disks| disks.corrupt(draw))
+        let (node, draw) = (self.victim(cluster)?, self.random.bits());
+        let reach = self.reach(node);
+        self.tamper(node, cluster, |disks| disks.corrupt(draw, reach))
     }
 
     pub(super) fn make_files_unreadable(&mut self, cluster: &mut Cluster) -> Option<()> {
         let (node, draws) = (self.victim(cluster)?, [(); 3].map(|()| self.random.bits()));
-        // Harm to both a log's end and its watermark leaves no trace, so it is as bad as an old disk.
-        let spare_watermarks = !self.unsound.contains(&node);
+        let reach = self.reach(node);
         self.tamper(node, cluster, |disks| {
-            draws.into_iter().for_each(|draw| disks.make_unreadable(draw, spare_watermarks))
+            draws.into_iter().for_each(|draw| disks.make_unreadable(draw, reach))
         })
     }
 
     /// The node is not restarted, so it finds out only when it next reads that part.
     pub(super) fn rot_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
-        let node = self.choose(self.unsound.clone())?;
-        cluster.nodes[node].disks.as_ref().map(|disks| disks.corrupt(self.random.bits()))
+        let node = self.victim(cluster)?;
+        cluster.nodes[node].disks.as_ref().map(|disks| disks.corrupt(self.random.bits(), self.reach(node)))
+    }
+
+    /// Only an unsound node may be harmed without a trace, which is as bad as an old disk.
+    fn reach(&self, node: usize) -> Reach {
+        if self.unsound.contains(&node) {
+            Reach::AllFiles
+        } else if node.is_multiple_of(2) {
+            Reach::AllButLogs
+        } else {
+            Reach::AllButWatermarks
+        }
     }
 
     pub(super) fn roll_back_disks(&mut self, cluster: &mut Cluster) -> Option<()> {

@@ -153,6 +153,11 @@ impl Workload {
         let Request { key, first_send, .. } = &history.requests[request];
         let is_dated = key.as_ref().is_some_and(|key| !key.starts_with("key-"));
         let made = history.sends[*first_send].at;
+        // A key that has a receipt gets it, whatever the wall clocks say.
+        let had_receipt = || {
+            let sent = history.sends[send].at;
+            history.answers.iter().any(|answer| answer.run.request == request && answer.at < sent)
+        };
         match response {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
             Err(429 | 500..) => {
@@ -163,7 +168,10 @@ impl Workload {
             // `check_probes` judges these.
             Err(400 | 410) if self.probes.contains(&request) => {}
             Err(410) if is_dated && self.habits.keys_expire => {}
-            Err(400 | 410) if is_dated && self.clocks.excuse_a_refusal(made) => {}
+            Err(400 | 410)
+                if is_dated
+                    && self.clocks.excuse_a_refusal(made)
+                    && (self.habits.keys_expire || !had_receipt()) => {}
             Err(status) => history.complaints.push(format!("request {request} got a {status} at {now:?}")),
         }
         self.open.remove(&request);

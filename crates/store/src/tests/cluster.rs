@@ -105,6 +105,11 @@ pub struct Cluster {
 impl Cluster {
     /// Store `n` is node `n + 1`. All but the first `serving` begin as drained.
     pub fn new(seed: u64, serving: usize, stores: usize) -> Cluster {
+        Cluster::with_scrub_rest(seed, serving, stores, Settings::default().scrub_rest)
+    }
+
+    /// Like [`Cluster::new`], but its stores rest for that long between scrubs.
+    pub fn with_scrub_rest(seed: u64, serving: usize, stores: usize, scrub_rest: Duration) -> Cluster {
         let mut world = World::new(seed);
         let hosts: Vec<Host> =
             (0..stores + 2).map(|index| world.add_host(format!("node{}", index + 1))).collect();
@@ -126,8 +131,7 @@ impl Cluster {
             request_limit: Duration::from_millis(700),
             history: Duration::from_secs(1),
             repair_after: Duration::from_secs(3),
-            // A flipped bit lies hidden until something reads it.
-            scrub_rest: Duration::from_secs(2),
+            scrub_rest,
             purge_after: Duration::from_secs(10),
             store_memory_bytes: world.random().pick(&[200 << 10, 1 << 20, 1 << 30]),
             ..Settings::default()

@@ -312,16 +312,27 @@ fn a_registry_restored_from_an_old_copy_loses_no_range() {
     }
 }
 
-/// In each round at most two disks are harmed, and any number of stores are disturbed.
 #[test]
 fn random_faults_lose_nothing() {
+    random_faults(true);
+}
+
+#[test]
+fn random_faults_lose_nothing_though_damage_lies_hidden() {
+    random_faults(false);
+}
+
+/// In each round at most two disks are harmed, and any number of stores are disturbed.
+fn random_faults(scrubs_often: bool) {
     for seed in seeds(8) {
         println!("seed {seed}");
-        let mut cluster = Cluster::new(seed, 3 + seed as usize % 4, 7);
+        let scrub_rest = seconds(if scrubs_often { 2 } else { 600 });
+        let mut cluster = Cluster::with_scrub_rest(seed, 3 + seed as usize % 4, 7, scrub_rest);
         let mut random = cluster.world.random().fork();
         for _ in 0..3 {
             let images: Vec<_> = cluster.stores.iter().map(|(_, disk)| disk.image()).collect();
             let harmed = [random.below(7), random.below(7)];
+            let mut may_hide_damage = false;
             for _ in 0..8 {
                 let store = if random.one_in(2) { random.pick(&harmed) } else { random.below(7) };
                 let (host, disk) = cluster.stores[store].clone();
@@ -330,7 +341,10 @@ fn random_faults_lose_nothing() {
                     0 => cluster.drain(store, random.one_in(2)),
                     1 => cluster.world.isolate(&[host]),
                     2 => cluster.world.heal(),
-                    3 if harmed.contains(&store) => disk.corrupt(random.bits()),
+                    3 if harmed.contains(&store) => {
+                        disk.corrupt(random.bits());
+                        may_hide_damage = !scrubs_often;
+                    }
                     _ => {
                         cluster.world.kill(host);
                         match random.below(3) {
@@ -353,6 +367,12 @@ fn random_faults_lose_nothing() {
                 }
             }
             cluster.run(seconds(6));
+            if may_hide_damage {
+                // Verify may be the first to read the damage. No read may wait for the repair.
+                let problems = cluster.problems();
+                assert!(problems.iter().all(|problem| problem.ends_with("no whole copy")), "{problems:?}");
+                assert_eq!(cluster.run(seconds(2)), 0);
+            }
             assert_eq!(cluster.problems(), NONE);
             assert_eq!(cluster.run(seconds(1)), 0);
             assert!(cluster.world.take_halts().is_empty());
