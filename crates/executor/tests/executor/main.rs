@@ -1,0 +1,5 @@
+//! Tests of one executor by itself.
+
+mod cancelling;
+mod refusals;
+mod rig;

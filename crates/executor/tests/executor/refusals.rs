@@ -1,0 +1,67 @@
+//! What an executor refuses for want of room is retryable, and never an outcome.
+
+use std::time::Duration;
+
+use causal::{Time, View};
+use hence_executor::Executor;
+use runtime::Limits;
+use wire::Machine;
+use wire::flow::Resource;
+use wire::message::invoke::{Invoke, Refusal, Request};
+
+use crate::rig::{CALLER, CODE, FRONTIER, Outbox, connect_cache, start};
+
+const APP: &str = "import { query } from 'hence';
+    export const spin = query(() => { for (;;); });
+    export const hoard = query(async (ctx) => {
+      const held = new Uint8Array(6 << 20);
+      await ctx.call(spin, {}, { affinity: 'a' });
+      return held.length;
+    });";
+
+/// Sends that many requests, and returns what each of those that were answered was refused for.
+fn flood(executor: &mut Executor, function: &str, count: u64, io: &mut Outbox) -> Vec<Resource> {
+    for id in 0..count {
+        let request = Request {
+            id,
+            app: "app".into(),
+            code: CODE,
+            function: function.into(),
+            arguments: "{}".into(),
+            token: View::at(FRONTIER),
+            seen: View::default(),
+            key: None,
+            date: Time::ZERO,
+            roster: 1,
+            time_left: Duration::from_secs(30),
+            traced: false,
+        };
+        executor.receive(CALLER, Invoke::Request(request).into(), io);
+    }
+    connect_cache(executor, io);
+    for _ in 0..50 {
+        executor.poll(io);
+        io.now = io.now + Duration::from_millis(1);
+    }
+    let refusals = io.sent.drain(..).filter_map(|(_, message)| match message {
+        Invoke::Reply { reply: Err(Refusal::Overloaded(cause)), .. } => Some(cause.resource),
+        Invoke::Reply { reply, .. } => panic!("it answered {reply:?}"),
+        _ => None,
+    });
+    refusals.collect()
+}
+
+#[test]
+fn requests_that_pass_the_bound_on_memory_only_together_are_refused() {
+    let io = &mut Outbox::default();
+    // The bound is then 64 MiB, which ten of them fit in.
+    let mut executor = start(APP, Limits { memory_bytes: 8 << 20, ..Limits::default() }, io);
+    assert_eq!(flood(&mut executor, "hoard", 12, io), [Resource::Memory; 2]);
+}
+
+#[test]
+fn the_slow_lane_takes_a_few_calls_of_a_function_and_refuses_the_rest() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { slice: Some(Duration::from_millis(2)), ..Limits::default() }, io);
+    assert_eq!(flood(&mut executor, "spin", 12, io), [Resource::SlowLane; 8]);
+}

@@ -1,0 +1,82 @@
+//! One executor, whose messages go nowhere.
+
+use std::sync::Arc;
+
+use causal::Time;
+use hence_executor::{Config, Executor};
+use runtime::Limits;
+use wire::map::CodeId;
+use wire::message::invoke::{Bundle, Invoke, Roster};
+use wire::message::miss::Miss;
+use wire::message::watch::Directory;
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+pub const CALLER: Peer = Peer::Caller(1);
+pub const CODE: CodeId = CodeId(1);
+pub const FRONTIER: Time = Time(1);
+
+fn address(port: u16) -> Address {
+    ([10, 0, 0, 1], port).into()
+}
+
+/// Keeps what is sent, and delivers none of it.
+#[derive(Default)]
+pub struct Outbox {
+    pub now: Moment,
+    pub sent: Vec<(Peer, Invoke)>,
+}
+
+impl Io for Outbox {
+    fn now(&self) -> Moment {
+        self.now
+    }
+    fn wall(&self) -> Time {
+        Time::ZERO
+    }
+    fn random(&mut self) -> u64 {
+        0
+    }
+    fn send(&mut self, to: Peer, message: Message) {
+        if let Message::Invoke(message) = message {
+            self.sent.push((to, message));
+        }
+    }
+    fn flush(&mut self) {}
+    fn backlog(&self, _: Peer) -> usize {
+        0
+    }
+    fn close(&mut self, _: Peer) {}
+    fn halt(&mut self, reason: String) {
+        panic!("{reason}")
+    }
+}
+
+/// An executor that has the code, a roster of others and a slow lane.
+pub fn start(app: &str, limits: Limits, io: &mut Outbox) -> Executor {
+    let (cache_server, bundle) = (address(1), Bundle::of(app.to_owned()));
+    let (region, mut cache) = (Arc::new(cache::Region::create(0, 0).unwrap()), cache::Cache::default());
+    cache.add_region(0, region.clone());
+    let mut executor = Executor::new(Config {
+        app: "app".into(),
+        address: address(2),
+        region,
+        cache_server,
+        seed: [0; 32],
+        limits,
+        slow_lane: Some(Box::new(|| Some(address(9)))),
+        log: Box::new(|_, _, _| {}),
+    });
+    let roster =
+        Roster { app: "app".into(), version: 1, slots: (3..9).map(|port| Some(address(port))).collect() };
+    cache.reset(FRONTIER);
+    executor.receive(CALLER, Invoke::Code(CODE, Some(bundle.into())).into(), io);
+    executor.receive(CALLER, Invoke::Roster(roster.into()).into(), io);
+    executor
+}
+
+/// Lets an executor that has been given work ask for its cache, and has the cache's server answer.
+pub fn connect_cache(executor: &mut Executor, io: &mut Outbox) {
+    executor.poll(io);
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(Directory::default())).into(), io);
+    executor.poll(io);
+}
