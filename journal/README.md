@@ -85,6 +85,7 @@ Begin with the first two.
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
 | [an-honest-benchmark](an-honest-benchmark.md) | Replayed users, an archive that nobody read, and runs too short |
 | [second-readings](second-readings.md) | Reprieves and the engine's short cuts, checked by another |
+| [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 

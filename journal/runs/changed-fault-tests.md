@@ -1,0 +1,59 @@
+# An independent review of changed fault tests
+
+When a fault test fails, the system is to be fixed. A test that is itself wrong may be replaced by one as strict, if someone else
+checks that. This is that check, by someone who wrote none of the changes, for `3a8b790` to `ae19062`. It covers the changes that their
+authors reported, and the differences in existing tests, the simulation, `hence-check`, the scenarios and the promises. Where it was
+cheap, the earlier test was run against the later code. None of those runs showed a lost write or a wrong answer.
+
+## Not resolved
+
+**A right key can be refused just after most clocks jump.** The "statuses" promise lets a UUIDv7 key be refused only if it is far from
+most wall clocks. The simulation also excuses every refusal from a jump until 3 s after healing. With only the promise's excuse, 32 of
+113 seeds fail, mostly in the first second of a cluster that was founded with wrong clocks: a leader goes by the last median that it
+heard. The answer is 400 or 410 and nothing is applied. The excuse belongs to new faults, so no older test was eased,
+but the promise is not met. It stands as written, and [the guarantees](../../docs/guarantees.md#promised-but-checked-only-in-part)
+now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that is not built.
+
+## Eased, and now restored
+
+| Change | What had been lost | Now |
+|---|---|---|
+| `random_faults_lose_nothing` failed, and then its cluster scrubbed every 2 s (`13c169d`) | The old test was wrong for the new engine: its damage was seen at once, and a real flipped bit is not. But no store test had hidden damage any more. Without the scrubs, seed 34 fails, with a store that has "no whole copy" of 8 ranges | It runs both ways, and other tests do not scrub. Without scrubs, a first `verify` after damage may find a copy missing, but none that differs; every read must be answered, and 2 s later all must be whole. 100 seeds pass each way, 34 among them |
+| With `--recover-after-s`, only one machine had bits flipped (`580be08`), and the other's watermarks were spared (`65a0252`) | The setting's assumption fails only if a second machine loses a log's end *and* its watermark. Either alone is covered, as is all damage to its store | The second machine gets all kinds of damage, to either its logs or its watermarks. 1,200 new seeds pass |
+| The excuse for refusals after a jump of the clocks (`1b6416d`) | It also covered keys that had been answered, which must get their receipt | It does not, unless keys expire in that seed |
+| The simulation's operator accepted a refusal of any edit of an import | Only an abort can rightly be refused | Only that is accepted |
+| `executors_that_stall_by_turns…` got other traffic (`a4f66ba`) | The quiet case | Both run, and pass |
+| The five tests of `throttle.rs` moved to `flow.rs` with the same limits (`a483f75`) | Their stand-in executor now reports its queue, which is easier | The bottleneck test runs with one that does not, too, and passes |
+| The slow lane's test went with the old measure of load (`a483f75`) | The only test of that refusal | An executor's test floods the slow lane |
+| `hoardTogether` expects 422 (`721d206`) | That is right, as it would fail on every attempt. But it was the only test that requests which are too large only together are retryable | An executor's test has that |
+| `one_controller_can_raise_the_floor` waits 100 ms, not 30 (`ae21257`) | Both are one renewal, and no promise rests on it. But the gateway's tests did not have the quick path that replaced frequent renewals | A second test allows that path 5 ms |
+| The spares' model has a load of 500,000, not 850,000 (`45ae666`) | Spares now come in at half utilized, not three quarters, so the old load takes 12 stores and not 9 | Both loads are tested |
+
+## Justified
+
+- **Sparing a second machine from damage that leaves no trace** (`65a0252`). The setting's assumption was written down in `377fbdc`, before
+  the failure, and the system was fixed too. Checked again: seed 41000166 fails at `13c169d`, and passes there with the fix of `acbcedf`
+  alone, under the old faults.
+- **Fillers that take freed space too.** The tests require that a full disk saves nothing, so the disk must stay full. The simulation's random
+  fault still fills a disk once and leaves it. Its trial asks for reads from full disks only where stores have 1 MiB of memory or more.
+- **A full disk no longer stops its node**, in the ledger's test and in `hence-check`. Survival is the stronger demand, and an I/O error still must stop it.
+- **A ledger's table is whole or absent after a crash.** The real disk now syncs a draft and renames it.
+- **The stand-in controller grants no floor below what it has cleared.** No real one does, and that is now asserted.
+- **Scattered ranges, more moves at once for tiny ranges, three gateways, longer frame headers.** The tests follow the design, with limits as exact as before.
+- **Deleted with what they tested:** the naps, the queue's length by the cost of steps, hubs, and executors' restarts for a new relay. The faults of hubs are now faults of caches.
+
+## As strict or stricter
+
+The store's tests of damage and of reads; the simulation's operator, who no longer calls off drains; seeds with no operator, whose one
+exception is worked out from the true state of the nodes; the models of `onlySeen`, memos and imports; large values, finite disks and
+the probes after healing; the clock's own test; and the scenarios. The only ignored test is the long run that `scripts/scaling` makes.
+
+## Promises whose words are narrower
+
+- **Progress** excepts a ledger whose members have all restarted while one is away. The system always waited then, and must, since two old
+  disks look like two good ones. The operator's guide said so and the promise did not.
+- **Statuses** excepts a client's clock that shows a date for the second time. A new key cannot then be told from a forgotten one of that
+  date, which "exactly once" requires to be refused.
+- **A request whose calls hold over 1 GiB on one executor** is a 422. It was retryable, and never succeeded.
+
+Nothing that the requirements promise has been narrowed.
