@@ -21,17 +21,17 @@ pub struct DisksImage(ledger::Image, store::DiskImage);
 /// Which of the ledgers' files may be harmed. Harm to both a log's end and its watermark leaves no trace.
 #[derive(Clone, Copy)]
 pub enum Reach {
-    AllFiles,
-    AllButLogs,
-    AllButWatermarks,
+    Everything,
+    NotLogs,
+    NotWatermarks,
 }
 
 impl Reach {
     fn includes(self, name: &str) -> bool {
         match self {
-            Reach::AllFiles => true,
-            Reach::AllButLogs => !name.ends_with(".log"),
-            Reach::AllButWatermarks => !name.ends_with(".synced"),
+            Reach::Everything => true,
+            Reach::NotLogs => !name.ends_with(".log"),
+            Reach::NotWatermarks => !name.ends_with(".synced"),
         }
     }
 }

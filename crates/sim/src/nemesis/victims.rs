@@ -83,11 +83,11 @@ impl Nemesis {
     /// Only an unsound node may be harmed without a trace, which is as bad as an old disk.
     fn reach(&self, node: usize) -> Reach {
         if self.unsound.contains(&node) {
-            Reach::AllFiles
+            Reach::Everything
         } else if node.is_multiple_of(2) {
-            Reach::AllButLogs
+            Reach::NotLogs
         } else {
-            Reach::AllButWatermarks
+            Reach::NotWatermarks
         }
     }
 
