@@ -72,5 +72,10 @@ under 64 MiB counts for less: one seed had 500 tiny ones, and at eight a heartbe
 model, all 12 ranges of a lost store begin to move in one write of the map. The time between writes grows with the map, to 1.6 s at
 6,400 ranges. The rate of a real refill has not been measured with this placement.
 
+At first a small range counted for at least an eighth of a copy, which only moved the problem. Seed 42046996 had 1,280 ranges of a few KB
+and one store left to copy them from: 32 at a time, that took 26 s, and the ledgers could not trim meanwhile. It showed as a ledger that had
+not scrubbed its disk in time, which was the wrong place to look. Now a small range counts by its bytes alone, and the same repair takes 4 s.
+The stores bound the rest themselves: each receives eight copies at a time, and sends at most 32.
+
 `Planner::offers` is the only place that says which stores may take a range, once the cluster is founded. Dividing the keys into shards
 is a filter there.

@@ -25,8 +25,8 @@ const JOINS: f64 = 8.0;
 const SENDS: f64 = 4.0;
 /// How many of either balancing may cause. It is never urgent, and leaves room for repair.
 const FOR_BALANCING: f64 = 2.0;
-/// A range that is smaller than this counts as part of a copy, down to an eighth. Moving one takes a few
-/// heartbeats and hardly any bandwidth, so a repair of many would otherwise spend its time waiting.
+/// A range that is smaller than this counts as part of a copy, by its bytes. A move takes a few heartbeats
+/// however small it is, so a repair that took a fixed number at a time would spend its time waiting.
 const WHOLE_COPY_BYTES: f64 = (64 << 20) as f64;
 /// A move for balance must leave its target this far below where its source was. Less may be noise.
 const MARGIN: f64 = 0.1;
@@ -34,9 +34,9 @@ const MARGIN: f64 = 0.1;
 /// counts as this much more utilization. So a cluster that grows becomes scattered.
 const OVERLAP: f64 = 0.01;
 
-/// How much of a copy it is to move the range.
+/// How much of a copy it is to move the range. An empty one counts too, so that sources take turns.
 fn copies(range: Demand) -> f64 {
-    (range.bytes / WHOLE_COPY_BYTES).clamp(0.125, 1.0)
+    range.bytes.clamp(1.0, WHOLE_COPY_BYTES) / WHOLE_COPY_BYTES
 }
 
 /// A store that is up and has measured its disk, as it will be once the moves under way are done.

@@ -104,6 +104,16 @@ impl Model {
         counts
     }
 
+    /// The most that is under way for any one store. A range under 64 MiB counts as that part of a copy.
+    fn most_copies_under_way(&self, role: fn(&Move) -> NodeId) -> f64 {
+        let mut copies = BTreeMap::<NodeId, f64>::new();
+        for range in &self.map.ranges {
+            let part = (self.bytes * range.span.fraction() / f64::from(64 << 20)).min(1.0);
+            range.joining.iter().for_each(|joining| *copies.entry(role(joining)).or_default() += part);
+        }
+        copies.into_values().fold(0.0, f64::max)
+    }
+
     /// How many other stores share a range with this one.
     fn peers(&self, node: NodeId) -> usize {
         let its_ranges = self.map.ranges.iter().filter(|range| range.replicas.contains(&node));
@@ -163,9 +173,8 @@ impl Model {
             assert!(!founded || range.replicas.iter().all(|&node| self.has(node, range.span)));
         }
         assert_eq!(next, 0);
-        let at_once = if self.bytes < 1e9 { 8 } else { 1 };
-        assert!(self.moves_by(|joining| joining.source).values().all(|&count| count <= 4 * at_once));
-        assert!(self.moves_by(|joining| joining.to).values().all(|&count| count <= 8 * at_once));
+        assert!(self.most_copies_under_way(|joining| joining.source) <= 4.0);
+        assert!(self.most_copies_under_way(|joining| joining.to) <= 8.0);
         changed
     }
 
@@ -422,11 +431,16 @@ fn a_slow_store_gets_less_but_only_under_load() {
 }
 
 #[test]
-fn many_small_ranges_are_repaired_many_at_a_time() {
-    let mut model = Model::new(6, 3);
-    model.map.settings.range_bytes = 2 << 10;
-    model.settle();
-    model.dead = [(1, model.now)].into();
-    while !model.round() {}
-    assert_eq!(model.moves_by(|joining| joining.to).values().sum::<usize>(), 64);
+fn small_ranges_are_repaired_as_many_at_a_time_as_their_bytes_allow() {
+    for (bytes, count, at_once) in [(1 << 20, 512, 256), (2_u64 << 30, 512, 128)] {
+        let mut model = Model::new(6, 3);
+        model.bytes = bytes as f64;
+        model.map.settings.range_bytes = bytes / count;
+        model.settle();
+        assert_eq!(model.map.ranges.len() as u64, count);
+        model.dead = [(1, model.now)].into();
+        while !model.round() {}
+        assert_eq!(model.moves_by(|joining| joining.to).values().sum::<usize>(), at_once);
+        assert_eq!(model.moves_by(|joining| joining.source).len(), 2);
+    }
 }
