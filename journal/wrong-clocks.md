@@ -58,3 +58,6 @@ that does not hear most others now gives no date, and a ledger takes the date fr
 That was not the whole of it. Seed 910417 at 320d303 had a controller that heard everyone, but through connections that had just
 healed and were still delivering heartbeats from before the correction. No controller can tell a heartbeat's age, so we stopped
 trying to make each one right: ledgers and gateways now take the median of the controllers' dates, where they took the last heard.
+
+The independent check then froze a gateway for 2.2 s, and five calls at its thaw had a `ctx.now()` that was 2.1 s in the past. Pulses had
+waited in its sockets, and it took their dates as of their arrival. A pulse now says when its heartbeat was sent, and so gives an interval.

@@ -125,7 +125,7 @@ impl Office {
 
     pub fn heartbeat(&mut self, from: Peer, heartbeat: Heartbeat, io: &mut dyn Io) {
         let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
-        let Heartbeat { role, map_version, guide, .. } = heartbeat;
+        let Heartbeat { role, map_version, sent, guide, .. } = heartbeat;
         let (attendee, before) = self.census.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
         let needed = if role.is_numerous() { self.news.of_nodes } else { self.map.version };
@@ -135,7 +135,7 @@ impl Office {
             attendee.sent_version = self.map.version;
             io.send(from, Control::Map(self.map.clone()).into());
         }
-        let mut pulse = self.pulse.clone();
+        let mut pulse = Pulse { asked: sent, ..self.pulse.clone() };
         if pulse.wall > Time::ZERO {
             pulse.wall = pulse.wall + now.since(self.pulse_taken);
         }

@@ -3,11 +3,15 @@
 //! Each controller gives the median of the wall clocks, but it cannot know how long a heartbeat was on
 //! its way. One that has been cut off may therefore go on for a moment with what the clocks showed before
 //! they were corrected. Taking the median of the controllers too means that no single one moves the date.
+//!
+//! A pulse may be late too, as after this process was frozen. So, as in NTP, it gives only an interval as
+//! wide as its round trip, and it moves the date no further than it must to bring that within the interval.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
+use wire::message::control::Pulse;
 use wire::{Moment, Peer};
 
 /// A date, and when it was heard.
@@ -35,12 +39,14 @@ impl Date {
         self.median.map(|median| median.at(now))
     }
 
-    /// Takes one controller's date, which is zero if it has none. Its vote counts for `life`.
-    pub fn hear(&mut self, from: Peer, date: Time, life: Duration, now: Moment) {
+    /// Takes the date in one controller's pulse, if it has one. Its vote counts for `life`.
+    pub fn hear(&mut self, from: Peer, pulse: &Pulse, life: Duration, now: Moment) {
         self.votes.retain(|&peer, vote| peer != from && now.since(vote.heard) <= life);
-        if date == Time::ZERO {
+        if pulse.wall == Time::ZERO {
             return;
         }
+        let latest = pulse.wall + now.since(pulse.asked);
+        let date = self.at(now).unwrap_or(pulse.wall).clamp(pulse.wall, latest);
         self.votes.insert(from, Reading { date, heard: now });
         let mut dates: Vec<Time> = self.votes.values().map(|vote| vote.at(now)).collect();
         if dates.len().is_multiple_of(2) {
@@ -60,9 +66,15 @@ mod tests {
     const OLD: Time = Time(1_000_000_000);
     const NEW: Time = Time(9_000_000_000);
 
+    fn pulse(wall: Time, asked: Moment) -> Pulse {
+        Pulse { wall, asked, ..Pulse::default() }
+    }
+
     fn after(votes: &[(u64, Time)]) -> Date {
         let mut date = Date::default();
-        votes.iter().for_each(|&(from, vote)| date.hear(Peer::Caller(from), vote, LIFE, Moment(0)));
+        for &(from, vote) in votes {
+            date.hear(Peer::Caller(from), &pulse(vote, Moment(0)), LIFE, Moment(0));
+        }
         date
     }
 
@@ -79,7 +91,14 @@ mod tests {
         assert_eq!(after(&[(1, Time::ZERO)]).at(Moment(0)), None);
         assert_eq!(after(&[(1, OLD), (1, Time::ZERO), (2, NEW)]).at(Moment(0)), Some(NEW));
         let (mut date, later) = (after(&[(1, OLD), (2, OLD)]), Moment(0) + 2 * LIFE);
-        date.hear(Peer::Caller(3), NEW, LIFE, later);
+        date.hear(Peer::Caller(3), &pulse(NEW, later), LIFE, later);
         assert_eq!(date.at(later), Some(NEW));
+    }
+
+    #[test]
+    fn pulses_that_waited_through_a_freeze_do_not_set_the_date_back() {
+        let (mut date, thawed) = (after(&[(1, NEW), (2, NEW), (3, NEW)]), Moment(0) + 3 * LIFE);
+        (1..=3).for_each(|from| date.hear(Peer::Caller(from), &pulse(NEW, Moment(0)), LIFE, thawed));
+        assert_eq!(date.at(thawed), Some(NEW + 3 * LIFE));
     }
 }

@@ -102,7 +102,7 @@ impl Uplink {
             }
             Control::Pulse(pulse) => {
                 let (now, stands) = (io.now(), self.period.max(HEARTBEAT) * PULSE_STANDS / 10);
-                self.date.hear(from, pulse.wall, stands, now);
+                self.date.hear(from, &pulse, stands, now);
                 if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > stands) {
                     if self.pulse_from.is_none_or(|(peer, _)| peer != from) {
                         // The new guide should learn that it is one without delay.
@@ -135,7 +135,8 @@ impl Uplink {
                 Some((Peer::At(controller), _)) => Some(controller),
                 _ => None,
             };
-            let heartbeat = Heartbeat { node, role, pid, map_version, wall, guide, report: report() };
+            let sent = io.now();
+            let heartbeat = Heartbeat { node, role, pid, map_version, wall, sent, guide, report: report() };
             self.broadcast(Control::Heartbeat(heartbeat), io);
             self.next_heartbeat = io.now() + self.period;
         }

@@ -86,9 +86,10 @@ impl Controller {
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
-            Message::Control(Control::Heartbeat(_)) => {
+            Message::Control(Control::Heartbeat(heartbeat)) => {
                 io.send(from, Control::Map(Arc::new(self.map.clone())).into());
-                io.send(from, Control::Pulse(Pulse { wall: io.wall(), ..Pulse::default() }).into());
+                let pulse = Pulse { wall: io.wall(), asked: heartbeat.sent, ..Pulse::default() };
+                io.send(from, Control::Pulse(pulse).into());
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {
                         app: app.into(),

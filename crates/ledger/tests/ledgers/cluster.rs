@@ -62,6 +62,7 @@ impl Machine for Controller {
                 let pulse = Pulse {
                     down: down.map(|(&node, _)| node).collect(),
                     wall: io.wall(),
+                    asked: heartbeat.sent,
                     trim: *trim,
                     ..Pulse::default()
                 };

@@ -71,6 +71,8 @@ pub struct Heartbeat {
     pub pid: u32,
     pub map_version: u64,
     pub wall: Time,
+    /// When it was sent, by the sender's clock. The pulse that answers it says this back.
+    pub sent: crate::Moment,
     /// The controller whose pulse it goes by. A gateway gets its rosters from that one alone.
     pub guide: Option<crate::Address>,
     pub report: Report,
@@ -153,6 +155,8 @@ pub struct Pulse {
     pub down: Vec<NodeId>,
     /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
     pub wall: Time,
+    /// When the heartbeat that this answers was sent. `wall` was read between then and the pulse's arrival.
+    pub asked: crate::Moment,
     /// No store needs the records up to here, so ledgers may drop them.
     pub trim: Time,
     /// Every replica of every range is whole, and synced up to here. Zero if one is not.
