@@ -21,6 +21,7 @@ The simulator's turns cost nothing, so it could not show any of this. Now `world
 
 The old rules came through a killed machine and through stalls, as the new do. Two scenarios were eased when the new code missed them:
 the step's limits are asked for after 7 s and not 5, and the flood of misses became fewer, larger reads that may delay others' misses.
+[A review](runs/changed-fault-tests.md) found that the finished code meets the 5 s, which is asked for again, and still misses in the flood.
 
 ## What we chose, and what not
 

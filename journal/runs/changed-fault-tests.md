@@ -1,7 +1,7 @@
 # An independent review of changed fault tests
 
 When a fault test fails, the system is to be fixed. A test that is itself wrong may be replaced by one as strict, if someone else
-checks that. This is that check, by someone who wrote none of the changes, for `3a8b790` to `ae19062`. It covers the changes that their
+checks that. This is that check, by someone who wrote none of the changes, for `3a8b790` to `85e0e6c`. It covers the changes that their
 authors reported, and the differences in existing tests, the simulation, `hence-check`, the scenarios and the promises. Where it was
 cheap, the earlier test was run against the later code. None of those runs showed a lost write or a wrong answer.
 
@@ -14,6 +14,10 @@ heard. The answer is 400 or 410 and nothing is applied. The excuse belongs to ne
 but the promise is not met. It stands as written, and [the guarantees](../../docs/guarantees.md#promised-but-checked-only-in-part)
 now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that is not built.
 
+**A flood of misses delays other functions' misses.** Its scenario failed, and was changed to fewer, larger reads, with 200 ms allowed for
+pages that are not cached. Held to the limit of the other floods, even that workload fails: pages' p99 is 126 ms, not 20. The test was
+eased to fit the code, and the goal is missed. Stores need a fair queue, which is not built. No answer is wrong, and none is refused.
+
 ## Eased, and now restored
 
 | Change | What had been lost | Now |
@@ -24,6 +28,7 @@ now list the miss. A leader whose own clock has jumped since it last heard the m
 | The simulation's operator accepted a refusal of any edit of an import | Only an abort can rightly be refused | Only that is accepted |
 | `executors_that_stall_by_turns…` got other traffic (`a4f66ba`) | The quiet case | Both run, and pass |
 | The five tests of `throttle.rs` moved to `flow.rs` with the same limits (`a483f75`) | Their stand-in executor now reports its queue, which is easier | The bottleneck test runs with one that does not, too, and passes |
+| After they failed, the cold step was judged after 7 s and not 5, and "within limits" let 1% be refused (`61f85de`) | The goals | 5 s, and no refusal. The later code passes |
 | The slow lane's test went with the old measure of load (`a483f75`) | The only test of that refusal | An executor's test floods the slow lane |
 | `hoardTogether` expects 422 (`721d206`) | That is right, as it would fail on every attempt. But it was the only test that requests which are too large only together are retryable | An executor's test has that |
 | `one_controller_can_raise_the_floor` waits 100 ms, not 30 (`ae21257`) | Both are one renewal, and no promise rests on it. But the gateway's tests did not have the quick path that replaced frequent renewals | A second test allows that path 5 ms |
@@ -40,12 +45,12 @@ now list the miss. A leader whose own clock has jumped since it last heard the m
 - **A ledger's table is whole or absent after a crash.** The real disk now syncs a draft and renames it.
 - **The stand-in controller grants no floor below what it has cleared.** No real one does, and that is now asserted.
 - **Scattered ranges, more moves at once for tiny ranges, three gateways, longer frame headers.** The tests follow the design, with limits as exact as before.
-- **Deleted with what they tested:** the naps, the queue's length by the cost of steps, hubs, and executors' restarts for a new relay. The faults of hubs are now faults of caches.
+- **Deleted with what they tested:** the naps, the queue's length by the cost of steps, hubs, the refusal `Crowded`, and executors' restarts for a new relay. The faults of hubs are now faults of caches.
 
 ## As strict or stricter
 
 The store's tests of damage and of reads; the simulation's operator, who no longer calls off drains; seeds with no operator, whose one
-exception is worked out from the true state of the nodes; the models of `onlySeen`, memos and imports; large values, finite disks and
+exception is worked out from the true state of the nodes; the models of `onlySeen`, memos and imports; shards, large values, finite disks and
 the probes after healing; the clock's own test; and the scenarios. The only ignored test is the long run that `scripts/scaling` makes.
 
 ## Promises whose words are narrower

@@ -60,7 +60,7 @@ fn a_step_from_no_executors_and_cold_caches_is_not_refused() {
     simulate(|| {
         let (mut rig, users) = (Rig::cold(), 0..6000);
         rig.cluster.scale_to(MACHINES as u32);
-        let step = rig.offer(&usual(0.7, users.clone()), 7 * SECOND);
+        let step = rig.offer(&usual(0.7, users.clone()), 5 * SECOND);
         let after = rig.offer(&usual(0.7, users), SECOND);
         rig.finish(step.start);
         rig.all(&step).assert_all_answered();

@@ -253,11 +253,12 @@ impl Tally {
         assert!(self.refused.is_empty() && self.failed == 0, "{self}");
     }
 
-    /// A request that was not answered counts as infinitely slow.
+    /// Every request must have been answered, and 99% of them within 20 ms.
     #[track_caller]
     pub fn assert_within_limits(&self) {
+        self.assert_all_answered();
         let quick = self.answered.partition_point(|&took| took <= 20 * MILLISECOND);
-        assert!(100 * quick >= 99 * (self.answered.len() + self.refused.len() + self.failed), "{self}");
+        assert!(100 * quick >= 99 * self.answered.len(), "{self}");
     }
 }
 
