@@ -167,6 +167,22 @@ pub fn strand_gateway(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Resu
     Ok(())
 }
 
+/// Each gateway wakes to answers from every controller that are as old as its freeze, with their dates and leases.
+pub fn freeze_gateways_with_answers_due(nemesis: &mut Nemesis) -> Result<()> {
+    let controllers = nemesis.all(|node| node.role == Controller);
+    nemesis.clients.set_mood(Mood::Watching);
+    for gateway in nemesis.any(usize::MAX, Gateway) {
+        nemesis.signal(&controllers, Signal::STOP);
+        nemesis.pause(0.1..0.15);
+        nemesis.signal(&[gateway], Signal::STOP);
+        nemesis.signal(&controllers, Signal::CONT);
+        nemesis.pause(3.0..4.0);
+        nemesis.signal(&[gateway], Signal::CONT);
+        nemesis.pause(0.5..1.0);
+    }
+    Ok(())
+}
+
 /// They come back knowing nothing of the leases that they gave.
 pub fn restart_controllers(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.kill(&nemesis.all(|node| node.role == Controller));

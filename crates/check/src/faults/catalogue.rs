@@ -175,6 +175,7 @@ pub const KINDS: &[Kind] = &[
     fault("kill two serving machines", |nemesis| signal_serving_machines(nemesis, 2, Signal::KILL)),
     fault("freeze two serving machines", |nemesis| signal_serving_machines(nemesis, 2, Signal::STOP)),
     fault("freeze caches but not executors", freeze_caches_alone),
+    fault("freeze gateways with answers due", freeze_gateways_with_answers_due),
     fault("stutter executors", stutter_executors),
     fault("jump all wall clocks", jump_all_clocks),
     fault("flip a bit in three running stores", |nemesis| flip_bits(nemesis, false)).loses_disks(),
