@@ -77,3 +77,10 @@ unnoticed, and so did one added later. The explanations are reasoned.
 Two seeds in 200,000 left a gateway with a dead roster for good. Everything else that controllers say is said again and again, so a lost
 message costs only time. Rosters were the exception: a controller sent them on seeing that a gateway had just chosen it. A gateway that
 went to another controller and came back, without the first seeing it go, got nothing. A gateway's guide now names each roster's version with every pulse.
+
+## An inspection that did not wait for the disk
+
+Seed 42029110 said that a replica had not reached a time, though every replica had. The last check of a round sent 504 reads to stores with
+16 KB of memory, and wanted all the answers in 50 ms. But one in sixteen of a store's simulated disk jobs takes up to 60 ms, so in each of
+35 tries a few answers came just too late. The two waits are now apart: a replica must reach the snapshot within 30 ms, or say `Behind`
+and fail, and then it has the 60 ms that its disk may take.

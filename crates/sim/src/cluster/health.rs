@@ -16,6 +16,12 @@ use crate::history::Inspection;
 use crate::workload::program::Family;
 
 const ALL: u32 = 1000;
+/// A replica that has not reached the snapshot in this long says `Behind`, which fails the inspection.
+const TO_REACH: Duration = Duration::from_millis(30);
+/// That, and a round trip on the slowest network.
+const TO_ANSWER: Duration = Duration::from_millis(50);
+/// The longest that a store's simulated worker takes over a read from the disk.
+const TO_READ_DISK: Duration = Duration::from_millis(60);
 
 impl Cluster {
     /// Every ledger and every range has three whole copies on live nodes, in two zones or more.
@@ -99,17 +105,13 @@ impl Cluster {
                     key: Key { family: family.stored(), id: id.clone() },
                     selector: everything(*family),
                 };
-                let get = Read::Get {
-                    id: batch + asked.len() as u64,
-                    snapshot,
-                    wants: vec![want],
-                    time_left: Duration::from_secs(1),
-                };
+                let id_of_get = batch + asked.len() as u64;
+                let get = Read::Get { id: id_of_get, snapshot, wants: vec![want], time_left: TO_REACH };
                 self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
                 asked.push((store, *family, id));
             }
         }
-        self.world.run_for(Duration::from_millis(50));
+        self.world.run_for(TO_ANSWER + TO_READ_DISK);
 
         let mut answered = 0;
         for (_, message) in self.world.received(self.inspector) {
@@ -122,7 +124,11 @@ impl Cluster {
             self.history.borrow_mut().inspections.push(inspection);
             answered += 1;
         }
-        if answered == asked.len() { Ok(()) } else { Err(format!("a replica has not reached {snapshot:?}")) }
+        if answered == asked.len() {
+            Ok(())
+        } else {
+            Err(format!("a replica has not answered for {snapshot:?}"))
+        }
     }
 }
 
