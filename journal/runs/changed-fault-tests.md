@@ -39,6 +39,8 @@ eased to fit the code, and the goal is missed. Stores need a fair queue, which i
 - **Sparing a second machine from damage that leaves no trace** (`65a0252`). The setting's assumption was written down in `377fbdc`, before
   the failure, and the system was fixed too. Checked again: seed 41000166 fails at `13c169d`, and passes there with the fix of `acbcedf`
   alone, under the old faults.
+- **The simulation's inspection of replicas waits 110 ms, not 50**, since seed 42029110. A simulated disk read alone may take 60, so the old wait
+  failed replicas that were not behind. A replica now has 30 ms to reach the snapshot, which is less than before, and the 10 s for convergence stand.
 - **Fillers that take freed space too.** The tests require that a full disk saves nothing, so the disk must stay full. The simulation's random
   fault still fills a disk once and leaves it. Its trial asks for reads from full disks only where stores have 1 MiB of memory or more.
 - **A full disk no longer stops its node**, in the ledger's test and in `hence-check`. Survival is the stronger demand, and an I/O error still must stop it.
