@@ -1,7 +1,7 @@
 # An independent review of changed fault tests
 
 When a fault test fails, the system is to be fixed. A test that is itself wrong may be replaced by one as strict, if someone else
-checks that. This is that check, by someone who wrote none of the changes, for `3a8b790` to `85e0e6c`. It covers the changes that their
+checks that. This is that check, by someone who wrote none of the changes, for `3a8b790` to `0253bbf`. It covers the changes that their
 authors reported, and the differences in existing tests, the simulation, `hence-check`, the scenarios and the promises. Where it was
 cheap, the earlier test was run against the later code. None of those runs showed a lost write or a wrong answer.
 
@@ -41,6 +41,8 @@ eased to fit the code, and the goal is missed. Stores need a fair queue, which i
   alone, under the old faults.
 - **The simulation's inspection of replicas waits 110 ms, not 50**, since seed 42029110. A simulated disk read alone may take 60, so the old wait
   failed replicas that were not behind. A replica now has 30 ms to reach the snapshot, which is less than before, and the 10 s for convergence stand.
+- **The placement model bounds the bytes of small moves, not their number** (`e86e3f4`). The system was fixed for seed 42046996, whose limits
+  stand, and the model follows it. Large ranges have the bounds that they had. Nothing now bounds the number of tiny moves but the number of ranges.
 - **Fillers that take freed space too.** The tests require that a full disk saves nothing, so the disk must stay full. The simulation's random
   fault still fills a disk once and leaves it. Its trial asks for reads from full disks only where stores have 1 MiB of memory or more.
 - **A full disk no longer stops its node**, in the ledger's test and in `hence-check`. Survival is the stronger demand, and an I/O error still must stop it.
