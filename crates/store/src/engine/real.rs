@@ -70,8 +70,12 @@ impl Disk for RealDisk {
         let ballast = Ballast::open(&self.0, BALLAST_BYTES)?;
         let capacity = ballast.free_bytes()? + medium::folder_bytes(&path);
         let table = (capacity / TABLES_A_DISK).clamp(256 << 10, 64 << 20);
+        // The last process may have died between renaming a manifest and syncing that. This one will report
+        // what the manifest says as durable, and remove the files that only the one before it lists.
+        let directory = fs::File::open(&path)?;
+        directory.sync_all()?;
         let folder = RealFolder {
-            directory: fs::File::open(&path)?,
+            directory,
             path,
             set_aside: numbers.into_iter().map(|number| self.numbered(number)).collect(),
             ballast,
