@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{BLOCK_BYTES, PIECE_BYTES};
+use crate::{BLOCK_BYTES, PIECE_BYTES, read_salvaging};
 
 /// The most reads that one thread has at the disk.
 const QUEUE_DEPTH: usize = 64;
@@ -67,7 +67,7 @@ pub fn read_directly(reads: &[Option<(&File, Range<u64>)>]) -> Vec<Option<Extent
     results
 }
 
-/// Reads what the disk holds in an extent, or as much of it as the file has.
+/// Reads what the disk holds in an extent, or as much of it as the file has. Lost blocks read as zeroes.
 pub fn read_from_device(path: &Path, extent: Range<u64>) -> io::Result<Vec<u8>> {
     let (file, direct) = (File::open(path)?, open_direct(path));
     let (end, mut bytes) = (extent.end.min(file.metadata()?.len()), Vec::new());
@@ -75,10 +75,11 @@ pub fn read_from_device(path: &Path, extent: Range<u64>) -> io::Result<Vec<u8>> 
         let mut piece = Extent::new(&(start..end.min(start + PIECE_BYTES as u64)), BLOCK_BYTES as u64);
         let buffer = &mut piece.buffer[piece.aligned.clone()];
         // Some file systems refuse direct reads only when one is tried.
-        match direct.as_ref().map(|direct| direct.read_at(buffer, piece.offset)) {
-            Some(read) if !read.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidInput) => read?,
-            _ => file.read_at(buffer, piece.offset)?,
+        let read = |buffer: &mut [u8], at| match direct.as_ref().map(|direct| direct.read_at(buffer, at)) {
+            Some(read) if !read.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidInput) => read,
+            _ => file.read_at(buffer, at),
         };
+        read_salvaging(buffer, piece.offset, |buffer, at| read(buffer, at).map(drop))?;
         bytes.extend_from_slice(piece.as_ref());
     }
     Ok(bytes)

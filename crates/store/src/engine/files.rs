@@ -47,7 +47,8 @@ pub trait Folder: Send + Sync {
     fn remove_set_aside(&self);
 }
 
-/// A file that is written once, from start to end. A read past its end returns fewer bytes.
+/// A file that is written once, from start to end. A read past its end returns fewer bytes, and what the
+/// disk has lost reads as zeroes.
 pub trait File: Send + Sync {
     /// Its length.
     fn length(&self) -> u64;

@@ -255,7 +255,8 @@ impl File for RealFile {
 
     fn read(&self, extent: Range<u64>) -> Result<Bytes> {
         let mut bytes = vec![0; extent.end.min(self.length).saturating_sub(extent.start) as usize];
-        match self.file.read_exact_at(&mut bytes, extent.start) {
+        match medium::read_salvaging(&mut bytes, extent.start, |bytes, at| self.file.read_exact_at(bytes, at))
+        {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Bytes::new()),
             Err(error) => Err(error.into()),
