@@ -15,7 +15,7 @@ pub fn check(model: &Model) -> Verdict {
         let expected = model.reads_of(id, &model.in_view(&run.view));
         let got = match &run.outcome {
             Outcome::Returned(result) => {
-                serde_json::from_str(result).ok().map(|mut all: Value| all["reads"].take())
+                serde_json::from_str(&expand(result)).ok().map(|mut all: Value| all["reads"].take())
             }
             Outcome::Threw(_) => None,
         };
@@ -31,4 +31,13 @@ pub fn check(model: &Model) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Undoes the app's `abbreviate`, which writes a run of N dashes as `~N~`.
+fn expand(result: &str) -> String {
+    let expand = |(index, piece): (usize, &str)| match piece.parse() {
+        Ok(length) if index % 2 == 1 => "-".repeat(length),
+        _ => piece.to_owned(),
+    };
+    Vec::from_iter(result.split('~').enumerate().map(expand)).concat()
 }

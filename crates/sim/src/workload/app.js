@@ -101,7 +101,16 @@ async function perform(ctx, { run, steps }) {
 
 async function begin(ctx, { request, steps }) {
   const run = { request, nonce: Math.floor(Math.random() * 2 ** 40), version: VERSION, now: ctx.now() };
-  return { request, nonce: run.nonce, now: run.now, reads: await perform(ctx, { run, steps }) };
+  const reads = await perform(ctx, { run, steps });
+  return { request, nonce: run.nonce, now: run.now, reads: steps.every(isRead) ? abbreviate(reads) : reads };
+}
+
+const isRead = (step) => step.kind === "Read";
+
+// An audit can read more than a result may hold. A large value's padding is then given by its length.
+function abbreviate(reads) {
+  const text = JSON.stringify(reads);
+  return text.length < 3 << 20 ? reads : JSON.parse(text.replace(/-{1000,}/g, (run) => `~${run.length}~`));
 }
 
 export const Query = query(begin);
