@@ -11,6 +11,7 @@
 #![forbid(unsafe_code)]
 
 mod apps;
+mod lateness;
 mod misses;
 mod nearest;
 mod server;

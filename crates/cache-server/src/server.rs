@@ -12,6 +12,7 @@ use wire::message::watch::Watch;
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::apps::Apps;
+use crate::lateness::Lateness;
 use crate::misses::{Misses, Request};
 use crate::nearest;
 
@@ -29,6 +30,7 @@ pub struct CacheServer {
     /// Executors that wait to hear of the frontier.
     awaiting: Vec<Peer>,
     next_patrol: Moment,
+    lateness: Lateness,
 }
 
 impl CacheServer {
@@ -42,6 +44,7 @@ impl CacheServer {
             cache: Cache::default(),
             awaiting: Vec::new(),
             next_patrol: Moment(0),
+            lateness: Lateness::default(),
         }
     }
 
@@ -175,7 +178,12 @@ impl Machine for CacheServer {
                 ("keys_read_total", self.misses.keys_read as f64),
                 ("keys_shared_total", self.misses.keys_read.saturating_sub(self.misses.keys_fetched) as f64),
             ];
+            let is_slow = self.lateness.is_slow();
+            let warning =
+                is_slow.then(|| "its turns are late: is this machine short of CPU or memory?".into());
             Report {
+                is_slow,
+                warnings: Vec::from_iter(warning),
                 gauges: gauges.map(|(name, reading)| (name.into(), reading)).into(),
                 ..Report::default()
             }
@@ -185,6 +193,8 @@ impl Machine for CacheServer {
         } else {
             self.next_patrol
         };
-        heartbeat.min(patrol).min(expiry).min(self.subscriptions.deadline())
+        let next = heartbeat.min(patrol).min(expiry).min(self.subscriptions.deadline());
+        self.lateness.turn(now, next);
+        next
     }
 }

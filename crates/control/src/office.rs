@@ -274,7 +274,9 @@ impl Office {
 
     fn keep_fleet(&mut self, io: &mut dyn Io) {
         let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
-        for message in self.fleet.poll(&self.map, self.leads(now), io) {
+        let caches = self.census.present(Role::Cache, now).map(|attendee| &attendee.heartbeat);
+        let slow = caches.filter(|cache| cache.report.is_slow).map(|cache| cache.node).collect();
+        for message in self.fleet.poll(&self.map, self.leads(now), &slow, io) {
             for gateway in self.census.attendees() {
                 let Heartbeat { role, guide, .. } = gateway.heartbeat;
                 if let (Role::Gateway, true, Some(peer)) = (role, guide == own_address, gateway.peer) {

@@ -5,10 +5,11 @@
 //! controller what they run, and a roster is a function of those rolls alone. So all controllers
 //! arrive at the same one without talking, and a new leader takes the rolls as its first plan.
 
+mod ejections;
 mod plan;
 mod scaler;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use wire::message::invoke::{Invoke, Roster};
 use wire::{Io, Moment, Peer};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use ejections::Ejections;
 use plan::{Offer, Plan};
 use scaler::Scaler;
 
@@ -63,6 +65,7 @@ pub struct Fleet {
     heartbeat: Duration,
     agents: BTreeMap<NodeId, Agent>,
     apps: BTreeMap<Text, App>,
+    ejections: Ejections,
     /// Calls reported since the last round.
     called: Vec<Text>,
     listening_since: Moment,
@@ -81,6 +84,7 @@ impl Fleet {
             heartbeat: map.heartbeat(Role::Agent),
             agents,
             apps,
+            ejections: Ejections::default(),
             called,
             listening_since: now,
             recovered: now,
@@ -183,8 +187,9 @@ impl Fleet {
         })
     }
 
-    /// A round. Returns what gateways must be told of the rosters.
-    pub fn poll(&mut self, map: &Map, leads: bool, io: &mut dyn Io) -> Vec<Invoke> {
+    /// A round, given the nodes whose cache servers are `slow`. Returns what gateways must be told of
+    /// the rosters.
+    pub fn poll(&mut self, map: &Map, leads: bool, slow: &BTreeSet<NodeId>, io: &mut dyn Io) -> Vec<Invoke> {
         let now = io.now();
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
@@ -219,7 +224,7 @@ impl Fleet {
         }
         self.scale(map, now);
         if leads {
-            self.assign(map, io);
+            self.assign(map, slow, io);
         } else {
             self.apps.values_mut().for_each(|app| app.plan = None);
         }
@@ -264,13 +269,15 @@ impl Fleet {
         self.called.clear();
     }
 
-    fn assign(&mut self, map: &Map, io: &mut dyn Io) {
+    fn assign(&mut self, map: &Map, slow: &BTreeSet<NodeId>, io: &mut dyn Io) {
         let now = io.now();
         let usable = |node| map.nodes.get(node).is_some_and(|node| !node.draining || node.spare);
         let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
         let offer = |agent: &Agent| Offer::new(&agent.roll, agent.machine_busy);
         let mut offers: BTreeMap<NodeId, Offer> =
             present().filter(|(node, _)| usable(*node)).map(|(&node, agent)| (node, offer(agent))).collect();
+        self.ejections.revise(&Vec::from_iter(offers.keys().copied()), slow, now);
+        offers.retain(|&node, _| !self.ejections.contains(node));
 
         let mut assignments = BTreeMap::<NodeId, Assignment>::new();
         for (name, app) in &mut self.apps {

@@ -93,6 +93,8 @@ pub struct Report {
     pub space: Option<Space>,
     /// How hard a store is working, if it can tell.
     pub effort: Option<Effort>,
+    /// Whether a cache server finds itself slow, so that its machine's executors are better off elsewhere.
+    pub is_slow: bool,
     /// What a store has ready for an import's record.
     pub prepared: Option<Prepared>,
     pub detail: Detail,

@@ -1,0 +1,77 @@
+//! Which machines give up their executors because their cache servers are slow.
+//!
+//! Such a machine's executors answer promptly and have no backlog, so gateways see nothing wrong with
+//! them. But each of their misses waits for the server, and a request with many never ends.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use wire::Moment;
+use wire::map::NodeId;
+
+/// A server with no executors has little to be late for, so it stays out this long after it seems well.
+const EJECTION: Duration = Duration::from_secs(30);
+/// One machine in this many may be out. If more are slow the cause is general, and moves would add to it.
+const ONE_IN: usize = 10;
+
+#[derive(Default)]
+pub struct Ejections {
+    last_slow: BTreeMap<NodeId, Moment>,
+}
+
+impl Ejections {
+    /// Takes the machines that could run executors, and those that are `slow` now.
+    pub fn revise(&mut self, machines: &[NodeId], slow: &BTreeSet<NodeId>, now: Moment) {
+        let allowed = machines.len().div_ceil(ONE_IN).min(machines.len().saturating_sub(1));
+        let slow = Vec::from_iter(machines.iter().copied().filter(|node| slow.contains(node)));
+        let before = std::mem::take(&mut self.last_slow);
+        let mut candidates = before.clone();
+        candidates.retain(|node, &mut at| now < at + EJECTION && machines.contains(node));
+        if slow.len() <= allowed {
+            candidates.extend(slow.into_iter().map(|node| (node, now)));
+        }
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_by_key(|&(_, at)| Reverse(at));
+        self.last_slow.extend(candidates.into_iter().take(allowed));
+
+        for node in self.last_slow.keys().filter(|node| !before.contains_key(node)) {
+            tracing::warn!("moving executors off node {node}, as its cache server is slow");
+        }
+        for node in before.keys().filter(|node| !self.contains(**node)) {
+            tracing::info!("node {node} may be given executors again");
+        }
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.last_slow.contains_key(&node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Those that are out of so many machines, after these were slow at these seconds.
+    fn ejected(machines: NodeId, rounds: &[(u64, &[NodeId])]) -> Vec<NodeId> {
+        let (mut ejections, machines) = (Ejections::default(), Vec::from_iter(0..machines));
+        for &(second, slow) in rounds {
+            ejections.revise(&machines, &slow.iter().copied().collect(), Moment(second * 1_000_000));
+        }
+        ejections.last_slow.into_keys().collect()
+    }
+
+    #[test]
+    fn a_slow_machine_stays_out_for_a_while_or_until_another_is_slow() {
+        assert_eq!(ejected(3, &[(0, &[1]), (29, &[])]), [1]);
+        assert_eq!(ejected(3, &[(0, &[1]), (5, &[2])]), [2]);
+        assert!(ejected(3, &[(0, &[1]), (30, &[])]).is_empty());
+    }
+
+    #[test]
+    fn general_slowness_moves_nothing_and_the_last_machine_stays() {
+        assert_eq!(ejected(20, &[(0, &[1, 2])]), [1, 2]);
+        assert!(ejected(20, &[(0, &[1, 2, 3])]).is_empty());
+        assert!(ejected(1, &[(0, &[0])]).is_empty());
+    }
+}
