@@ -66,6 +66,17 @@ chose a larger small queue than the paper's. No cluster was run on the choice.
 - We guessed that copying a row's header about was the cost of a read. Inlining it all gained nothing. The cost was mispredicted probes, since keys
   of one id crowd one line: comparing a whole line at once, in a sparser table, gained a tenth.
 
+## A slow cache server
+
+In 2 of 48,000 seeds (42024272 and 42034863 at `e3ca235`) the cache server beside an app's only executor took up to 100 ms a turn. It was never
+silent, and the executor answered every ping. But a miss cost two turns, so an audit of eight trips or more timed out for ever, beside idle machines.
+An executor used to leave a slow relay by itself. We had put a hop in its way that it cannot leave, and planned only for that hop's death.
+
+Retrying elsewhere needs another executor. The time that misses take blames the machine for a slow store, and an idle machine has nothing to compare.
+So the server judges how late its own timers are, and the leading controller treats its machine as draining, within a cap, as Envoy ejects outliers.
+Both seeds run as before until the slot moves, 2.3 and 1.7 s into the fault, and then pass. It has not been tried on real processes. A server whose
+thread is frozen while its agent lives reports nothing, so it is not ejected: its executors refuse work, which helps only if there are others.
+
 ## Why idle CPU halved in 90 s
 
 At `3a8b790` and a constant 36,000 requests a second it went from 30% to 14%. We suspected the caches. At 6,000 a second on the evening workload, in

@@ -84,3 +84,8 @@ Seed 42029110 said that a replica had not reached a time, though every replica h
 16 KB of memory, and wanted all the answers in 50 ms. But one in sixteen of a store's simulated disk jobs takes up to 60 ms, so in each of
 35 tries a few answers came just too late. The two waits are now apart: a replica must reach the snapshot within 30 ms, or say `Behind`
 and fail, and then it has the 60 ms that its disk may take.
+
+## An audit that was too large
+
+In seed 42002345 at `e3ca235`, values of 12 KB added up to more than the 4 MiB that a result may hold. The audit rightly threw, and was counted as
+unanswered. Several smaller audits would not share a snapshot. So the app gives such a result's padding by its length, and the checker expands it.
