@@ -35,7 +35,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                     let is_resumed = is_same && last.ends.len() == *parts as usize;
                     return if is_resumed { Ok(()) } else { Err(in_the_way(last)) };
                 }
-                if id <= last.id || (is_same && !name.is_empty() && last.phase != Phase::Aborted) {
+                if !last.precedes(id) || (is_same && !name.is_empty() && last.phase != Phase::Aborted) {
                     return Ok(());
                 }
             }

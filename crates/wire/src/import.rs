@@ -22,7 +22,7 @@ pub const MAX_PARTS: u32 = 1024;
 /// The cluster's latest import. There is one at a time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Import {
-    /// A frontier from when it began. It is above the id of every earlier import.
+    /// A frontier from when it began. It is in a later millisecond than the id of any earlier import.
     pub id: Time,
     pub app: Text,
     /// The name by which its parts find each other. It may be empty if there is only one.
@@ -38,6 +38,11 @@ impl Import {
     /// Whether nothing more is to be done for it, so that another may begin.
     pub fn is_over(&self) -> bool {
         matches!(self.phase, Phase::Done(_) | Phase::Aborted)
+    }
+
+    /// Whether the next import may have this id. Stores tell imports' rows apart by the millisecond.
+    pub fn precedes(&self, id: Time) -> bool {
+        self.id.as_millis() < id.as_millis()
     }
 }
 

@@ -4,5 +4,6 @@ mod cluster;
 mod commands;
 mod deploys;
 mod fleet;
+mod imports;
 mod leases;
 mod stand_ins;

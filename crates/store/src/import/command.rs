@@ -199,7 +199,9 @@ impl<I: Input> Importer<I> {
             self.next_edit = Moment(0);
             return self.take_part(io);
         }
-        if self.proposed <= last.filter(|last| last.is_over()).map_or(Time::ZERO, |last| last.id) {
+        if self.proposed == Time::ZERO
+            || last.is_some_and(|last| last.is_over() && !last.precedes(self.proposed))
+        {
             self.proposed = self.frontier;
             self.has_begun = false;
         }
