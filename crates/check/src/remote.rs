@@ -73,7 +73,7 @@ pub fn record(options: Record) -> Result<()> {
         scope.spawn(|| compare_meanwhile(&options, &recording, is_over));
         scope.spawn(|| {
             if let Err(error) = import_meanwhile(&options, &name, &recording, is_over) {
-                recording.add(&Event::Mishap(format!("an import failed: {error:#}")));
+                recording.add(&Event::Mishap(format!("an import could not be prepared: {error:#}")));
             }
         });
         while !is_over() {
@@ -109,8 +109,9 @@ fn import_meanwhile(
         catalog::write_input(input.path(), name, generation)?;
         let mut command = Command::new("sh");
         command.args(["-c", script, "import"]).arg(input.path());
-        faults::imports::run(command, generation, recording)?;
-        eprintln!("import {generation} was done at {:.1?}", recording.since(0));
+        // A failure is in the history, and the judge knows whether any machine was up to be asked.
+        let result = faults::imports::run(command, generation, recording);
+        eprintln!("import {generation} ended at {:.1?}: {result:?}", recording.since(0));
         (0..options.import_every).take_while(|_| !is_over()).for_each(|_| sleep(Duration::from_secs(1)));
     }
     Ok(())

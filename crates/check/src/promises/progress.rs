@@ -1,5 +1,6 @@
 //! A cluster that refuses everything keeps every other promise, so this one makes them count.
 
+use crate::catalog::Outcome;
 use crate::history::{Attempt, Micros, Operation, Purpose, SECOND, Service};
 use crate::judge::{Findings, Graph};
 
@@ -41,6 +42,13 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
         let owed_since = excusing.map(|fault| fault.healed).fold(operation.began, Micros::max);
         let waited = ended.saturating_sub(owed_since);
         findings.require(waited < LONGEST_STALL, || format!("{} waited {} s", describe(), waited / SECOND));
+    }
+    for import in history.imports.iter().filter(|import| import.outcome == Outcome::Unknown) {
+        // The command must ride out whatever comes once it has started, but it cannot start without a cluster.
+        let was_down = history.faults.iter().any(|fault| {
+            fault.service == Service::Nothing && (fault.began..=fault.healed + SECOND).contains(&import.began)
+        });
+        findings.require(was_down && import.ended < import.began + SECOND, || format!("{import:?} failed"));
     }
     for mishap in &history.mishaps {
         findings.require(false, || mishap.clone());

@@ -1,7 +1,6 @@
 //! The clients who browse the [catalog](crate::catalog), and so keep it in caches and memos.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use fastrand::Rng;
 use serde_json::json;
@@ -48,15 +47,13 @@ async fn watch(errands: Rc<Errands>) {
     under_way.join_all().await;
 }
 
+/// All at once, as each may first try a gateway that is gone for good.
 pub fn audit(errands: &Rc<Errands>, tasks: &mut JoinSet<()>) {
-    let mut browser =
-        Browser { errands: errands.clone(), session: None, token: String::new(), rng: Rng::new() };
-    tasks.spawn_local(async move {
-        for _ in 0..100 {
-            let Some(()) = browser.browse(None).await else { return };
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-    });
+    for _ in 0..100 {
+        let mut browser =
+            Browser { errands: errands.clone(), session: None, token: String::new(), rng: Rng::new() };
+        tasks.spawn_local(async move { browser.browse(None).await.unwrap_or_default() });
+    }
 }
 
 struct Browser {
