@@ -122,28 +122,50 @@ impl Lane {
     }
 }
 
-/// The pairs of affinity and function that have lately been answered. It is a direct-mapped table of
-/// fingerprints, so it forgets at random, and a mistake only puts a call in the other lane.
-pub struct WarmUsers(Box<[u16]>);
+/// The pairs of affinity and function that have lately been answered, as a set-associative table of
+/// fingerprints. Each set is in order of last use, so a crowd of newcomers pushes out those who have
+/// left, and not those who keep calling. A mistake only puts a call in the other lane.
+pub struct WarmUsers(Box<[[u16; 8]]>);
 
 impl Default for WarmUsers {
     fn default() -> WarmUsers {
-        WarmUsers(vec![0; 1 << 21].into())
+        WarmUsers(vec![[0; 8]; 1 << 18].into())
     }
 }
 
 impl WarmUsers {
-    fn locate(&self, hash: u64) -> (usize, u16) {
-        (hash as usize % self.0.len(), (hash >> 48) as u16 | 1)
+    fn locate(&mut self, hash: u64) -> (&mut [u16; 8], u16) {
+        (&mut self.0[hash as usize % self.0.len()], (hash >> 48) as u16 | 1)
     }
 
-    pub fn contains(&self, hash: u64) -> bool {
-        let (index, fingerprint) = self.locate(hash);
-        self.0[index] == fingerprint
+    /// Whether the user is warm. One who is counts as just seen.
+    pub fn touch(&mut self, hash: u64) -> bool {
+        let (set, fingerprint) = self.locate(hash);
+        let place = set.iter().position(|&other| other == fingerprint);
+        place.inspect(|&place| set[..=place].rotate_right(1)).is_some()
     }
 
     pub fn insert(&mut self, hash: u64) {
-        let (index, fingerprint) = self.locate(hash);
-        self.0[index] = fingerprint;
+        if !self.touch(hash) {
+            let (set, fingerprint) = self.locate(hash);
+            set.rotate_right(1);
+            set[0] = fingerprint;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_who_keeps_calling_outlasts_any_number_of_newcomers() {
+        let (mut users, in_one_set) = (WarmUsers::default(), |user: u64| user << 49);
+        users.insert(in_one_set(0));
+        for newcomer in 1..100 {
+            users.insert(in_one_set(newcomer));
+            assert!(newcomer % 7 != 0 || users.touch(in_one_set(0)));
+        }
+        assert!(!users.touch(in_one_set(1)));
     }
 }

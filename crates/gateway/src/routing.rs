@@ -108,7 +108,7 @@ impl Router {
     /// Sends a request, queues it or refuses it.
     pub fn start(&mut self, ticket: Ticket, job: Job, now: Moment, io: &mut dyn Io) {
         let no_memory = self.no_memory();
-        let cold_user = job.user().filter(|&user| !self.warm_users.contains(user));
+        let cold_user = job.user().filter(|&user| !self.warm_users.touch(user));
         let app = self.apps.entry(job.request.app.clone()).or_default();
         let number = app.lane_for(&job.request, cold_user.is_some(), now);
         let can_hold = app.can_hold(&job.request);
