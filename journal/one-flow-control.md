@@ -86,3 +86,14 @@ for CPU a quarter gave one cold start of 389 ms and one with 11,240 refusals. Th
 - We switched off 25 rules, one at a time. For 23 a test fails. None does for the executor's bound of 100 ms of backlog, or for the relay's
   use of the hedge budget. The slow lane's bound was not tried.
 - Stores have no fair queue, and a store that is catching up does not give way to reads.
+
+## Two scenarios that had passed by luck
+
+Unrelated changes moved the schedule, and two scenarios failed. Both showed real faults.
+
+- **Ten calls of warm users were refused** among a crowd of cold ones. The table of warm users was direct-mapped, and one who lost a place to a
+  newcomer was cold for as long as that lane shed. It now has sets of eight in order of last use, in the same memory.
+- **Behind a flood of misses, pages' p99 was still 305 ms in the fourth second.** With answers 400 ms apart, most rounds of 50 ms had none, so they
+  looked stuck and were probed. The flood's windows went from 5 back to 18 and refilled the stores' queue. A round with no answer now lasts longer by
+  the latest wait. Over twelve seeds, pages' p99 in the second second went from 115–1,325 ms to 107–141, and in the fourth from 108–305 to 108–114.
+  The flood is served about 185 times in its first second rather than 200. The goal of 20 ms is still missed.

@@ -17,6 +17,8 @@ use crate::Moment;
 const AT_REST: f32 = 16.0;
 /// A round ends when a whole window has been answered, or after this long.
 const ROUND: Duration = Duration::from_millis(50);
+/// A round with no answer lasts longer by the latest wait, up to this.
+const MAX_PATIENCE: Duration = Duration::from_millis(500);
 /// What a full window gains in a round if some requests are stuck, while others are answered with no
 /// queueing. With no answer at all it gains far less, as the requests may be in a long queue.
 const PROBE: f32 = 32.0;
@@ -37,6 +39,8 @@ pub struct Window {
     last_cut: Moment,
     /// Whether the last cut was for a refusal, and no whole window has been answered since.
     was_refused: bool,
+    /// What the latest answer waited. A silence no longer than that is the same queue, and is not probed.
+    last_wait: Duration,
     /// Multiplies the targets of storage, whose waits are not all queueing.
     allowance: f32,
     review: Review,
@@ -75,6 +79,7 @@ impl Window {
             round: Round { began: now, ..Round::default() },
             last_cut: Moment(0),
             was_refused: false,
+            last_wait: Duration::ZERO,
             allowance: 1.0,
             review: Review { began: now, ..Review::default() },
         }
@@ -92,7 +97,9 @@ impl Window {
 
     /// Whether another request may be sent.
     pub fn has_room(&mut self, now: Moment) -> bool {
-        if self.round.answers >= self.limit || now.since(self.round.began) >= ROUND {
+        let patience =
+            if self.round.answers == 0.0 { self.last_wait.min(MAX_PATIENCE) } else { Duration::ZERO };
+        if self.round.answers >= self.limit || now.since(self.round.began) >= ROUND + patience {
             self.end_round(now);
         }
         self.in_flight < self.limit()
@@ -114,6 +121,7 @@ impl Window {
     pub fn answered(&mut self, wait: Option<Wait>, size: f32, sent: Moment) {
         self.round.shares += 1.0 / size.max(1.0);
         self.round.answers += 1.0;
+        self.last_wait = wait.map_or(Duration::ZERO, |wait| wait.time);
         let Some(wait) = wait else { return };
         let is_storage = wait.resource != Resource::Cpu;
         let pressure = wait.pressure() / if is_storage { self.allowance } else { 1.0 };
@@ -230,6 +238,25 @@ mod tests {
     fn distance_is_not_taken_for_a_queue_for_ever() {
         let (answered, _) = share(&[4], 25_000, 10);
         assert!(answered[0] > 9900, "{answered:?}");
+    }
+
+    #[test]
+    fn a_silence_that_the_last_wait_explains_does_not_widen_the_window() {
+        let mut window = Window::new(4, Moment(0));
+        (0..64).for_each(|_| window.acquire());
+        let time = Duration::from_millis(400);
+        window.answered(
+            Some(Wait { node: ([0; 4], 0).into(), resource: Resource::Reads, time }),
+            1.0,
+            Moment(0),
+        );
+        let mut limit_by = |millis: std::ops::Range<u64>| {
+            millis.for_each(|millis| _ = window.has_room(Moment(millis * 1000)));
+            window.limit()
+        };
+        let cut = limit_by(0..60);
+        assert_eq!(limit_by(60..450), cut);
+        assert!(limit_by(450..1000) > cut);
     }
 
     #[test]
