@@ -169,6 +169,8 @@ keeps such **strays** until every range is whole where the map says, a store tha
 controllers raise the version when a disk is ahead of it. The first fix looked for strays only when a store started, and a second reader lost the data again with stores that had kept running. That left a range whose halves have gone to
 different stores: its rows were kept, but no one store could give it whole. [It was mended later](a-restored-map.md).
 
+The runs after the store, the caches and flow control were rebuilt [have a page of their own](runs/outside-check.md).
+
 ## What it got wrong at first
 
 - It could give up half way and still pass. After an outage of 33 s it took a client's backoff for a cluster that had

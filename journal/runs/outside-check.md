@@ -1,0 +1,40 @@
+# The outside check after the store, caches and flow control were rebuilt
+
+Every run is listed. All were `--profile quick` builds with two rooms, on a shared machine at a load average of up to 100, unless the row says
+otherwise. "Small" is `--colocated --receipt-life-s 90 -- --ledgers 2 --cache-mb 1 --range-mb 1 --memo-mb 1 --shards 2`. No run lost a write or broke causality.
+
+| Platform | Seed | Faults | Operations | Result |
+|---|--:|---|--:|---|
+| 65a0252 | 31001 | The 76 that the check had, two shares on four cores | 434,312 | **Failed** (a), (b) |
+| 65a0252 | 31002 | 20 new ones | 104,739 | Passed |
+| 4275164 | 31003 | All 96, small, four shares | 497,672 | Passed |
+| 151b9f3 | 31004 | 17 with imports, flipped bits or full disks; global routing, three ledgers, 1 MB ranges | 119,575 | Passed |
+| 151b9f3 | 31005 | 11, with 40 rooms on four cores: 52,246 attempts got 429 | 261,822 | Passed |
+| e108067 | 31006 | All 99, three shares | 523,268 | **Failed** (c) |
+| b2de15b | 31007 | 9 in the middle of an import, twice; 1 MB ranges | 147,033 | Passed |
+| ae19062 | 31008 | Twelve two-core machines, 12 faults | 439,343 | **Failed** (d); all else was kept |
+| b2de15b | 31009 | 8 freezes of gateways, to repeat (c) | 28,394 | Passed, so it did not |
+| ae19062 | 31010 | A new fault, aimed at (c) | 12,205 | **Failed** (c), on 147 requests |
+| 3db900f | 31010 | The same, after the fix | 10,983 | Passed |
+| 3db900f | 31011 | All 100, three shares | 535,710 | Passed |
+| 3db900f | 31012 | 15 that have limits on time | 61,723 | Passed |
+
+**(a) `hence verify` passed 21 s after all storage thawed**, against a limit of 10. Ledgers moved eleven times meanwhile, and a move restarts
+their comparison. In the same 20 s the ledgers of two other clusters on that disk moved as often, and one of them (`--short`, seed 117257)
+took 14 s to verify. So we infer that the shared disk set it off. But moving when every disk is erratic helps nothing, and that is the
+platform's doing. It has not recurred, and no fault of the check provokes it.
+
+**(b) The check expected a node to exit when its syncs report a full disk**, which nodes have stopped doing on purpose. It now requires
+that the node stays up and that no ledger has it as a member after the same 10 s.
+
+**(c) `ctx.now()` was 2.1 s behind**, for five requests, at a gateway that had been frozen for 2.2 s. It took the date from answers that had
+waited in its sockets. Until then the check had never compared `ctx.now()` with a clock. Fixed in 8609696.
+
+**(d) The check started an import while every machine's power was off**, took the refusal for a fault, and made no more imports. So nine imports
+met the first five faults, and none the last six. The check now excuses a command that starts in such an outage and fails at once. This run was not repeated.
+
+## Does it catch anything?
+
+Builds that leave out rule 18, 19, 35, 36, 37, 38, 40, 61 or 62 each failed at the first try (seed 7, one room). Without rule 64 the
+check **passed three times**. An import takes two seconds, and every fault began in the first 0.8, so none met its commit. That holds for seeds 31002 to
+31006 too. With faults at any moment of it, and clients that keep asking a cut-off gateway, 16 requests missed a finished import.
