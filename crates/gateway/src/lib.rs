@@ -6,6 +6,7 @@
 //! costs two reads, two writes and no hand-off.
 
 mod app;
+mod arrivals;
 mod call;
 mod code;
 mod executors;
