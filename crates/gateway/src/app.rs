@@ -7,7 +7,6 @@ use wire::Moment;
 use wire::message::control::Demand;
 use wire::message::invoke::Request;
 
-use crate::arrivals::Arrivals;
 use crate::lane::Lane;
 use crate::reach::Reach;
 
@@ -23,8 +22,6 @@ pub struct App {
     /// Each function's warm lane, and then its cold one. None is ever removed, so a request can keep
     /// its lane's number.
     pub lanes: Vec<Lane>,
-    /// The calls of each pair of lanes.
-    pub arrivals: Vec<Arrivals>,
     /// The sum of the lanes' deficits.
     pub deficit: u64,
     bytes: usize,
@@ -43,9 +40,7 @@ impl App {
         if warm == self.lanes.len() {
             self.lanes
                 .extend([false, true].map(|is_cold| Lane::new(function.clone(), is_mutation, is_cold, now)));
-            self.arrivals.push(Arrivals::new(now));
         }
-        self.arrivals[warm / 2].count();
         warm + usize::from(is_cold)
     }
 

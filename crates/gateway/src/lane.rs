@@ -14,11 +14,12 @@ use wire::Moment;
 use wire::flow::{Hop, Overloaded, Wait, Window};
 use wire::message::invoke::Stats;
 
-use crate::queue::{Deficit, Queue};
+use crate::queue::Queue;
 
-/// A lane that falls behind without a surge counts its waits this many times less. They are mostly
-/// a fault's doing, so a narrow window would not shorten them, and would only serve fewer calls.
-const FAULT_WAIT_DISCOUNT: f32 = 8.0;
+/// How long a queue may grow before it sheds. That is longer than any stall that should pass unnoticed.
+const GRACE: Duration = Duration::from_secs(1);
+/// Each cold call that is served makes its user warm, so that queue is likelier to end by itself.
+const COLD_GRACE: Duration = Duration::from_secs(5);
 /// A cold lane counts its waits this many times, and so narrows before the warm one does.
 const COLD_WAIT_WEIGHT: f32 = 1.5;
 /// An executor is not trusted to report a wait that arithmetic can bear.
@@ -34,8 +35,6 @@ pub struct Lane {
     pub function: Text,
     pub is_mutation: bool,
     is_cold: bool,
-    /// Whether its function is being called far more than usual, by warm and cold users together.
-    pub is_surging: bool,
     pub window: Window,
     pub queue: Queue,
     /// It backs off while executors say that they are overloaded.
@@ -55,9 +54,8 @@ impl Lane {
             function,
             is_mutation,
             is_cold,
-            is_surging: true,
             window: Window::new(if is_mutation { MUTATION_INCREMENT } else { QUERY_INCREMENT }, now),
-            queue: Queue::default(),
+            queue: Queue::new(if is_cold { COLD_GRACE } else { GRACE }),
             hop: Hop::new(Duration::ZERO),
             deficit: 0,
             bottleneck: None,
@@ -72,11 +70,8 @@ impl Lane {
     }
 
     /// Takes what an answer reports, and when its call was sent.
-    pub fn answered(&mut self, stats: &Stats, sent: Moment, now: Moment) {
-        let mut weight = if self.is_cold { COLD_WAIT_WEIGHT } else { 1.0 };
-        if !self.is_surging && !self.queue.is_shedding(now) {
-            weight /= FAULT_WAIT_DISCOUNT;
-        }
+    pub fn answered(&mut self, stats: &Stats, sent: Moment) {
+        let weight = if self.is_cold { COLD_WAIT_WEIGHT } else { 1.0 };
         let wait = stats.wait.map(|wait| Wait { time: wait.time.min(MAX_WAIT).mul_f32(weight), ..wait });
         if let Some(wait) = wait.filter(|wait| wait.pressure() > 1.0 || self.bottleneck.is_none()) {
             self.bottleneck = Some(wait.cause());
@@ -94,11 +89,11 @@ impl Lane {
         self.hop.fail(now);
     }
 
-    /// Measures the queue. Only a surge of warm users is unlikely to end by itself, since a fault is
-    /// repaired, and each cold call that is served makes its user warm.
-    pub fn observe(&mut self, app_deficit: u64, now: Moment) {
-        let deficit = Deficit { lane: self.deficit, app: app_deficit };
-        self.queue.observe(deficit, self.is_surging && !self.is_cold, now);
+    /// A client has given up on a call that was queued. A cold one's retry may well find its user warm.
+    pub fn outwaited(&mut self) {
+        if !self.is_cold {
+            self.queue.outwaited();
+        }
     }
 
     /// Has this cold lane give way to the warm one. If that is shedding, cold calls would wait in vain.
@@ -117,12 +112,11 @@ impl Lane {
         if now >= self.log_at {
             self.log_at = now + LOG_EVERY;
             tracing::warn!(
-                "refused {} calls of {app}.{} by {} users, for want of {cause}; {} may run at once{}",
+                "refused {} calls of {app}.{} by {} users, for want of {cause}; {} may run at once",
                 std::mem::take(&mut self.unlogged),
                 self.function,
                 if self.is_cold { "cold" } else { "warm" },
                 self.window.limit(),
-                if self.is_surging { ", and calls have surged" } else { "" },
             );
         }
     }

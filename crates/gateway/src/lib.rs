@@ -6,7 +6,6 @@
 //! costs two reads, two writes and no hand-off.
 
 mod app;
-mod arrivals;
 mod call;
 mod code;
 mod executors;

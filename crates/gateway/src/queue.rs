@@ -21,10 +21,6 @@ use crate::Ticket;
 const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// How often a longer one is measured.
 const INTERVAL: Duration = Duration::from_millis(250);
-/// For how many intervals a queue may grow before it sheds.
-const MAX_GROWTH: u32 = 20;
-/// An interval of a surge counts as this many. That leaves longer than any stall that should pass unnoticed.
-const SURGE_WEIGHT: u32 = 5;
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
 const SHEDDING_LASTS: Duration = Duration::from_secs(3);
 /// For this long after it has grown, a queue serves the newest first.
@@ -52,10 +48,11 @@ struct Standing {
     has_been_outwaited: bool,
 }
 
-#[derive(Default)]
 pub struct Queue {
     /// The calls, in order of arrival.
     calls: VecDeque<(Ticket, Moment)>,
+    /// For how many intervals it may grow before it sheds.
+    max_growth: u32,
     standing: Option<Standing>,
     shedding_until: Moment,
     /// The answers since `counted_since`.
@@ -66,6 +63,20 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// Makes a queue that may grow for `grace` before it sheds.
+    pub fn new(grace: Duration) -> Queue {
+        let max_growth = grace.div_duration_f32(INTERVAL) as u32;
+        Queue {
+            calls: VecDeque::new(),
+            max_growth,
+            standing: None,
+            shedding_until: Moment(0),
+            answers: 0,
+            counted_since: Moment(0),
+            usual_rate: 0.0,
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.calls.len()
     }
@@ -80,11 +91,6 @@ impl Queue {
 
     pub fn is_shedding(&self, now: Moment) -> bool {
         now < self.shedding_until
-    }
-
-    /// Whether calls are being served as they come.
-    pub fn is_keeping_up(&self, now: Moment) -> bool {
-        self.standing.is_none() && !self.is_shedding(now)
     }
 
     /// Begins to shed, or goes on.
@@ -134,7 +140,7 @@ impl Queue {
         self.answers += 1;
     }
 
-    /// Notes that a client has given up on a call that was queued. In a surge with no stall, the
+    /// Notes that a client has given up on a call that was queued. Unless there has been a stall, the
     /// queue may grow no more: such clients connect again and retry, which only adds to the load.
     pub fn outwaited(&mut self) {
         if let Some(standing) = &mut self.standing {
@@ -149,8 +155,8 @@ impl Queue {
         }
     }
 
-    /// Measures the queue, after all that there is room for has been sent. It sheds sooner in a surge.
-    pub fn observe(&mut self, deficit: Deficit, is_surge: bool, now: Moment) {
+    /// Measures the queue, after all that there is room for has been sent.
+    pub fn observe(&mut self, deficit: Deficit, now: Moment) {
         if self.is_empty() {
             self.standing = None;
         } else if self.standing.is_none() && self.longest_wait(now) >= SHORT_WAIT && !self.is_shedding(now) {
@@ -174,18 +180,17 @@ impl Queue {
         let Some(standing) = &mut self.standing else { return self.usual_rate = rate };
         standing.has_stalled |= rate <= STALLED_BELOW * self.usual_rate;
         let Standing { last, highest, .. } = *standing;
-        let weight = if is_surge { SURGE_WEIGHT } else { 1 };
         if deficit.lane > highest.lane && deficit.app > highest.app {
-            let is_urgent = is_surge && standing.has_been_outwaited && !standing.has_stalled;
-            standing.growth += if is_urgent { MAX_GROWTH } else { weight * u32::from(rate > 0.0) };
+            let is_urgent = standing.has_been_outwaited && !standing.has_stalled;
+            standing.growth += if is_urgent { self.max_growth } else { u32::from(rate > 0.0) };
             standing.grew_at = now;
         } else if deficit.lane < last.lane {
-            standing.growth = standing.growth.saturating_sub(weight);
+            standing.growth = standing.growth.saturating_sub(1);
         }
         standing.highest =
             Deficit { lane: highest.lane.max(deficit.lane), app: highest.app.max(deficit.app) };
         standing.last = deficit;
-        if standing.growth >= MAX_GROWTH {
+        if standing.growth >= self.max_growth {
             self.shed(now);
         }
     }

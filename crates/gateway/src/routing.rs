@@ -23,6 +23,7 @@ use crate::app::App;
 use crate::executors::Executors;
 use crate::lane::{Lane, WarmUsers};
 use crate::pending::{ATTEMPT_BITS, Job, Pending};
+use crate::queue::Deficit;
 use crate::{Problem, Ticket};
 
 /// A request may be what kills its executors, and must not go through the whole fleet.
@@ -144,8 +145,6 @@ impl Router {
     /// The client has hung up. A request that is running is left to finish.
     pub fn abandon(&mut self, ticket: Ticket, now: Moment) {
         if let Some(pending) = self.pending.get_mut(&ticket) {
-            let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
-            app.arrivals[pending.lane / 2].expect_retry();
             pending.unwanted_at = now.max(pending.job.arrived + ABANDONED_WAIT);
             self.next_expiry = self.next_expiry.min(pending.expiry());
         }
@@ -168,7 +167,7 @@ impl Router {
                 let node = if in_transit > 2 * self.lag { from } else { own_address };
                 Wait { node, resource: Resource::Cpu, time: in_transit / TRANSIT_DISCOUNT }
                     .keep_if_worse(&mut answer.stats.wait);
-                lane.answered(&answer.stats, pending.sent, now);
+                lane.answered(&answer.stats, pending.sent);
                 if let Some(user) = pending.cold_user {
                     self.warm_users.insert(user);
                 }
@@ -263,7 +262,7 @@ impl Router {
         let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
         let lane = &mut app.lanes[pending.lane];
         if pending.on.is_none() {
-            lane.queue.outwaited();
+            lane.outwaited();
         }
         let problem = if pending.attempts == 0 && app.reach.is_empty() {
             Problem::NoExecutor
@@ -309,10 +308,8 @@ impl Router {
     /// Sends what the windows have room for, and refuses what is no longer worth sending.
     fn send_queued(&mut self, now: Moment, io: &mut dyn Io) {
         let mut dropped = Vec::new();
-        for App { reach, lanes, arrivals, deficit, .. } in self.apps.values_mut() {
-            for ([warm, cold], arrivals) in lanes.as_chunks_mut().0.iter_mut().zip(arrivals) {
-                arrivals.observe(warm.queue.is_keeping_up(now) && cold.queue.is_keeping_up(now), now);
-                (warm.is_surging, cold.is_surging) = (arrivals.is_surging(), arrivals.is_surging());
+        for App { reach, lanes, deficit, .. } in self.apps.values_mut() {
+            for [warm, cold] in lanes.as_chunks_mut().0 {
                 cold.give_way_to(warm, now);
             }
             for lane in lanes {
@@ -332,7 +329,7 @@ impl Router {
                         break;
                     }
                 }
-                lane.observe(*deficit, now);
+                lane.queue.observe(Deficit { lane: lane.deficit, app: *deficit }, now);
             }
         }
         dropped.into_iter().for_each(|ticket| self.give_up(ticket, now));

@@ -124,17 +124,6 @@ fn an_outage_is_not_an_overload() {
 }
 
 #[test]
-fn the_usual_load_is_refused_only_if_a_loss_of_capacity_lasts() {
-    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
-    rig.offer(4, 5000);
-    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.cost = MILLISECOND / 3);
-    rig.offer(4, 4000);
-    assert_eq!(rig.last_problem, None);
-    rig.offer(4, 2000);
-    assert!(matches!(rig.last_problem, Some(Problem::Overloaded(_))));
-}
-
-#[test]
 fn a_queue_may_grow_while_executors_are_being_added() {
     let mut rig = Rig::new(6, MILLISECOND);
     let executors = rig.executors.clone();

@@ -33,9 +33,3 @@ export const scan = query(async (ctx, { nonce }) => {
   spend(100);
   await cells.getMany(ctx, keys(`scan${nonce}`, 100));
 });
-
-// This misses one key in every call.
-export const glance = query(async (ctx, { nonce }) => {
-  spend(100);
-  await cells.get(ctx, `glance${nonce}`);
-});

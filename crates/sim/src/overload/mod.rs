@@ -121,26 +121,6 @@ fn stalls_of_any_node_cause_no_refusal() {
     });
 }
 
-/// A store that is catching up makes reads slow without being full of them, so a narrow window only serves fewer.
-#[test]
-fn slow_storage_under_the_usual_load_causes_no_refusal() {
-    simulate(|| {
-        let mut rig = Rig::warm(USERS);
-        let traffic = [usual(0.5, USERS), vec![Traffic("glance", 0.2 * CAPACITY, USERS)]].concat();
-        let start = rig.offer(&traffic, 4 * SECOND).end;
-        rig.delay_storage(20 * MILLISECOND);
-        let slow = rig.offer(&traffic, 4 * SECOND);
-        rig.delay_storage(Duration::ZERO);
-        rig.offer(&traffic, SECOND);
-        let after = rig.offer(&traffic, SECOND);
-        rig.finish(start);
-        rig.all(&(start..after.end)).assert_all_answered();
-        let glances = rig.tally(&slow, |request| request.function == "glance");
-        assert!(glances.p99() < 500 * MILLISECOND, "{glances}");
-        rig.pages(&after).assert_within_limits();
-    });
-}
-
 /// Floods one function while pages are read, a tenth of them by users who are not cached.
 /// Returns the rig and the span after the onset.
 fn flood(function: &'static str, rate: f64) -> (Rig, Range<Duration>) {

@@ -181,18 +181,6 @@ impl Rig {
         self.cluster.hosts_on(&[computer(Role::Gateway), computer(Role::Agent)])
     }
 
-    /// Makes whatever the storage nodes send to the caches take this long.
-    pub fn delay_storage(&mut self, delay: Duration) {
-        let hosts =
-            |role| self.cluster.nodes_with(role).into_iter().map(|node| self.cluster.nodes[node].host);
-        let (stores, caches): (Vec<_>, Vec<_>) = (hosts(Role::Store).collect(), hosts(Role::Agent).collect());
-        for &store in &stores {
-            for &cache in &caches {
-                self.cluster.world.set_delay(store, cache, delay..delay + MILLISECOND);
-            }
-        }
-    }
-
     /// The first node with a role.
     pub fn host_with(&self, role: Role) -> Host {
         self.cluster.nodes[self.cluster.nodes_with(role)[0]].host
