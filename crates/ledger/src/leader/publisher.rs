@@ -5,7 +5,7 @@
 //!
 //! Records go out in **passes**: a stretch of the log is read once, and sent to every stream that
 //! stands anywhere in it. Each turn has one pass for the foremost streams, and then a ration for the
-//! stragglers, so only so much is done between commits.
+//! stragglers, so little is done between commits.
 //!
 //! A stream with no spans carries only the closed time, and floors are made of that. If it ran ahead
 //! of the records, requests would ask for snapshots that no store has, and fail where they could have
@@ -15,20 +15,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
 
 use causal::{Time, assert_rule};
 use lattice::Span;
 use wire::message::publish::{Publish, WINDOW_BYTES};
-use wire::message::replicate::{Entry, Stretch};
+use wire::message::replicate::Stretch;
 use wire::{Moment, Peer};
 
 use super::reading::{Reading, Share};
 use crate::context::Context;
 use crate::replica::Replica;
 
-/// In batches a turn. It is more than a turn can commit, so stragglers gain on the log.
-const STRAGGLER_BATCHES: usize = 2;
+/// Stragglers get at least one part in this many of a batch in each turn. A leader that read whole
+/// batches for them on a busy core would be silent for long enough to be suspected.
+const STRAGGLER_PARTS: usize = 32;
 
 #[derive(Default)]
 pub struct Publisher {
@@ -114,14 +114,19 @@ impl Publisher {
             }
         }
 
+        let mut ration = cx.tuning.batch_bytes.div_ceil(STRAGGLER_PARTS);
         if let Some(foremost) = self.waiting().map(|stream| stream.sent).max() {
-            self.pass(foremost, replica, cx)?;
+            let is_straggler = self.streams.values().any(|it| it.wants_records() && it.sent > foremost);
+            if !is_straggler {
+                // Stragglers get twice what is new, so they gain on the log.
+                ration += 2 * self.pass(foremost, cx.tuning.batch_bytes, replica, cx)?;
+            }
         }
-        let mut work = 0;
-        while work < STRAGGLER_BATCHES * cx.tuning.batch_bytes
+        while ration > 0
             && let Some(after) = self.next_straggler()
         {
-            work += self.pass(after, replica, cx)?.iter().map(|entry| entry.weight()).sum::<usize>();
+            ration =
+                ration.saturating_sub(self.pass(after, ration.min(cx.tuning.batch_bytes), replica, cx)?);
         }
         self.publish_time(cx);
         self.owing = self.streams.values().any(Stream::is_waiting);
@@ -139,10 +144,17 @@ impl Publisher {
         Some(stream.sent)
     }
 
-    /// Reads on from `after`, and serves whoever can use that. Returns what it read.
-    fn pass(&mut self, after: Time, replica: &mut Replica, cx: &mut Context) -> io::Result<Vec<Arc<Entry>>> {
+    /// Reads on from `after`, and serves whoever can use that. Returns the weight of what it read.
+    fn pass(
+        &mut self,
+        after: Time,
+        bytes: usize,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<usize> {
         let wanted = Stretch { after, through: self.closed };
-        let (entries, through) = replica.log.read(wanted, cx.tuning.batch_bytes, cx.files)?;
+        let (entries, through) = replica.log.read(wanted, bytes, cx.files)?;
+        let weight = entries.iter().map(|entry| entry.weight()).sum();
         if let Some(last) = entries.last().map(|entry| entry.time()) {
             let saved = replica.marks().saved;
             assert_rule!(
@@ -159,14 +171,14 @@ impl Publisher {
             for (peer, stream) in self.streams.extract_if(.., |_, stream| stands_here(stream)) {
                 cx.io.send(peer, Publish::Trimmed { ledger: cx.ledger, stream: stream.id }.into());
             }
-            return Ok(entries);
+            return Ok(weight);
         }
         let mut reading = Reading::of(&entries);
         for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| stands_here(stream)) {
             stream.send(peer, through, reading.share(stream.sent, &stream.spans), cx);
             stream.owed = through > after && stream.can_take(self.closed);
         }
-        Ok(entries)
+        Ok(weight)
     }
 
     fn publish_time(&mut self, cx: &mut Context) {

@@ -98,3 +98,25 @@ fn stores_that_take_nothing_hold_back_neither_floors_nor_writes() {
     }
     assert!(stores[0].listen(&mut script) < controller.closed);
 }
+
+#[test]
+fn a_store_that_comes_back_takes_little_of_each_turn() {
+    let mut script = Script::new(3, Tuning::default());
+    let _current = stores(&mut script, 2);
+    for key in 0..100 {
+        let mut attempt = script.attempt(key);
+        attempt.writes[0].op = Op::Assign(Some("7".repeat(4000).as_str().into()));
+        stamp_of(script.ask(attempt));
+    }
+    script.wait(millis(100));
+    let leader = script.address(script.members()[0]);
+    script.world.set_turn_time(leader, millis(5)..millis(6));
+    let mut returned = Listener::new(&mut script, "returned", &[Span::ALL]);
+    for _ in 0..300 {
+        let before = returned.records;
+        script.wait(millis(1));
+        returned.listen(&mut script);
+        assert!(returned.records - before < 25, "{} records were sent at once", returned.records - before);
+    }
+    assert_eq!(returned.records, 100);
+}
