@@ -66,3 +66,17 @@ the probes after healing; the clock's own test; and the scenarios. The only igno
 - **A request whose calls hold over 1 GiB on one executor** is a 422. It was retryable, and never succeeded.
 
 Nothing that the requirements promise has been narrowed.
+
+## A second review
+
+Someone else, who wrote none of them, checked four changes that the first review had made or had not reached, up to `e416756`. In each the
+old test was wrong. Two of the new ones were looser than they needed to be.
+
+| Change | Why the old test was wrong | Verdict |
+|---|---|---|
+| The simulation's audit abbreviates padding (`7595bfa`), after seed 42002345 failed | Its result was over the 4 MiB that a result may hold, so the system had to refuse it | As strict. It is still one request at one snapshot, only runs of dashes are replaced, by their exact length, and the workload writes no `~`. An audit of over 3 MiB no longer travels to its client at full size |
+| A member with a full disk must stay up and be replaced (`3f8e865`) | It required an exit, and the operator's guide promises that no node stops for lack of space | **Tightened.** The 10 s were looked at only while the member was still listed, and asking for the list can wait 90 s for a ledger that is short of a member. A late replacement now fails too. The fault has not been run since |
+| An import that starts during an outage may fail (`bf9da49`) | Nothing promises that a command can start when no machine is up | Justified. It must fail within a second, and what it leaves is judged as before. The excuse is a little wider than the commit says: it lasts a second past the healing, when nodes may not yet listen, and covers any fault marked `stops`. On one machine every failed import still fails the check. The excuse has no test of its own |
+| Without scrubs, the first `verify` may find a copy missing (`1d0caed`) | A flipped bit cannot be known until it is read, and `verify` may be the first to read it | **Tightened.** One damaged store excused a missing copy on any store. Now only a store whose bits were flipped in that round is excused. 40 seeds pass, 34 among them |
+
+The two overload scenarios that failed after the first review were mended in the system (`011f70c`, `06ce1c5`), with their limits unchanged.

@@ -52,6 +52,8 @@ pub fn refuse_syncs(nemesis: &mut Nemesis) -> Result<()> {
         ensure!(Instant::now() < deadline, "a ledger kept a member that cannot sync");
         nemesis.pause(0.1..0.2);
     }
+    // Asking for the ledgers waits while one is short of a member, and that time counts too.
+    ensure!(Instant::now() < deadline, "a member that cannot sync was replaced too late");
     // If it has ended by itself, the healing reports that.
     Ok(())
 }

@@ -332,7 +332,7 @@ fn random_faults(scrubs_often: bool) {
         for _ in 0..3 {
             let images: Vec<_> = cluster.stores.iter().map(|(_, disk)| disk.image()).collect();
             let harmed = [random.below(7), random.below(7)];
-            let mut may_hide_damage = false;
+            let mut excused = Vec::new();
             for _ in 0..8 {
                 let store = if random.one_in(2) { random.pick(&harmed) } else { random.below(7) };
                 let (host, disk) = cluster.stores[store].clone();
@@ -343,7 +343,7 @@ fn random_faults(scrubs_often: bool) {
                     2 => cluster.world.heal(),
                     3 if harmed.contains(&store) => {
                         disk.corrupt(random.bits());
-                        may_hide_damage = !scrubs_often;
+                        excused.push(format!(": node{} has no whole copy", store + 1));
                     }
                     _ => {
                         cluster.world.kill(host);
@@ -367,10 +367,11 @@ fn random_faults(scrubs_often: bool) {
                 }
             }
             cluster.run(seconds(6));
-            if may_hide_damage {
-                // Verify may be the first to read the damage. No read may wait for the repair.
+            if !scrubs_often && !excused.is_empty() {
+                // Verify may be the first to read a store's damage. No read may wait for the repair.
                 let problems = cluster.problems();
-                assert!(problems.iter().all(|problem| problem.ends_with("no whole copy")), "{problems:?}");
+                let is_excused = |problem: &String| excused.iter().any(|excuse| problem.ends_with(excuse));
+                assert!(problems.iter().all(is_excused), "{problems:?}");
                 assert_eq!(cluster.run(seconds(2)), 0);
             }
             assert_eq!(cluster.problems(), NONE);
