@@ -78,6 +78,31 @@ not lessen: reconnections, a store catching up, a start. We tried two remedies a
 sheds ended the refusals for the storage machine, but refused 2,483 in the cold start and failed two scenarios. Counting a cold lane's waits
 for CPU a quarter gave one cold start of 389 ms and one with 11,240 refusals. This needs a quiet machine, with a core for each gateway.
 
+## The storage machine that comes back
+
+**The cause was mostly in the ledger.** In later runs the kill itself never caused a refusal. The return did, and its logs had one pattern:
+a quarter of a second after the store started, the ledger's *leader* was suspected, and then each successor, about every 700 ms. A leader
+sent a straggler up to three batches of 1 MiB in a turn, which on a shared core outlasts the members' patience. Writes stalled for seconds,
+the failovers and the clients' retries filled the core, and queues shed. Now stragglers get 32 KiB a turn, plus twice what is new.
+
+Each figure is one run of `kill-storage`, lengthened to 20 s, on one core of a host with a load average of 30 to 60. Old and new were not alternated.
+
+| Requests/s | Build | Refused | Writes' worst p99 after the return, ms |
+|---|---|---|---|
+| 4,200 | Before | 0, 0, 0, 7,210, 0 | 157, 4,554, 1,794, 2,441, 270 |
+| 4,200 | **Small parts** | 0 in six runs | 133, 215, 266, 206, 368, 2,719 |
+| 4,900 (the core is 95% busy) | Before | 10,319, 0, 6,911, 4,657 | 4,194, 3,145, 6,029, 1,359 |
+| 4,900 | **Small parts** | 286, 0 | 274, 487 |
+
+In two of those eight runs a leader was still suspected. We have not found why. A read from disk is a whole extent however little is asked
+for, and a pass is still a whole batch when no stream is further on. We did not measure whether catching up takes longer.
+
+**Our wrong guess was that the windows were to blame**, since the logs showed them at their floor of 8. Commit 63d5b53 tells a fault from a
+surge by whether more calls arrive than usual. In a fault it counts waits an eighth, and lets a queue grow for 5 s. That cured a simulation of
+slow storage (321 refusals to none), but on real processes it refused 9,940, 10,549 and 14,802, and an earlier form 0 to 14,801. The core was
+really full, so wider windows had nothing to gain. Giving cold lanes the same discount failed three scenarios, and refused 896 to 2,831
+in a cold start. **The cold start and five times the peak are as they were.** In a cold start's logs, cold lanes have windows of 8 to 57.
+
 ## What is left
 
 - Named durations in the gateway, executor, relay, subscription and `wire::flow` went from 93 to 73; in the gateway from 44 to 29.
