@@ -30,6 +30,9 @@ pub struct Settings {
     /// Data that is deleted or overwritten leaves the disks within this time.
     #[serde(default = "a_day")]
     pub purge_after: Duration,
+    /// The bytes that one store may copy from others in a second. Zero is no limit.
+    #[serde(default)]
+    pub copy_rate: u64,
     /// Each serving machine's cache, for all of its apps together.
     pub cache_bytes: u64,
     /// The results of memoized queries that each executor keeps.
@@ -78,6 +81,7 @@ impl Default for Settings {
             recover_after: Duration::ZERO,
             scrub_rest: ten_minutes(),
             purge_after: a_day(),
+            copy_rate: 0,
             cache_bytes: 256 << 20,
             memo_bytes: 32 << 20,
             relay_cache_bytes: 1 << 30,

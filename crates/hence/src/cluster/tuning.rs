@@ -87,6 +87,7 @@ flags! {
     recover_after_s: recover_after in SECONDS, 0.., "How long two restarted members of a ledger wait for the third; 0 is for ever. Only for disks that cannot roll back";
     scrub_rest_s: scrub_rest in SECONDS, 1.., "How long a storage node rests between scrubs of its files";
     purge_after_s: purge_after in SECONDS, 1.., "How long deleted data may stay on the disks";
+    copy_mb_s: copy_rate in MEGABYTES, 0.., "How fast one store may copy ranges from others; 0 is no limit";
 }
 
 impl Tuning {

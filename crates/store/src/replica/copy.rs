@@ -34,6 +34,8 @@ const SNAPSHOT_TRIED: Duration = Duration::from_millis(500);
 const REFUSALS: u32 = 6;
 /// The source that placement chose is asked this many times before any other, as it may be a tick behind.
 const PLANNED_TRIES: u32 = 2;
+/// However low the rate, a source hears from a copy this often, or it would take the copy for idle.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// A copy of some spans of one range, from its first question to the fold that commits it.
 pub struct Copy {
@@ -56,6 +58,10 @@ struct Transfer {
     id: u64,
     patience: Duration,
     asked: bool,
+    /// When the last page was asked for.
+    asked_at: Moment,
+    /// How long that page should take, at this copy's share of the store's rate.
+    pause: Duration,
     ended: bool,
     /// The pages that have not been handed over for writing, and their size.
     pages: Vec<Bytes>,
@@ -136,7 +142,8 @@ impl Copy {
     }
 
     /// Takes a message that it [expects](Copy::expects), and returns whether that was a page.
-    pub fn receive(&mut self, message: Survey, now: Moment) -> bool {
+    /// `rate` is the bytes that it may take in a second, or zero for no limit.
+    pub fn receive(&mut self, message: Survey, rate: u64, now: Moment) -> bool {
         let Some(transfer) = &mut self.transfer else { return false };
         let id = transfer.id;
         let is_lacking = matches!(message, Survey::Refused { why: Unable::NotHere, .. });
@@ -159,6 +166,8 @@ impl Copy {
             self.spans = self.spans.difference(&Span { first, ..Span::ALL }.into());
         }
         self.imports.extend(imports);
+        let micros = (frame.len() as u64 * 1_000_000).checked_div(rate).unwrap_or(0);
+        transfer.pause = MAX_PAUSE.min(Duration::from_micros(micros));
         transfer.bytes += frame.len();
         transfer.pages.push(frame.into_vec().into());
         (transfer.asked, transfer.ended) = (false, last);
@@ -230,6 +239,10 @@ impl Copy {
         match &mut self.transfer {
             Some(transfer) if transfer.ended || transfer.bytes >= enough => return Moment::NEVER,
             Some(transfer) if !transfer.asked => {
+                if now < transfer.asked_at + transfer.pause {
+                    return transfer.asked_at + transfer.pause;
+                }
+                transfer.asked_at = now;
                 io.send(transfer.source, Survey::Next { id: transfer.id }.into());
                 (transfer.asked, self.due) = (true, now + transfer.patience);
             }
@@ -274,6 +287,8 @@ impl Copy {
             id,
             patience: SILENCE,
             asked: true,
+            asked_at: io.now(),
+            pause: Duration::ZERO,
             ended: false,
             pages: Vec::new(),
             bytes: 0,

@@ -198,9 +198,10 @@ impl Replica {
     }
 
     pub fn copied(&mut self, from: Peer, message: Survey, now: Moment) {
+        let rate = self.map.settings.copy_rate / self.copies.len().max(1) as u64;
         let Some(copy) = self.copies.iter_mut().find(|copy| copy.expects(from, &message)) else { return };
         let (is_first, asked) = (!copy.has_pages(), copy.spans.clone());
-        if !copy.receive(message, now) {
+        if !copy.receive(message, rate, now) {
             return;
         }
         if is_first {

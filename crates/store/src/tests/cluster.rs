@@ -220,6 +220,11 @@ impl Cluster {
         self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: store as u64, command });
     }
 
+    pub fn limit_copies(&mut self, copy_rate: u64) {
+        let command = Box::new(Command::Edit(Edit::Settings(Settings { copy_rate, ..self.map().settings })));
+        self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: 0, command });
+    }
+
     /// Reads from every store, whether it should answer or not, and checks every answer. Returns how
     /// many reads no store that the map names could answer.
     pub fn run(&mut self, span: Duration) -> usize {

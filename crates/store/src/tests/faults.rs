@@ -173,6 +173,26 @@ fn a_key_larger_than_a_frame_is_copied_compared_and_listed() {
 }
 
 #[test]
+fn a_copy_keeps_to_the_rate_that_is_set() {
+    let mut cluster = Cluster::new(7, 3, 3);
+    let family = Family::new("test", "large", Kind::Register);
+    let op = Op::Assign(Some(format!("\"{}\"", "x".repeat(100_000)).as_str().into()));
+    let put = Write { family, op, ids: (0..300).map(|id| id.to_string().into()).collect() };
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![put]);
+    cluster.limit_copies(8_000_000);
+    cluster.run(seconds(4));
+
+    cluster.world.kill(cluster.stores[0].0);
+    cluster.stores[0].1.wipe();
+    cluster.start(0);
+    cluster.run(seconds(1));
+    assert!(cluster.stores[0].1.bytes() < 20_000_000);
+    cluster.run(seconds(6));
+    assert!(cluster.stores[0].1.bytes() > 30_000_000);
+    assert_eq!(cluster.problems(), NONE);
+}
+
+#[test]
 fn ledgers_trim_past_a_copy_that_never_ends_but_wait_for_a_store_that_is_down() {
     let mut cluster = Cluster::new(8, 3, 3);
     let untrimmed = |cluster: &Cluster| cluster.ledger().closed.since(cluster.ledger().trimmed);
