@@ -22,7 +22,8 @@ otherwise. "Small" is `--colocated --receipt-life-s 90 -- --ledgers 2 --cache-mb
 **(a) `hence verify` passed 21 s after all storage thawed**, against a limit of 10. Ledgers moved eleven times meanwhile, and a move restarts
 their comparison. In the same 20 s the ledgers of two other clusters on that disk moved as often, and one of them (`--short`, seed 117257)
 took 14 s to verify. So we infer that the shared disk set it off. But moving when every disk is erratic helps nothing, and that is the
-platform's doing. It has not recurred, and no fault of the check provokes it.
+platform's doing. No fault of the check provokes it. A script in which some member always looks slow made 19 moves in 40 s; each move
+that closely follows another now doubles the wait for the next, and it makes five or fewer. Moves off full or draining nodes do not wait.
 
 **(b) The check expected a node to exit when its syncs report a full disk**, which nodes have stopped doing on purpose. It now requires
 that the node stays up and that no ledger has it as a member after the same 10 s.

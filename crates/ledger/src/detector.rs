@@ -38,6 +38,9 @@ pub struct Detector {
     /// How often the timeout had been doubled at the last failover.
     backoff: u32,
     last_failover: Option<Moment>,
+    /// How many planned moves have followed closely on one another, not counting the first.
+    repeated_moves: u32,
+    last_move: Option<Moment>,
     /// The nodes that the controllers call down, and when that last changed.
     down: Vec<NodeId>,
     down_changed: Option<Moment>,
@@ -62,10 +65,16 @@ impl Detector {
 
     /// Takes note that `next` has followed `last`, in which this node wrote so many `batches`.
     pub fn epoch_changed(&mut self, last: &Epoch, next: &Epoch, batches: u64, cx: &Context) {
-        if last.number == 0 || next.ends.first() == Some(&End::OPEN) {
+        let now = cx.now();
+        if next.ends.first() == Some(&End::OPEN) {
+            let is_repeat = self.last_move.is_some_and(|at| now.since(at) < 2 * self.rest_between_moves(cx));
+            self.repeated_moves = if is_repeat { MAX_BACKOFF.min(self.repeated_moves + 1) } else { 0 };
+            self.last_move = Some(now);
             return;
         }
-        let now = cx.now();
+        if last.number == 0 {
+            return;
+        }
         let is_futile = next.members.iter().all(|member| last.members.contains(member))
             || (last.members.contains(&cx.me) && batches < MIN_USEFUL_BATCHES);
         self.backoff = MAX_BACKOFF.min(self.backoff(now) + u32::from(is_futile));
@@ -78,6 +87,17 @@ impl Detector {
                 "waiting longer for members, as failovers are not helping"
             );
         }
+    }
+
+    /// Whether a disk's speed is a reason for a planned move. When all disks are erratic, some member always
+    /// looks slow and no move helps, so each move that closely follows another doubles the wait for the next.
+    pub fn may_leave_slow_disk(&self, cx: &Context) -> bool {
+        self.repeated_moves == 0
+            || self.last_move.is_none_or(|at| cx.now().since(at) >= self.rest_between_moves(cx))
+    }
+
+    fn rest_between_moves(&self, cx: &Context) -> Duration {
+        cx.tuning.calm * (2 << self.repeated_moves)
     }
 
     /// Takes the controllers' list of the nodes that are down.

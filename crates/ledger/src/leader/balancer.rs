@@ -86,7 +86,12 @@ impl Balancer {
         cx: &mut Context,
     ) -> Option<Trio> {
         let (now, marks) = (cx.now(), replica.marks());
-        let disks = health.iter().map(|(&node, &health)| (node, health));
+        let by_speed = detector.may_leave_slow_disk(cx);
+        let judged = |health: Health| match by_speed {
+            true => health,
+            false => Health { sync: Duration::ZERO, stalls: Default::default(), ..health },
+        };
+        let disks = health.iter().map(|(&node, &health)| (node, judged(health)));
         let slow = unfit(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole);
@@ -108,7 +113,7 @@ impl Balancer {
 
         let learner = self.learner.as_mut()?;
         let Learner { node, goal, told, heard, standing } = *learner;
-        let is_slow = |it: Standing| unfit(disks.chain([(node, it.health)])).contains(&node);
+        let is_slow = |it: Standing| unfit(disks.chain([(node, judged(it.health))])).contains(&node);
         if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
             self.shunned.insert(node, now + SHUN);
             self.learner = None;

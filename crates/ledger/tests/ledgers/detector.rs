@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use causal::Time;
 use hence_ledger::Tuning;
 use wire::map::NodeId;
-use wire::message::replicate::Step;
+use wire::message::replicate::{Health, Replicate, Step};
 
 use crate::cluster::{millis, seconds};
 use crate::script::Script;
@@ -168,4 +169,19 @@ fn a_slow_disk_is_put_up_with_if_its_only_replacement_is_as_slow() {
     }
     writer.write_for(seconds(10));
     assert!(writer.script.epoch().number <= 8, "{:?}", writer.script.epoch());
+}
+
+#[test]
+fn a_ledger_does_not_keep_moving_when_some_member_always_looks_slow() {
+    let mut script = Writer::new(6).script;
+    // Simulated syncs take no time, so the leader is told that its first backup's are slow.
+    let health = Health { whole: true, sync: millis(40), ..Health::default() };
+    for _ in 0..8000 {
+        let ([leader, backup, _], epoch) = (script.members(), script.epoch().number);
+        let step = Step::Synced { epoch, last: Time::ZERO, reserved: Time::ZERO, health };
+        script.tell(leader, Replicate { ledger: 0, from: backup, step });
+        script.wait(millis(5));
+    }
+    let moves = script.epoch().number - 1;
+    assert!((2..=5).contains(&moves), "{moves} moves in 40 s");
 }
