@@ -54,3 +54,20 @@ also carry the tunnel. Copies yield the processor to reads, but nothing makes th
 separate. [On one machine](../copying-and-verifying.md), reads' p99 stayed under 18 ms. These runs were before e253a21, which lowered copies' priority further.
 
 With ten stores left and the disks still held, `hence verify` found three identical copies of all 22,905,085 keys in 18 s.
+
+## Limiting the rate
+
+We then added `--copy-mb-s`, and repeated the load on a new set of the same machines, with 8fa9312 and that setting. The import took 133 s.
+In one run of the same traffic, with 5 s windows, one store was destroyed with the limit set, and another a minute later without it.
+
+| | `--copy-mb-s 105` | No limit |
+|---|--:|--:|
+| About 6.5 GB, to three stores, in | 27 s | 7 s |
+| Rate | 240 MB/s | 900 MB/s |
+| Reads' p99 in the worst window of the repair, against 9 before | **11.6 ms** | 64.5 ms |
+| Writes' p99 likewise, against 17 | 18.7 ms | 84.5 ms |
+
+The first store was a ledger's member, and writes' p99 was 68 ms in the window of its loss. Lower priority alone did not help, and a limit does. **So we have 300 MB/s, or reads
+within their limit, but have not shown both at once**; a limit of about 150 probably gives both, and was not tried. The default stays unlimited, because any fixed number is
+wrong for most machines, and a store that comes back empty is a single target that a limit would hold below its old speed. The better design lets
+copies take what reads leave of the disk and the network, as they do of the processor.
