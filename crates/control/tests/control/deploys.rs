@@ -80,7 +80,7 @@ fn of_two_racing_deploys_that_disagree_one_is_refused() {
 fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_say() {
     let mut cluster = Cluster::start();
     let settings = Settings { receipt_life: Duration::from_secs(10), ..Settings::default() };
-    cluster.edit(0, Edit::Settings(settings)).unwrap();
+    cluster.edit(0, Edit::Settings(settings.into())).unwrap();
     cluster.edit(0, deploy("plain", mutation(None))).unwrap();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
     for host in cluster.controllers.into_iter().chain(cluster.agents) {

@@ -158,7 +158,7 @@ pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<wire::Settings> {
     let old = cluster.status()?.map.settings.clone();
     let new = tuning.applied_to(old.clone())?;
     if new != old {
-        cluster.edit(Edit::Settings(new.clone()))?;
+        cluster.edit(Edit::Settings(new.clone().into()))?;
     }
     Ok(new)
 }

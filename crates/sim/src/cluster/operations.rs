@@ -70,7 +70,8 @@ impl Cluster {
 
     /// Asks for another number of shards, which a cluster with too few relays will not reach.
     pub fn reshard(&mut self, random: &mut Random) -> Option<()> {
-        self.edit(Edit::Settings(Settings { shards: random.pick(&[1, 2, 3]), ..self.map().settings }))
+        let settings = Settings { shards: random.pick(&[1, 2, 3]), ..self.map().settings };
+        self.edit(Edit::Settings(settings.into()))
     }
 
     pub fn unjoined(&self) -> Vec<usize> {

@@ -221,7 +221,8 @@ impl Cluster {
     }
 
     pub fn limit_copies(&mut self, copy_rate: u64) {
-        let command = Box::new(Command::Edit(Edit::Settings(Settings { copy_rate, ..self.map().settings })));
+        let settings = Settings { copy_rate, ..self.map().settings };
+        let command = Box::new(Command::Edit(Edit::Settings(settings.into())));
         self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: 0, command });
     }
 

@@ -72,7 +72,7 @@ pub enum Edit {
         max: Option<u32>,
         idle: Option<Duration>,
     },
-    Settings(Settings),
+    Settings(Box<Settings>),
     Import(ImportEdit),
     /// Adds a node, or updates the one of that name. Its id is in the reply's map.
     Join(Node),
