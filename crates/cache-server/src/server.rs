@@ -52,7 +52,8 @@ impl CacheServer {
         let Some(map) = self.uplink.map() else { return };
         let (bytes, unread_changes) = (map.settings.cache_bytes as usize, map.settings.push_limit);
         self.cache.limits = Limits { bytes, unread_changes, probation: false };
-        self.subscriptions.prefer(nearest::relays(map, self.uplink.node()), &mut self.cache, io);
+        let relays = nearest::relays(map, self.uplink.node());
+        self.subscriptions.prefer(relays, &map.settings, &mut self.cache, io);
     }
 
     /// `None` if no executor of this machine would send that.

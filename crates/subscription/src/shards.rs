@@ -11,7 +11,7 @@ use lattice::{Change, Tag};
 use wire::message::read::{Fill, Unable, Want};
 use wire::message::watch::{Directory, Watch};
 use wire::shards::Shard;
-use wire::{Io, Moment, Peer, Table};
+use wire::{Io, Moment, Peer, Settings, Table};
 
 use crate::reads::{Answer, Reads};
 use crate::subscription::{Fed, Relays, Subscription};
@@ -51,16 +51,20 @@ pub struct Subscriptions {
 }
 
 impl Subscriptions {
-    /// Takes the relays of each shard. If the number of shards has changed, each new one subscribes from
+    /// Takes the relays of each shard, and the settings that its waits follow.
+    /// If the number of shards has changed, each new one subscribes from
     /// the cache's frontier, so the cache keeps its entries if the relays can replay from there.
-    pub fn prefer(&mut self, shards: Vec<Relays>, cache: &mut Cache, io: &mut dyn Io) {
+    pub fn prefer(&mut self, shards: Vec<Relays>, settings: &Settings, cache: &mut Cache, io: &mut dyn Io) {
         if shards.len() != self.feeds.len() {
             // Rule 45: what the old shards held back is dropped, so only the cache's own frontier is sure.
             let highest = self.feeds.iter().filter_map(|feed| feed.subscription.frontier()).max();
             let sure = if rules::holds(45) { Some(cache.frontier()) } else { highest };
             self.divide(shards.len(), sure.filter(|_| self.is_fed()), cache, io);
         }
-        self.feeds.iter_mut().zip(shards).for_each(|(feed, relays)| feed.subscription.prefer(relays));
+        self.feeds
+            .iter_mut()
+            .zip(shards)
+            .for_each(|(feed, relays)| feed.subscription.prefer(relays, settings));
     }
 
     fn divide(&mut self, count: usize, frontier: Option<Time>, cache: &mut Cache, io: &mut dyn Io) {

@@ -114,7 +114,9 @@ impl Subscription {
     }
 
     /// Takes a new order of relays. The one in use is left only for home.
-    pub fn prefer(&mut self, Relays { mut own, mut others }: Relays) {
+    pub fn prefer(&mut self, Relays { mut own, mut others }: Relays, settings: &Settings) {
+        // A shard that no relay has answered yet has had no directory to learn these from.
+        self.settings = settings.clone();
         if own.is_empty() {
             std::mem::swap(&mut own, &mut others);
         }
