@@ -40,6 +40,11 @@ impl World {
         self.drive(probe, |_: &mut Probe, io| io.send(to, message.into())).expect("the probe is up");
     }
 
+    /// Closes the probe's connection to a peer, if it has one, so that what it sends next goes on a new one.
+    pub fn hang_up(&mut self, probe: Address, peer: Peer) {
+        self.drive(probe, |_: &mut Probe, io| io.close(peer)).expect("the probe is up");
+    }
+
     /// Takes what the probe has received so far.
     pub fn received(&mut self, probe: Address) -> Vec<(Peer, Message)> {
         self.empty_probe(probe, |probe| &mut probe.received)

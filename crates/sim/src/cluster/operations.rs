@@ -100,6 +100,10 @@ impl Cluster {
     /// Does what `hence status` advises, for each ledger that says that it cannot be sure.
     pub fn recover_ledgers(&mut self) {
         let (map, excuses) = (self.map(), self.excuses().concat());
+        // The real command is a new process. An old connection to a node that has lost power would swallow it.
+        for (_, node) in map.with_role(Role::Ledger) {
+            self.world.hang_up(self.inspector, Peer::At(node));
+        }
         for (ledger, epoch) in (0..).zip(&map.ledgers) {
             if excuses.contains(&format!("`hence ledger recover {ledger}` goes on")) {
                 for (_, node) in map.with_role(Role::Ledger) {
