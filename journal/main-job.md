@@ -22,5 +22,5 @@ Before any code, we priced one request of the evening mix (70% timelines, 18% th
 | Fan-out: 1.75 feed appends a request, on 3 replicas | 5 µs a request for each µs an append | Stores keep recent appends in memory and write them in blocks |
 | Causality | one comparison a read | A snapshot is one number |
 
-That made a budget of about 100 µs a request. [`docs/performance.md`](../docs/performance.md) says
+That made a budget of about 100 µs a request. [The first design's runs](runs/performance-of-the-first-design.md) say
 where the microseconds really went.

@@ -6,7 +6,7 @@ at 16,000 requests/s, showed 282: executors 158, gateways 41, ledgers 30, stores
 **How far to trust this entry.** Nearly all of its runs are single ones on a machine that was also building and
 simulating. There the same program at the same rate took 188 and 250 µs a few minutes apart, so no step below is
 shown to help by its own timing. Each was kept because the profile named the cost and afterwards named it less.
-What they add up to was measured on a quiet machine, in [`docs/performance.md`](../docs/performance.md).
+What they add up to was measured on a quiet machine, in [the first design's runs](runs/performance-of-the-first-design.md).
 
 ## The wrong guess
 

@@ -41,10 +41,10 @@ executor that misses often, or has calls between executors, keeps to 1 ms (`871e
 
 ## What it came to
 
-Less than these runs promised: see [performance](../docs/performance.md#since-then). The searches met a busy host, and do not
+Less than these runs promised: see [performance](runs/performance-of-the-first-design.md#since-then). The searches met a busy host, and do not
 show a higher rate. Longer naps leave less room under 20 ms for such stalls, and may be a loss there: the one full run of the old
 program that passed had a worst window of 12.2 ms at 25,829/s, and the new one's had 19.7 at 29,794.
 
-[Ladders of fixed rates on a quiet host](../docs/performance.md#the-top-rate-on-a-quiet-host) then did show a gain, in steps of 15 and 20 s.
+[Ladders of fixed rates on a quiet host](runs/performance-of-the-first-design.md#the-top-rate-on-a-quiet-host) then did show a gain, in steps of 15 and 20 s.
 The new program held 38,000/s six times of six, and 42,000 once of three. The old held 34,000 three times of three, and 38,000 once of six.
 They do not say which of the changes earned it.

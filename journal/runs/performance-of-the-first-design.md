@@ -1,4 +1,7 @@
-# Performance
+# Performance of the first design
+
+This was the performance page before the store, the cache and the serving path were rebuilt. "Now" and "since then" mean
+the commits that it names. [Today's page](../../docs/performance.md) has the current figures.
 
 On 8 cores, with every role counted, data on disk and an executor killed every 20 s, Hence serves Murmurline's
 evening mix at **27,000 requests a second** within the latency limits. That is about twice what hand-tuned Node
@@ -13,7 +16,7 @@ These figures come from the yardstick, an outside driver and checker that also h
 `evening.json`: 25,000 users, 88% reads, 90 s. The limits are a p99 of 20 ms for reads and 50 ms for writes in
 every 5 s window. Hence is commit `8e2f3c8` with default settings. Every run is listed; none that reached its audit had an anomaly.
 
-| | Hence | The peer | [`baseline`](../journal/baseline.md) |
+| | Hence | The peer | [`baseline`](../baseline.md) |
 |---|---|---|---|
 | Highest rate within the limits | 27,331; 26,327; 29,252 | 12,843; 4,855; unfinished, at most 15,654 | not searched |
 | At 16,000/s: CPU µs a request | 221; 247; 246 | 342; 344; 346 | 385 |
@@ -43,7 +46,7 @@ still have failed on writes. The point at 1,000 ms stands for requests that were
 
 ## Since then
 
-[Short cuts in QuickJS](../journal/short-cuts-in-quickjs.md), and [calmer folds and longer naps](../journal/what-limits-the-rate.md),
+[Short cuts in QuickJS](../short-cuts-in-quickjs.md), and [calmer folds and longer naps](../what-limits-the-rate.md),
 on the same kind of machine with the unchanged yardstick. The peer was not run again. No run that reached its audit had an anomaly.
 
 | | Before (`6771e66`) | After |
@@ -107,7 +110,7 @@ Each cell has the three runs in order. Latency is the p99 of the worst 5 s windo
 | Small caches and half the requests rerouted: half the rate § | With 10 MB caches, reads' p99 was 21.7 ms at 15,000/s and 26 at 18,000 | Missed |
 | One viral post: 80% of the rate § | At 30,000/s, with 80% of threads, replies and reactions on one post, the worst windows had 15.8 and 15.2 ms. Earlier, at 26,000/s, one run of two had collapsed into retries † | Met, in two runs |
 | A ten-function chain in 1.5 ms † | Medians of 3.8, 3.0 and 3.1 ms | Missed |
-| Causality costs under 10% | About 9% of CPU with warm caches and 6% with cold, [a lower bound](../journal/what-causality-costs.md) | Not shown |
+| Causality costs under 10% | About 9% of CPU with warm caches and 6% with cold, [a lower bound](../what-causality-costs.md) | Not shown |
 
 † `hence bench` on 8 cores of a development machine that had other work, for 15 s, at commit `d125961`. It then sent
 no cold requests. The chain
@@ -157,12 +160,12 @@ Those runs were before the short cuts. An executor's time was 46% QuickJS, 19% t
 runtime's calls, and 8% the kernel. A gateway's is three quarters kernel. Load makes a request cheaper, as each
 wake-up serves more: at the earlier commit `135954c` it took 246 µs at 16,000/s and 161 at 44,000.
 
-The journal has [each step of the tuning](../journal/tuning.md), and both sides of
-[pushing changes, the path of a miss and the tick](../journal/pushes-misses-and-ticks.md).
+The journal has [each step of the tuning](../tuning.md), and both sides of
+[pushing changes, the path of a miss and the tick](../pushes-misses-and-ticks.md).
 
 ## A store by itself
 
-One store on a real disk, without the network, on a busy machine. [The journal](../journal/sorted-runs.md) has the spread.
+One store on a real disk, without the network, on a busy machine. [The journal](../sorted-runs.md) has the spread.
 
 | | CPU µs | Disk |
 |---|--:|--:|
@@ -184,7 +187,7 @@ One store on a real disk, without the network, on a busy machine. [The journal](
   independent check of the first design, with new users in each run.
 - **Pushing changes** saves 17% of CPU with warm caches, and nothing with cold ones.
 
-So do not multiply 3,400 requests a second a core by a fleet's cores. [On a fleet](fleet.md) has what was measured there.
+So do not multiply 3,400 requests a second a core by a fleet's cores. [On a fleet](../../docs/fleet.md) has what was measured there.
 
 ## Repeating it
 
@@ -198,6 +201,6 @@ scripts/chain GATEWAY_URL KEY                                       # on a clust
 ```
 
 `scripts/measure` starts a cluster on cores 0-7 and runs `hence bench`, which checks every answer, on cores 8-15.
-[The benchmark](benchmark.md) says how to make a run like the target. Add `--cold 0` to compare with the figures marked †.
+[The benchmark](../../docs/benchmark.md) says how to make a run like the target. Add `--cold 0` to compare with the figures marked †.
 `hence bench find` searches for a running cluster's highest rate. With the yardstick, the first table is
 `yardstick run --system hence --find --rate 24000` (the peer's searches began at 12,000) and `--rate 16000` without `--find`.
