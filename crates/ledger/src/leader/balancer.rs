@@ -113,7 +113,9 @@ impl Balancer {
 
         let learner = self.learner.as_mut()?;
         let Learner { node, goal, told, heard, standing } = *learner;
-        let is_slow = |it: Standing| unfit(disks.chain([(node, judged(it.health))])).contains(&node);
+        // A newcomer's speed always counts, or a ledger could go back to the disk that it has just left.
+        let measured = health.iter().map(|(&node, &health)| (node, health));
+        let is_slow = |it: Standing| unfit(measured.chain([(node, it.health)])).contains(&node);
         if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
             self.shunned.insert(node, now + SHUN);
             self.learner = None;
