@@ -130,8 +130,10 @@ impl Agent {
 
     fn tend(&mut self, io: &mut dyn Io) -> Moment {
         let Some(map) = self.uplink.map() else { return Moment::NEVER };
-        let Some(cache_server) = map.address(self.uplink.node(), Role::Cache) else { return Moment::NEVER };
-        self.crew.follow(&self.assignment, io.now());
+        let cache_server = map.address(self.uplink.node(), Role::Cache);
+        // A node that has been removed from the map must still send its executors away, or they stay on rosters.
+        let nothing = Assignment::new();
+        self.crew.follow(if cache_server.is_some() { &self.assignment } else { &nothing }, io.now());
         self.crew.tend(cache_server, map.settings.request_limit + Duration::from_secs(5), io)
     }
 }
