@@ -61,3 +61,6 @@ trying to make each one right: ledgers and gateways now take the median of the c
 
 The independent check then froze a gateway for 2.2 s, and five calls at its thaw had a `ctx.now()` that was 2.1 s in the past. Pulses had
 waited in its sockets, and it took their dates as of their arrival. A pulse now says when its heartbeat was sent, and so gives an interval.
+
+Seed 46016776 at ca8cceb froze a leader before the clocks were corrected. When it thawed, it judged the waiting attempts by the old date, and
+called their keys early. It now says that only on a date that it has asked for lately, and otherwise takes the key, as it does with no date.

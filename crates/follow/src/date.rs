@@ -31,6 +31,8 @@ impl Reading {
 pub(crate) struct Date {
     votes: BTreeMap<Peer, Reading>,
     median: Option<Reading>,
+    /// Until when the newest vote counts, timed from when it was asked for.
+    current_until: Moment,
 }
 
 impl Date {
@@ -39,12 +41,18 @@ impl Date {
         self.median.map(|median| median.at(now))
     }
 
+    /// Whether some controller has given the date lately. If not, the clocks may have been set since.
+    pub fn is_current(&self, now: Moment) -> bool {
+        now < self.current_until
+    }
+
     /// Takes the date in one controller's pulse, if it has one. Its vote counts for `life`.
     pub fn hear(&mut self, from: Peer, pulse: &Pulse, life: Duration, now: Moment) {
         self.votes.retain(|&peer, vote| peer != from && now.since(vote.heard) <= life);
         if pulse.wall == Time::ZERO {
             return;
         }
+        self.current_until = self.current_until.max(pulse.asked + life);
         let latest = pulse.wall + now.since(pulse.asked);
         let date = self.at(now).unwrap_or(pulse.wall).clamp(pulse.wall, latest);
         self.votes.insert(from, Reading { date, heard: now });
@@ -100,5 +108,6 @@ mod tests {
         let (mut date, thawed) = (after(&[(1, NEW), (2, NEW), (3, NEW)]), Moment(0) + 3 * LIFE);
         (1..=3).for_each(|from| date.hear(Peer::Caller(from), &pulse(NEW, Moment(0)), LIFE, thawed));
         assert_eq!(date.at(thawed), Some(NEW + 3 * LIFE));
+        assert!(!date.is_current(thawed));
     }
 }

@@ -78,6 +78,11 @@ impl Uplink {
         self.date.at(now)
     }
 
+    /// Whether [`Uplink::date`] rests on a recent answer, and not on one from before a freeze or a cut.
+    pub fn is_date_current(&self, now: Moment) -> bool {
+        self.date.is_current(now)
+    }
+
     /// The time between heartbeats.
     pub fn period(&self) -> Duration {
         self.period

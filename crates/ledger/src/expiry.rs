@@ -38,7 +38,8 @@ pub fn objection(issued: Issued, horizon: &Horizon, cx: &mut Context) -> Option<
         return Some(Verdict::KeyExpired);
     }
     let is_early = date > current(cx.date(), cx).through && !current(cx.time(), cx).contains(date);
-    is_early.then_some(Verdict::KeyFromFuture)
+    // A leader that has just thawed may have slept through a correction of the clocks.
+    (is_early && cx.uplink.is_date_current(cx.now())).then_some(Verdict::KeyFromFuture)
 }
 
 /// Moves `horizon` past the oldest receipts, as far as they have had their life.
