@@ -91,6 +91,8 @@ Begin with the first two.
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 
+[`runs/`](runs) has the logs of benchmarks, simulations and checks, failures included.
+
 Two things that entries mention are not in this repository. **The design** is the plan, with its trial
 measurements, that was written before any code; its [numbered rules](../docs/rules.md) are kept here.
 **The yardstick** is an outside load driver and checker for Murmurline, which also runs the same app on Redis.

@@ -18,6 +18,8 @@ otherwise. "Small" is `--colocated --receipt-life-s 90 -- --ledgers 2 --cache-mb
 | 3db900f | 31010 | The same, after the fix | 10,983 | Passed |
 | 3db900f | 31011 | All 100, three shares | 535,710 | Passed |
 | 3db900f | 31012 | 15 that have limits on time | 61,723 | Passed |
+| 99c699e | 128490 | All, four shares | 658,373 | Passed |
+| 99c699e | 216226 | All, four shares; colocated, two shards, 1 MB caches, memos and ranges | 608,404 | Passed |
 
 **(a) `hence verify` passed 21 s after all storage thawed**, against a limit of 10. Ledgers moved eleven times meanwhile, and a move restarts
 their comparison. In the same 20 s the ledgers of two other clusters on that disk moved as often, and one of them (`--short`, seed 117257)

@@ -1,0 +1,75 @@
+# Long runs of the simulation
+
+## Since the rebuild
+
+Every run used seeds that no earlier run had. Each failure was fixed before the next run, and its seed was replayed with the fix.
+
+| Commit | Seeds | From | Failed |
+|---|--:|--:|---|
+| 320d303 | 24,000 | 40000000 | 3: reads stalled on full disks, and tiny ranges were repaired too slowly (8120af1) |
+| 13c169d | 24,000 | 41000000 | 5: **a published record was lost** with `--recover-after-s` and two disks rolled back (acbcedf); an idle executor refused work for ever (f146b58) |
+| e3ca235 | 48,000 | 42000000 | 7: a slow cache server kept its executors (f9e52d6); repair of tiny ranges again (e86e3f4); two mistakes of the simulation's own (0253bbf, 7595bfa) |
+| 99c699e | 52,000 | 43000000 | 2: a shard went by default settings until a relay answered (3edec2d); the simulated operator used a dead connection (af9f1f8) |
+| af9f1f8 | 52,000 | 44000000 | None |
+| 2a57c0c | 50,000 | 45000000 | 1: an agent that was removed from the map stopped tending its executors (ca8cceb) |
+| ca8cceb | 50,000 | 46000000 | 1: a leader that had just thawed called good keys early (6c8ca2c) |
+| **6c8ca2c** | **50,000** | 47000000 | **None** |
+
+The three changes to the simulation itself were each reviewed by someone who had not written them. The fixes in 3edec2d and ca8cceb have only their seeds as tests, and the
+second changes its seed's course before the fault that had shown it.
+
+## Removing each rule
+
+At 99c699e, the first seed that fails without a rule and passes with it, as rule: seed.
+
+1: 3, 2: 14, 3: 902, 4: 7, 6: 0, 7: 10, 8: 0, 9: 3, 10: 0, 11: 0, 12: 15, 13: 0, 14: 0, 15: 0, 16: 16, 17: 0, 18: 0, 19: 2, 23: 11, 26: 14, 33: 120, 34: 1, 35: 0, 36: 0, 37: 1, 38: 0, 39: 0, 40: 4, 41: 3, 42: 16, 43: 0, 44: 3, 45: 0, 46: 47, 47: 17, 60: 485, 61: 9, 62: 4, 63: 141, 64: 84.
+
+**For rules 5, 20 and 22, a search of 45 s on eight cores, about a thousand seeds, found none.** Rule 5 took 1,947 seeds before. Rules 31 and 32 are
+races on real memory, which `cache/tests/stress.rs` covers, and rules 24 and 25 have no switch.
+
+## Before the rebuild
+
+At 474cac2, one of 8,000 seeds failed: 903211, like 1097874 below.
+
+At eee3b45, seeds 1,000,000 to 1,199,999: **199,984 passed and 16 failed.** Those that passed had 88 million
+answers and 4.9 million faults in 589 hours of simulated time. Every failure was a request with no answer in 10 s.
+None was a wrong answer, but a seed ends at its first failure, so those 16 were not checked to the end.
+
+| Seeds | What happened |
+|---|---|
+| 1002082, 1015849, 1021371, 1063483, 1067594, 1083571, 1107705, 1128221, 1130617, 1152471, 1183305, 1185414 | A few requests went unanswered, nine times while a role was slow. In the traces that were read, an executor stayed too long with a slow or frozen relay, or without one, having been made [more patient](../overload-on-a-fleet.md) |
+| 1052793 | **Saved records were lost.** One member's log rotted, and `hence verify` passed, as it read those records from memory. Then the other two members were destroyed, and the first restarted. The ledger stopped and said so. Since 44a7898 an audit reads the files |
+| 1126908, 1196707 | A ledger waited for an operator, after rot in an earlier round. Both pass at 44a7898 |
+| 1097874 | A ledger needed the registry, which had stopped just after a node was slow. See [what is not promised](../../docs/guarantees.md#not-promised) |
+
+At cc71bcf, with those waits capped and the audit reading the disk, the same seeds: **199,995 passed and 5 failed.**
+
+| Seeds | What happened |
+|---|---|
+| 1006376, 1100409, 1152686 | `hence verify` said that a ledger's members differed. It had tried again, and compared a late sum from the earlier try with sums of another stretch. Fixed in 25759f5 |
+| 1083571 | Six requests timed out again and again while a ledger's leader was slow, as [floors outran the stores](../publishing-in-passes.md). Fixed in 1fdb98c |
+| 1033042 | The registry again, as in 1097874. [Fixed](../taking-a-seal-back.md) in a38edcb |
+
+At 25759f5, the same seeds: **199,998 passed and 2 failed**, 1083571 and 1033042 as before. Both have since been fixed. Each
+stalled requests while a fault lasted, and neither gave a wrong answer up to that point.
+
+At 72485a6, 20,000 seeds from 2000000 **all passed**, and at 6c8ef07 so did the next 7,000.
+
+At bda286e, seeds 2,000,000 to 2,021,999: all 22,000 passed.
+
+At 00db143, seeds 1,000,000 to 1,199,999: **199,997 passed and 3 failed**, none with a wrong answer. Both causes are fixed in 62da729.
+
+| Seeds | What happened |
+|---|---|
+| 1012515, 1097255 | A gateway went from one controller to another and back, and kept the other's roster for good. So it had no live executor |
+| 1148543 | An executor that could not reach a leader waited for it before every detour, so its guarded mutation lost each time |
+
+The first fix adds a message, which changes what every seed does. So those two were also replayed with it held back until 9 s: the same
+up to then, and then they recovered.
+
+At 62da729, the same seeds: **199,999 passed and 1 failed.** In 1001934 two members of a ledger were destroyed and the third restarted,
+so it rightly asked for an operator. But `hence ledger recover` then did nothing: the longest log was on a newcomer, which has no recovery of its
+own. The member now fetches that tail.
+
+At 493e477, the same seeds: **all 200,000 passed**, with 94 million answers and 4.8 million faults in 648 hours of simulated time. These
+are the seeds whose failures were fixed. At the rate that they found faults, another 200,000 may well find one more.
