@@ -38,7 +38,7 @@ mod tests;
 mod workers;
 
 pub use client::{Findings, List, Lookup, Verify};
-pub use engine::{DiskImage, MemoryDisk};
+pub use engine::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use export::value_lengths;
 pub use machine::Store;
 

@@ -1,5 +1,6 @@
 //! All that the engine needs of a disk. [`super::RealDisk`] is the real one, and
 //! [`super::MemoryDisk`] the simulator's. Everything above these traits is the same in both.
+//! Neither syncs anything unless it is asked to, so every sync is in code that the crash tests run.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,12 +9,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use super::{Result, Sizes};
+use super::{Fault, Result, Sizes};
 
 /// Where a store keeps its data.
 pub trait Disk: Send {
     /// The folder that holds the rows, and the sizes that suit it.
     fn open(&self) -> Result<(Arc<dyn Folder>, Sizes)>;
+
+    /// Makes it durable that `open` finds that folder.
+    fn sync(&self) -> Result<()>;
 
     /// Makes the next `open` find an empty folder. The old one is kept, and cannot affect it.
     fn set_aside(&self) -> Result<()>;
@@ -24,7 +28,7 @@ pub trait Folder: Send + Sync {
     /// The names of all its files.
     fn list(&self) -> Result<Vec<String>>;
 
-    /// Makes an empty file.
+    /// Makes an empty file. It takes the place of any that has its name, which must not be a data file.
     fn create(&self, name: &str) -> Result<Box<dyn File>>;
 
     /// Opens a file, if there is one.
@@ -33,9 +37,14 @@ pub trait Folder: Send + Sync {
     /// Removes a file. One that cannot be removed is tried again at the next start.
     fn remove(&self, name: &str);
 
-    /// Gives a file new contents atomically, and makes them and all names durable. If it returns
-    /// [`super::Fault::Full`], the file is as it was.
-    fn replace(&self, name: &str, contents: &[u8]) -> Result<()>;
+    /// Gives a file another name atomically, in place of any file that had it.
+    fn rename(&self, from: &str, to: &str) -> Result<()>;
+
+    /// Makes the names of all its files durable, but not their contents.
+    fn sync(&self) -> Result<()>;
+
+    /// Frees a little of the space that is kept back for the manifest. Returns whether there was any.
+    fn shrink_ballast(&self) -> bool;
 
     /// Reads what the device holds, whatever is cached. A file that is gone reads as empty.
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes>;
@@ -47,6 +56,28 @@ pub trait Folder: Send + Sync {
     fn remove_set_aside(&self);
 }
 
+impl dyn Folder {
+    /// Gives a file new contents atomically, and makes them and all names durable. If it returns
+    /// [`Fault::Full`], the file is as it was.
+    pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
+        let draft = format!("{name}.new");
+        let write = || {
+            let mut file = self.create(&draft)?;
+            file.append(contents)?;
+            file.finish()?;
+            // The new contents may name files that were made since the folder was last synced.
+            self.sync()?;
+            self.rename(&draft, name)
+        };
+        while let Err(fault) = write() {
+            if !(matches!(fault, Fault::Full(_)) && self.shrink_ballast()) {
+                return Err(fault);
+            }
+        }
+        self.sync().map_err(|fault| if let Fault::Full(what) = fault { Fault::Failed(what) } else { fault })
+    }
+}
+
 /// A file that is written once, from start to end. A read past its end returns fewer bytes, and what the
 /// disk has lost reads as zeroes.
 pub trait File: Send + Sync {
@@ -56,7 +87,7 @@ pub trait File: Send + Sync {
     /// Adds to its end.
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
 
-    /// Makes it durable. Nothing is appended afterwards.
+    /// Makes its contents durable, but not its name. Nothing is appended afterwards.
     fn finish(&mut self) -> Result<()>;
 
     /// Reads an extent, waiting for the disk if need be.

@@ -31,6 +31,7 @@ mod scrub;
 mod staging;
 mod table;
 mod version;
+mod volatile;
 mod writer;
 
 use std::sync::atomic::AtomicU64;
@@ -41,7 +42,7 @@ pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
 use files::Folder;
 use lattice::{Place, Span};
-pub use memory::{DiskImage, MemoryDisk};
+pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::RealDisk;
 pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
@@ -158,6 +159,10 @@ impl Engine {
     /// Opens the rows on a disk, with this much memory for their index.
     pub fn open(disk: &dyn Disk, cache_bytes: u64) -> Result<Engine> {
         let (folder, sizes) = disk.open()?;
+        disk.sync()?;
+        // The last process may have died between renaming a manifest and syncing that. This one will report
+        // what the manifest says as durable, and remove the files that only the one before it lists.
+        folder.sync()?;
         let shared = Shared {
             folder,
             cache: Arc::new(table::index_cache(cache_bytes)),

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use medium::{Ballast, Residency};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::files::{Disk, File, Folder};
+use super::files::{Disk, File, Folder, file_number};
 use super::{Fault, Result, Sizes};
 
 /// Enough to write the manifest many times, which must be done before a range can be dropped.
@@ -58,7 +58,6 @@ impl RealDisk {
 
     fn create(&self, number: u64) -> io::Result<PathBuf> {
         fs::create_dir_all(self.numbered(number))?;
-        fs::File::open(&self.0)?.sync_all()?;
         Ok(self.numbered(number))
     }
 }
@@ -70,12 +69,8 @@ impl Disk for RealDisk {
         let ballast = Ballast::open(&self.0, BALLAST_BYTES)?;
         let capacity = ballast.free_bytes()? + medium::folder_bytes(&path);
         let table = (capacity / TABLES_A_DISK).clamp(256 << 10, 64 << 20);
-        // The last process may have died between renaming a manifest and syncing that. This one will report
-        // what the manifest says as durable, and remove the files that only the one before it lists.
-        let directory = fs::File::open(&path)?;
-        directory.sync_all()?;
         let folder = RealFolder {
-            directory,
+            directory: fs::File::open(&path)?,
             path,
             set_aside: numbers.into_iter().map(|number| self.numbered(number)).collect(),
             ballast,
@@ -83,6 +78,10 @@ impl Disk for RealDisk {
             remover: Arc::new(Remover::start()?),
         };
         Ok((Arc::new(folder), Sizes { block: 1024, id: 16 << 10, segment: 3 << 10, blob: 8 << 10, table }))
+    }
+
+    fn sync(&self) -> Result<()> {
+        Ok(fs::File::open(&self.0)?.sync_all()?)
     }
 
     fn set_aside(&self) -> Result<()> {
@@ -159,7 +158,14 @@ impl Folder for RealFolder {
 
     fn create(&self, name: &str) -> Result<Box<dyn File>> {
         let path = self.path.join(name);
-        let file = OpenOptions::new().read(true).write(true).create_new(true).open(&path)?;
+        let is_data = file_number(name).is_some();
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .create_new(is_data)
+            .open(&path)?;
         Ok(Box::new(self.wrap(path, file)?))
     }
 
@@ -178,17 +184,16 @@ impl Folder for RealFolder {
         });
     }
 
-    fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
-        let draft = self.path.join(format!("{name}.new"));
-        self.ballast.spend_on(|| {
-            let mut file = fs::File::create(&draft)?;
-            file.write_all(contents)?;
-            file.sync_data()?;
-            // The new contents may name files that were made since the folder was last synced.
-            self.directory.sync_all()?;
-            fs::rename(&draft, self.path.join(name))
-        })?;
-        self.directory.sync_all().map_err(|error| Fault::Failed(error.to_string().into()))
+    fn rename(&self, from: &str, to: &str) -> Result<()> {
+        Ok(fs::rename(self.path.join(from), self.path.join(to))?)
+    }
+
+    fn sync(&self) -> Result<()> {
+        Ok(self.directory.sync_all()?)
+    }
+
+    fn shrink_ballast(&self) -> bool {
+        self.ballast.shrink()
     }
 
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
