@@ -59,3 +59,13 @@ Two more functions were found that run on where neither a poll nor the forced ju
 entered after the limit has been broken, and one `hasMany` over many of the call's own writes. Closing such holes
 one by one would never be known to be finished. So after 10 s of that, the executor exits. Both attacks now end in
 a 504 and replaced executors, and the bystander's slowest call was 40 ms.
+
+## Two more, from an independent check
+
+**Two connections with no key stalled a gateway.** Each `SETTINGS` frame that changes the window costs `h2` a step for each open stream, and one read
+held 17,000 of them. We could count that kind of frame, as nghttp2 does, but the next costly frame would need a count of its own. So `h2` now gets its
+input in pieces of 512 bytes, and for 0.5 ms a turn. Another client had 2 calls served during a flood of 30,000 frames, and the test now asks for over 20.
+Our first form took new streams after each slice. `h2` then never saw 1,024 resets at once, and a flood of resets kept its connection, which an older test caught.
+
+**A bare line feed passed inside a chunk's extension**, where some proxies end the line. `httparse` also takes one for the end of a header or a trailer,
+where other proxies do not. All three are now refused.

@@ -223,6 +223,17 @@ impl Http2 {
 
     /// Deals with every stream that is new or has been woken.
     fn advance(&mut self, calls: &mut Calls) -> io::Result<()> {
+        // No stream is taken until a whole read is parsed, so the crate can count those that it also resets.
+        if let State::Open(connection) = &mut self.state
+            && self.pipe.has_unread()
+        {
+            if let Poll::Ready(closed) = connection.poll_closed(&mut Context::from_waker(Waker::noop())) {
+                return Err(closed.map_or_else(io::Error::other, |()| ErrorKind::UnexpectedEof.into()));
+            }
+            if self.pipe.has_unread() {
+                return Ok(());
+            }
+        }
         loop {
             while let Some(mut upload) = self.accept(calls.now)? {
                 self.since = calls.now;
@@ -368,6 +379,7 @@ impl Protocol for Http2 {
     }
 
     fn resume(&mut self, calls: &mut Calls) -> io::Result<()> {
+        self.pipe.begin_slice(net::now());
         let advanced = self.advance(calls);
         self.can_resume = false;
         self.downloads.retain(|download| {

@@ -1,6 +1,6 @@
 //! HTTP/1.1 and HTTP/2 in front of a [`Gateway`], on the gateway's own thread and `epoll` set.
 //!
-//! No client can take the service from the rest. Each gets one read a turn, and
+//! No client can take the service from the rest. Each gets one read and a bounded time in a turn, and
 //! when connections or memory run short, those that have sat the longest and proved the least go.
 
 mod calls;

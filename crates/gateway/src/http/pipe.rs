@@ -2,18 +2,27 @@
 //!
 //! The crate makes no system call through this. The server reads the socket when `epoll` says so, and
 //! writes it once all of a turn's frames are made, so many responses leave in one packet.
+//!
+//! The crate works until its input runs out, and a frame of a few bytes can cost it a step for each open
+//! stream. So it is given its input in small pieces, and only for a time slice in each turn.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use net::{Scratch, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use wire::Moment;
 
 /// No more frames are made while this much waits for the socket.
 const MAX_BACKLOG: usize = 256 << 10;
+/// How long one connection's frames may keep the others waiting.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+/// This many bytes of the costliest frames take about one time slice.
+const PIECE_BYTES: usize = 512;
 
 /// One handle is the crate's, and one is ours. Both are used on one thread, so the lock is never waited for.
 #[derive(Clone)]
@@ -24,11 +33,23 @@ struct Shared {
     unread: Bytes,
     /// The crate has been told to wait with its writing.
     is_blocked: bool,
+    slice_ends: Moment,
+    /// The crate has been told to wait with its reading, although there is more.
+    is_preempted: bool,
 }
 
 impl Pipe {
     pub fn new(stream: Stream, unread: Vec<u8>) -> Pipe {
-        Pipe(Arc::new(Mutex::new(Shared { stream, unread: unread.into(), is_blocked: false })))
+        let unread = unread.into();
+        let shared = Shared { stream, unread, is_blocked: false, slice_ends: Moment(0), is_preempted: false };
+        Pipe(Arc::new(Mutex::new(shared)))
+    }
+
+    /// Lets the crate read for another time slice.
+    pub fn begin_slice(&self, now: Moment) {
+        let shared = &mut *self.lock();
+        shared.slice_ends = now + TIME_SLICE;
+        shared.is_preempted = false;
     }
 
     fn lock(&self) -> MutexGuard<'_, Shared> {
@@ -42,13 +63,19 @@ impl Pipe {
         Ok(())
     }
 
-    /// Writes the socket once. Returns whether the crate, having been blocked, may now go on.
+    /// Writes the socket once. Returns whether the crate, having been blocked or preempted, may now go on.
     pub fn flush(&self) -> io::Result<bool> {
         let shared = &mut *self.lock();
         shared.stream.flush()?;
         // The crate stops reading when it cannot write, and then the client must stop sending.
         shared.stream.set_reading(shared.unread.is_empty())?;
-        Ok(shared.stream.backlog() < MAX_BACKLOG && std::mem::take(&mut shared.is_blocked))
+        let has_room = shared.stream.backlog() < MAX_BACKLOG;
+        Ok(has_room && (std::mem::take(&mut shared.is_blocked) || shared.is_preempted))
+    }
+
+    /// Whether the crate has yet to take some of what was read.
+    pub fn has_unread(&self) -> bool {
+        !self.lock().unread.is_empty()
     }
 
     /// Returns how many bytes wait for the socket.
@@ -64,12 +91,16 @@ impl Pipe {
 
 impl AsyncRead for Pipe {
     fn poll_read(self: Pin<&mut Self>, _: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let unread = &mut self.lock().unread;
+        let Shared { unread, slice_ends, is_preempted, .. } = &mut *self.lock();
         if unread.is_empty() {
             *unread = Bytes::new();
             return Poll::Pending;
         }
-        let length = unread.len().min(into.remaining());
+        if net::now() >= *slice_ends {
+            *is_preempted = true;
+            return Poll::Pending;
+        }
+        let length = unread.len().min(into.remaining()).min(PIECE_BYTES);
         into.put_slice(&unread[..length]);
         unread.advance(length);
         Poll::Ready(Ok(()))

@@ -156,6 +156,7 @@ impl Parser {
             let Status::Complete((line, size)) = line else {
                 return if rest.len() < MAX_CHUNK_LINE { Ok(None) } else { Err(MALFORMED) };
             };
+            check_line_ends(&rest[..line])?;
             // The framing is bounded too, or a body of tiny chunks could be of any length.
             if size > (MAX_BODY - self.dechunked.len()) as u64 || self.consumed > 3 * MAX_BODY {
                 return Err(Problem::BodyTooLarge);
@@ -163,7 +164,10 @@ impl Parser {
             if size == 0 {
                 let trailers = &rest[line..rest.len().min(line + MAX_CHUNK_LINE)];
                 return match httparse::parse_headers(trailers, &mut [httparse::EMPTY_HEADER; 16]) {
-                    Ok(Status::Complete((length, _))) => Ok(Some(self.consumed + line + length)),
+                    Ok(Status::Complete((length, _))) => {
+                        check_line_ends(&trailers[..length])?;
+                        Ok(Some(self.consumed + line + length))
+                    }
                     Ok(Status::Partial) if trailers.len() < MAX_CHUNK_LINE => Ok(None),
                     _ => Err(MALFORMED),
                 };
@@ -189,6 +193,7 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
         Err(httparse::Error::TooManyHeaders) => return Err(Problem::HeadTooLarge),
         Err(_) => return Err(Problem::BadRequest("this is not HTTP/1.1")),
     };
+    check_line_ends(&bytes[..length])?;
     let target = head.path.unwrap_or_default();
     // A client that takes this for a proxy sends the whole URL.
     let after_scheme = target.strip_prefix("http://").or_else(|| target.strip_prefix("https://"));
@@ -224,10 +229,17 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
         }
     }
     match framing.length {
+        _ if framing.chunked && http_1_0 => Err(Problem::BadRequest("HTTP/1.0 has no chunked bodies")),
         Some(_) if framing.chunked => Err(Problem::BadRequest("a chunked body has no Content-Length")),
         Some(length) if length > MAX_BODY => Err(Problem::BodyTooLarge),
         _ => Ok(Some((length, framing))),
     }
+}
+
+/// Refuses a line feed without a carriage return, which some proxies take for the end of a line and some do not.
+fn check_line_ends(lines: &[u8]) -> Result<(), Problem> {
+    let is_sound = memchr::memchr_iter(b'\n', lines).all(|end| lines[..end].ends_with(b"\r"));
+    is_sound.then_some(()).ok_or(Problem::BadRequest("a line does not end with CR LF"))
 }
 
 pub fn number(digits: &[u8]) -> Option<usize> {
@@ -285,6 +297,9 @@ mod tests {
             ("Transfer-Encoding: gzip, chunked\r\n\r\n", 400),
             ("Transfer-Encoding: chunked\r\n\r\n1\r\nabc\r\n", 400),
             ("Transfer-Encoding: chunked\r\n\r\n\r\n\r\n", 400),
+            ("Transfer-Encoding: chunked\r\n\r\n1;\nx\r\na\r\n0\r\n\r\n", 400),
+            ("Transfer-Encoding: chunked\r\n\r\n0\r\n\nGET / HTTP/1.1\r\n\r\n", 400),
+            ("A: b\nContent-Length: 1\r\n\r\na", 400),
             ("Transfer-Encoding: chunked\r\n\r\nffffffffffffffff\r\n", 413),
             ("Content-Length: 99999999999999999999999\r\n\r\n", 413),
             (&format!("A: {}", "a".repeat(MAX_HEAD)), 431),

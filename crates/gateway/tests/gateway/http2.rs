@@ -262,3 +262,27 @@ async fn a_client_that_reads_nothing_is_made_to_stop_sending() {
     assert_eq!(refused.map(|error| error.kind()), Some(ErrorKind::WouldBlock));
     assert_eq!(Client::to(*GATEWAY).await.echo("1").await.body, "1");
 }
+
+/// Each change of the window's size costs a step for each open stream.
+#[test]
+fn a_flood_of_costly_frames_is_worked_off_in_small_parts() {
+    const FRAMES: usize = 30_000;
+    let address = start_gateway(None);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut other = runtime.block_on(Client::to(address));
+    let streams = (0..1000).map(|number| frame(1, 0x04, 2 * number + 1, &[0x83, 0x86, 0x84]));
+    let settings = (0..FRAMES).map(|number| frame(4, 0, 0, &[0, 4, 0, 0, 0, 1 + number as u8 % 2]));
+    let flood = [PREFACE.to_vec()].into_iter().chain(streams).chain(settings).collect::<Vec<_>>().concat();
+
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    let mut sender = socket.try_clone().unwrap();
+    std::thread::spawn(move || sender.write_all(&flood));
+    let acknowledgements = std::thread::spawn(move || socket.read_exact(&mut vec![0; 9 * FRAMES]));
+    let mut served_meanwhile = 0;
+    while !acknowledgements.is_finished() {
+        assert_eq!(runtime.block_on(other.echo("1")).body, "1");
+        served_meanwhile += 1;
+    }
+    acknowledgements.join().unwrap().unwrap();
+    assert!(served_meanwhile > 20, "{served_meanwhile} calls were served during the flood");
+}
