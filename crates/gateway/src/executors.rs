@@ -40,6 +40,7 @@ struct Executor {
     /// How many requests count on its answer.
     owed: u32,
     silent_since: Moment,
+    heard_at: Option<Moment>,
     /// The start of the round trip that is being measured: from a send until it says anything.
     timed_from: Option<Moment>,
     /// The pings of this silence.
@@ -65,6 +66,7 @@ impl Executor {
             unconfirmed: VecDeque::new(),
             owed: 0,
             silent_since: now,
+            heard_at: None,
             timed_from: None,
             pings: None,
             is_lost: false,
@@ -77,9 +79,9 @@ impl Executor {
         self.owed > 0 || !self.unconfirmed.is_empty()
     }
 
-    /// Whether it has ignored a ping for the timeout, doubled so many times.
-    fn is_frozen(&self, doublings: u32, now: Moment) -> bool {
-        self.pings.is_some_and(|pings| now.since(pings.first) >= self.hop.timeout_after(doublings))
+    /// Whether it has ignored a ping for the timeout.
+    fn is_frozen(&self, now: Moment) -> bool {
+        self.pings.is_some_and(|pings| now.since(pings.first) >= self.hop.timeout())
     }
 
     fn may_have_room(&self, now: Moment) -> bool {
@@ -87,7 +89,7 @@ impl Executor {
     }
 
     fn is_gone(&self, now: Moment) -> bool {
-        self.is_lost || self.is_frozen(0, now)
+        self.is_lost || self.is_frozen(now)
     }
 
     fn ping(&mut self, address: Address, now: Moment, io: &mut dyn Io) {
@@ -119,6 +121,7 @@ impl Executor {
             self.hop.succeed();
         }
         self.silent_since = now;
+        self.heard_at = Some(now);
         self.pings = None;
     }
 }
@@ -232,16 +235,19 @@ impl Search<'_> {
 }
 
 impl Executors {
-    /// Whether it has yet to answer a ping.
-    pub fn is_overdue(&self, address: Address) -> bool {
-        self.known.get(&address).is_some_and(|executor| executor.pings.is_some())
+    /// Returns when it was first pinged in vain, if it seems to be frozen.
+    pub fn frozen_since(&self, address: Address, now: Moment) -> Option<Moment> {
+        Some(self.known.get(&address).filter(|executor| executor.is_frozen(now))?.pings?.first)
     }
 
-    /// Whether a request that has already left so many frozen executors should leave this one. Each
-    /// move makes it four times as patient, in case the executors are only starved of CPU, and running
-    /// everything twice is what keeps them so.
-    pub fn is_frozen(&self, address: Address, moves: u32, now: Moment) -> bool {
-        self.known.get(&address).is_some_and(|executor| executor.is_frozen(2 * moves, now))
+    /// Whether it has spoken since that moment, and is not overdue. If not, it is pinged.
+    pub fn confirm_alive(&mut self, address: Address, since: Moment, now: Moment, io: &mut dyn Io) -> bool {
+        let executor = self.known.entry(address).or_insert_with(|| Executor::new(now));
+        let is_alive = executor.pings.is_none() && executor.heard_at.is_some_and(|heard| heard > since);
+        if !is_alive {
+            executor.ping(address, now, io);
+        }
+        is_alive
     }
 
     /// Notes that a request has been sent, which now counts on this executor.
@@ -310,7 +316,7 @@ impl Executors {
             {
                 executor.ping(address, now, io);
             }
-            any_frozen |= executor.owed > 0 && executor.is_frozen(0, now);
+            any_frozen |= executor.owed > 0 && executor.is_frozen(now);
             executor.owed > 0 || executor.pings.is_some() || silence < FORGET_AFTER
         });
         any_frozen

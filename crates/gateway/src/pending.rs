@@ -45,8 +45,8 @@ pub struct Pending {
     pub attempts: u32,
     /// How many executors have died with it.
     pub losses: u32,
-    /// How many frozen executors it has left.
-    pub moves: u32,
+    /// How many executors have frozen while they had it, before the one that it is on.
+    pub freezes: u32,
     /// Attempts that were lost, frozen or could not be served. Overload is no failure.
     pub failures: u32,
     /// It is dropped if it is in a queue at this moment or later, because its client has gone.
@@ -64,7 +64,7 @@ impl Pending {
             failed_on: None,
             attempts: 0,
             losses: 0,
-            moves: 0,
+            freezes: 0,
             failures: 0,
             unwanted_at: Moment::NEVER,
         }

@@ -28,6 +28,8 @@ use crate::{Problem, Ticket};
 
 /// A request may be what kills its executors, and must not go through the whole fleet.
 const MAX_LOSSES: u32 = 12;
+/// A request may also be what freezes them. It goes nowhere else once this many have frozen with it.
+const MAX_FREEZES: u32 = 2;
 /// A request that is still being turned away at this age may do better at another gateway.
 const PERSIST_FOR: Duration = Duration::from_secs(5);
 /// A client that has hung up may still be listening, so only a wait longer than this is cut short.
@@ -204,13 +206,16 @@ impl Router {
 
     pub fn lost(&mut self, address: Address, now: Moment) {
         self.apps.values_mut().for_each(|app| app.reach.demote(address));
+        let was_frozen = self.executors.frozen_since(address, now).is_some();
         if !self.executors.lost(address, now) {
             return;
         }
         for ticket in self.tickets(|pending| pending.on == Some(address)) {
             let pending = self.pending.get_mut(&ticket).expect("just listed");
-            (pending.losses, pending.failures) = (pending.losses + 1, pending.failures + 1);
-            if pending.losses < MAX_LOSSES {
+            pending.losses += 1;
+            pending.failures += 1;
+            pending.freezes += u32::from(was_frozen);
+            if pending.losses < MAX_LOSSES && pending.freezes < MAX_FREEZES {
                 self.try_again(ticket);
             } else {
                 self.finish(ticket, Err(Problem::Unavailable));
@@ -336,19 +341,21 @@ impl Router {
     }
 
     /// Hedges the requests of executors that seem to be frozen. The first attempt stays valid.
+    ///
+    /// A request moves only to an executor that has spoken since the first fell silent. So it is not sent
+    /// round a host that has stalled as a whole, and a second freeze is likely to be its own doing.
     fn leave_the_frozen(&mut self, now: Moment, io: &mut dyn Io) {
         for (&ticket, pending) in &mut self.pending {
-            if pending.on.is_some_and(|executor| self.executors.is_frozen(executor, pending.moves, now)) {
-                let reach = &self.apps[&pending.job.request.app].reach;
-                // When a whole host stalls, sending its requests round and round would only add to that.
-                if let Some(other) = pending.choose(reach, &mut self.executors, now, io)
-                    && !self.executors.is_overdue(other)
-                {
-                    pending.send(ticket, other, reach, &mut self.executors, now, io);
-                    pending.moves += 1;
-                    pending.failures += 1;
-                    self.resent += 1;
-                }
+            let reach = &self.apps[&pending.job.request.app].reach;
+            if pending.freezes + 1 < MAX_FREEZES
+                && let Some(since) = pending.on.and_then(|on| self.executors.frozen_since(on, now))
+                && let Some(other) = pending.choose(reach, &mut self.executors, now, io)
+                && self.executors.confirm_alive(other, since, now, io)
+            {
+                pending.send(ticket, other, reach, &mut self.executors, now, io);
+                pending.freezes += 1;
+                pending.failures += 1;
+                self.resent += 1;
             }
         }
     }

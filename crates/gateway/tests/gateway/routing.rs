@@ -101,6 +101,43 @@ fn executors_that_stall_by_turns_do_not_pass_a_request_back_and_forth() {
     }
 }
 
+/// Sends a call that freezes whichever executor gets it, and returns how many it has frozen after a while.
+fn freeze_by_call(rig: &mut Rig, millis: u32) -> Vec<usize> {
+    rig.send(call("stall", None));
+    let has_it = |rig: &Rig, index: usize| rig.seen(index).iter().any(|request| request.function == "stall");
+    let mut frozen = Vec::new();
+    for _ in 0..millis {
+        rig.run(1);
+        for index in 0..rig.executors.len() {
+            if !frozen.contains(&index) && has_it(rig, index) {
+                rig.world.pause(rig.world.host_of(rig.executors[index]));
+                frozen.push(index);
+            }
+        }
+    }
+    frozen
+}
+
+#[test]
+fn a_call_that_has_frozen_two_executors_goes_to_no_third_even_when_they_are_killed() {
+    let mut rig = Rig::new(4, COST);
+    let frozen = freeze_by_call(&mut rig, 5000);
+    assert_eq!(frozen.len(), 2);
+    frozen.iter().for_each(|&index| rig.world.kill(rig.world.host_of(rig.executors[index])));
+    rig.run(100);
+    assert_eq!(rig.calls[0].status, Some(503));
+    assert!((0..4).filter(|index| !frozen.contains(index)).all(|index| rig.seen(index).is_empty()));
+}
+
+#[test]
+fn executors_that_froze_together_are_not_held_against_a_call() {
+    let mut rig = Rig::new(6, COST);
+    (0..5).for_each(|index| rig.world.pause(rig.world.host_of(rig.executors[index])));
+    let ticket = rig.send(call("echo", Some("ada")));
+    rig.run(1000);
+    assert_eq!(rig.calls[ticket].status, Some(200));
+}
+
 #[test]
 fn long_requests_are_sent_once_hold_up_nobody_and_time_out() {
     let mut rig = Rig::new(2, COST);
