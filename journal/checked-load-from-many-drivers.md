@@ -51,3 +51,10 @@ Exact counts are kept for about 30,000 posts a run, and 20,000 other writes are 
 
 The first run ever made failed with "run `hence bench load` first", straight after loading. The loader had
 posted its marker and then looked for it without a token. That is the one thing Hence does not promise.
+
+## Failures that gave no reason
+
+Four runs printed FAIL, and their reports were not kept, so we cannot say what they were. With `--no-limits` only three things fail a run: an anomaly, no answer at all,
+or posts that the audit could not read. Reading the code found two ways for the drivers to cause an anomaly themselves. The audit has no token, and began at a fixed time, so after an
+overload it could look for a post a moment after its answer. And a driver with another `--start-at` took the others' posts for old ones. The audit now waits
+after the last answer, drivers meet through the app before they start, and a failed run gives its reasons and keeps its report.

@@ -19,7 +19,7 @@ use crate::anomaly::Anomaly;
 use crate::args::{Args, Part};
 use crate::audit::{self, Written};
 use crate::client::Client;
-use crate::http::Request;
+use crate::http::{Request, Response};
 use crate::mix::Action;
 use crate::pace::Pacer;
 use crate::page::{self, Counts, digest};
@@ -39,6 +39,8 @@ const TALLIED_POSTS: f64 = 30_000.0;
 const RECENT_READERS: usize = 4096;
 /// How many users are asked before an arrival counts as missed, when most are awaiting answers.
 const DRAWS: usize = 16;
+/// Lanes look for each other from this long before the start, so their clocks may differ by less than this.
+const RENDEZVOUS: Duration = Duration::from_secs(1);
 
 /// Runs this driver's lanes and adds up their reports.
 pub fn run_all(args: &Args) -> Result<Report> {
@@ -124,19 +126,56 @@ impl Lane {
             population,
         };
         lane.post_viral(run).await?;
+        if args.drivers.driver.count > 1 {
+            lane.rendezvous(run).await?;
+        }
         Ok(Rc::new(lane))
     }
 
-    /// Every lane sends these posts under the same keys, and so all learn the same ids.
+    /// Makes a post under a key that every lane of the run uses, so that all learn the same id.
+    async fn post_once(&self, run: &Run, name: &str, user: &str, token: &str) -> Result<(Nonce, Response)> {
+        let key = format!("{name}-{}-{}", run.options, run.start_ms);
+        let nonce = Nonce::new(self.run, xxh3_64(key.as_bytes()));
+        let text = text::compose(nonce, user, "", self.args.data.text_bytes);
+        let arguments = &json!({"user": user, "text": text}).to_string();
+        let request = Request { function: "post", arguments, key: &key, token, affinity: user };
+        Ok((nonce, self.client.insist(request).await?))
+    }
+
+    /// Fails unless every lane is about to start. Each reacts to one post, and waits for the others' reactions.
+    /// A lane that ran at another time would take the others' posts and counts for anomalies.
+    async fn rendezvous(&self, run: &Run) -> Result<()> {
+        let (user, name) = (&self.population.name("drivers"), format!("drivers-{}", run.lanes));
+        let (_, posted) = self.post_once(run, &name, user, "").await?;
+        let id = page::created(posted.body()).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
+        let (key, token) = (&format!("{id}-{}", self.part.index), &posted.token);
+        let arguments = &json!({"user": user, "post": id}).to_string();
+        let request = Request { function: "thread", arguments, token, ..Request::default() };
+        sleep_until((self.start - RENDEZVOUS).into()).await;
+        self.client.insist(Request { function: "react", key, ..request }).await?;
+        loop {
+            sleep(RENDEZVOUS / 10).await;
+            let response = self.client.insist(request).await?;
+            let thread = page::thread(response.body(), id).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
+            let ready = thread.map_or(0, |thread| thread.post.counts.reactions);
+            ensure!(
+                Instant::now() < self.start,
+                "only {ready} of {} driver threads were ready in time: give every driver the same options, a \
+                 --start-at that leaves it time to prepare, and a clock that is right",
+                run.lanes
+            );
+            if ready == run.lanes {
+                return Ok(());
+            }
+        }
+    }
+
     async fn post_viral(&mut self, run: &Run) -> Result<()> {
         let mut token = String::new();
         for number in 0..self.args.traffic.viral_posts {
-            let (author, key) = (number % STARS, format!("viral-{}-{}-{number}", run.options, run.start_ms));
-            let (user, nonce) = (self.population.name(author), Nonce::new(self.run, xxh3_64(key.as_bytes())));
-            let text = text::compose(nonce, &user, "", self.args.data.text_bytes);
-            let arguments = &json!({"user": user, "text": text}).to_string();
-            let request = Request { function: "post", arguments, key: &key, token: &token, affinity: &user };
-            let response = self.client.insist(request).await?;
+            let author = number % STARS;
+            let user = self.population.name(author);
+            let (nonce, response) = self.post_once(run, &format!("viral-{number}"), &user, &token).await?;
             let id = page::created(response.body()).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
             let counts = Counts::default();
             self.report.get_mut().tallies.insert(digest(id), Tally::new(id.into(), counts));
@@ -171,7 +210,8 @@ impl Lane {
         self.report.borrow_mut().totals.retries = self.client.retries.get();
         self.report.borrow_mut().totals.held_back = self.client.held_back.get();
         bar.set_message("auditing");
-        sleep_until((self.end + Duration::from_secs(traffic.settle.into())).into()).await;
+        // The audit has no token, so an answer that came late needs as long to become visible as any other.
+        sleep_until((self.end.max(Instant::now()) + Duration::from_secs(traffic.settle.into())).into()).await;
         audit::audit(&self).await;
         Ok(self.report.borrow().clone())
     }

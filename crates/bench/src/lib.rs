@@ -8,7 +8,7 @@
 //! nobody has open. The report says how like the target the run was in other ways too ([`proportions`]).
 //!
 //! **Many drivers, no channel.** The work is split into [`lane`]s, one to a thread, on any number
-//! of machines. Lanes share nothing but their arguments:
+//! of machines. Lanes share nothing but their arguments, and check through the app that all start together:
 //!
 //! - the follower graph and the old threads are pure functions of the data options ([`population`], [`archive`]);
 //! - the traffic's seed comes from the time at which they all start, so each run draws new traffic;
@@ -46,18 +46,18 @@ mod tally;
 mod text;
 mod threads;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 use args::Step;
 pub use args::{Args, Hence, Target};
 use report::Report;
 use summary::Summary;
 
-/// Does what the arguments ask, and says whether the cluster passed.
-pub fn run(args: Args) -> Result<bool> {
+/// Does what the arguments ask, and fails, with the reasons, unless the cluster passed.
+pub fn run(args: Args) -> Result<()> {
     let report = match &args.step {
         Some(Step::Merge { files }) => Report::read_all(files)?,
-        Some(Step::Load) => return load::ensure_loaded(&args).map(|()| true),
+        Some(Step::Load) => return load::ensure_loaded(&args),
         Some(Step::Run) => lane::run_all(&args)?,
         Some(Step::Find) => {
             load::ensure_loaded(&args)?;
@@ -77,5 +77,15 @@ pub fn run(args: Args) -> Result<bool> {
     } else {
         print!("{}", summary.table(args.output.windows));
     }
-    Ok(summary.passed())
+    if summary.failures.is_empty() {
+        return Ok(());
+    }
+    let name = format!("hence-bench-{}-{}.json", report.run.start_ms, args.drivers.driver.index);
+    let kept = std::env::temp_dir().join(name);
+    report.write(&kept)?;
+    bail!(
+        "the run failed: {}. Its report, for `merge`, is in {}",
+        summary.failures.join("; "),
+        kept.display()
+    )
 }

@@ -15,6 +15,8 @@ const SATURATED: f64 = 0.85;
 #[derive(Serialize)]
 pub struct Summary {
     passed: bool,
+    /// Every reason why it did not pass.
+    pub failures: Vec<String>,
     run: Run,
     #[serde(flatten)]
     pub overall: Period,
@@ -100,11 +102,16 @@ impl Summary {
         let limits_missed = limits_missed(&overall, &windows, limits);
         let requests = overall.requests_per_s * f64::from(run.seconds);
         let cpu_s: f64 = report.efforts.iter().map(|effort| effort.cpu_s).sum();
+        let wrong = anomalies.0.iter().map(|(kind, found)| format!("{kind:?} × {}", found.count));
+        let unaudited = report.totals.unaudited;
+        let failures: Vec<String> = wrong
+            .chain((requests == 0.0).then(|| "no request was answered".into()))
+            .chain((unaudited > 0).then(|| format!("{unaudited} posts could not be read for the audit")))
+            .chain(limits_missed.iter().filter(|_| !limits.no_limits).cloned())
+            .collect();
         Summary {
-            passed: anomalies.0.is_empty()
-                && requests > 0.0
-                && report.totals.unaudited == 0
-                && (limits.no_limits || limits_missed.is_empty()),
+            passed: failures.is_empty(),
+            failures,
             calls_per_s: report.totals.stats.calls as f64 / f64::from(run.seconds),
             totals: report.totals,
             highest_window_rate: windows
@@ -122,10 +129,6 @@ impl Summary {
             limits_missed,
             windows,
         }
-    }
-
-    pub fn passed(&self) -> bool {
-        self.passed
     }
 
     pub fn table(&self, with_windows: bool) -> String {
@@ -214,7 +217,11 @@ impl Summary {
         for (kind, found) in &self.anomalies.0 {
             writeln!(out, "WRONG: {kind:?} × {}, first: {}", found.count, found.example)?;
         }
-        writeln!(out, "{}", if self.passed { "PASS: no wrong answer" } else { "FAIL" })
+        if self.passed {
+            writeln!(out, "PASS: no wrong answer")
+        } else {
+            writeln!(out, "FAIL: {}", self.failures.join("; "))
+        }
     }
 }
 

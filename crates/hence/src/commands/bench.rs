@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::cluster::Cluster;
 
@@ -32,8 +32,7 @@ impl Bench {
                 );
             }
         }
-        ensure!(bench::run(self.arguments)?, "the run did not pass; its report says why");
-        Ok(())
+        bench::run(self.arguments)
     }
 }
 

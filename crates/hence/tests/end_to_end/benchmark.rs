@@ -1,0 +1,45 @@
+//! `hence bench` must say why it fails, and must not report what its own drivers caused.
+
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crate::harness::{Cluster, fails, succeeds};
+
+const SMALL: &str = "--users 200 --follows 5 --posts 2 --rate 100 --warm-up 0 --seconds 2";
+
+fn loaded() -> Cluster {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    cluster.deploy(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/murmurline"));
+    cluster.run(&format!("bench load {SMALL}"));
+    cluster
+}
+
+#[test]
+fn a_failed_run_says_why_and_keeps_its_report() {
+    let cluster = loaded();
+    let mut run = cluster.command(&format!("bench run {SMALL} --read-ms 0 --json"));
+    let complaint = fails(run.env("TMPDIR", cluster.scratch.path()));
+    assert!(complaint.contains("p99 of reads"), "{complaint}");
+    let report = complaint.split_whitespace().last().unwrap();
+    let table = cluster.command(&format!("bench merge {report} --read-ms 0")).output().unwrap().stdout;
+    let table = String::from_utf8(table).unwrap();
+    assert!(table.lines().last().unwrap().starts_with("FAIL: p99 of reads"), "{table}");
+}
+
+#[test]
+fn drivers_run_only_if_they_start_together() {
+    let cluster = loaded();
+    let both = |apart: u64, run: fn(&mut std::process::Command) -> String| {
+        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+        let mut drivers = [0, 1].map(|index| {
+            let start = start + index * apart;
+            cluster.command(&format!("bench run {SMALL} --no-limits --driver {index}/2 --start-at {start}"))
+        });
+        std::thread::scope(|scope| {
+            drivers.each_mut().map(|driver| scope.spawn(move || run(driver))).map(|it| it.join().unwrap())
+        })
+    };
+    assert!(both(1, fails).iter().all(|complaint| complaint.contains("only 1 of 2")));
+    assert!(both(0, succeeds).iter().all(|table| table.ends_with("PASS: no wrong answer")));
+}
