@@ -141,6 +141,7 @@ impl Simulation {
         } else {
             self.await_until(healed + TO_REPAIR, |this| this.verify(nemesis.may_hide_damage()))?;
         }
+        self.cluster.crashes_left_no_damage().map_err(|why| Failure::new("durability", why))?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 

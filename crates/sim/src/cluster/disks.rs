@@ -13,6 +13,8 @@ pub struct Disks {
     pub store: store::MemoryDisk,
     failing: Rc<Cell<bool>>,
     damaged: Rc<Cell<bool>>,
+    damaged_earlier: Rc<Cell<bool>>,
+    has_lost_power: Rc<Cell<bool>>,
 }
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ impl Default for Disks {
             volume,
             failing: Rc::default(),
             damaged: Rc::default(),
+            damaged_earlier: Rc::default(),
+            has_lost_power: Rc::default(),
         }
     }
 }
@@ -64,8 +68,28 @@ impl Disks {
     pub fn reopen(&self, draw: u64) {
         self.ledger.crash(draw);
         self.store.fail(false);
+        // Otherwise only the process died, and what it had not synced may yet be lost in a later power cut.
+        if self.has_lost_power.take() {
+            self.store.cut_power(draw);
+        }
         self.failing.set(false);
-        self.damaged.set(false);
+        self.damaged_earlier.set(self.damaged.take() || self.damaged_earlier.get());
+    }
+
+    /// Notes that their computer has lost power, which takes effect when they are reopened.
+    pub fn cut_power(&self) {
+        self.has_lost_power.set(true);
+    }
+
+    /// Stops the store's disk after this many more writes, which halts its node in the middle of a job.
+    pub fn stop_store_after(&self, writes: u64) {
+        self.store.fail_after(writes);
+        self.failing.set(true);
+    }
+
+    /// Whether anything worse than a crash has ever been done to their contents.
+    pub fn were_ever_damaged(&self) -> bool {
+        self.damaged.get() || self.damaged_earlier.get()
     }
 
     /// Until they are reopened, a write is torn and returns an error.

@@ -91,6 +91,17 @@ impl Cluster {
         mailbox.heartbeats.values().filter(|beat| self.is_running(beat)).filter_map(reading).collect()
     }
 
+    /// A store may find damage only if some was done. Its repair would otherwise hide a missing sync.
+    pub fn crashes_left_no_damage(&self) -> Result<(), String> {
+        let found = self.gauges("damages");
+        let is_wrong = |node: &&super::Node| {
+            found.get(&(node.pid, Role::Store)).is_some_and(|&count| count > 0.0)
+                && !node.disks.as_ref().is_some_and(super::Disks::were_ever_damaged)
+        };
+        let wrong = self.nodes.iter().find(is_wrong);
+        wrong.map_or(Ok(()), |node| Err(format!("{} found damage that nothing had done", node.name)))
+    }
+
     fn is_running(&self, beat: &Heartbeat) -> bool {
         self.nodes.iter().any(|node| node.pid == beat.pid && self.world.is_up(node.host))
     }

@@ -195,6 +195,7 @@ impl Cluster {
 
     pub fn cut_power(&mut self, node: usize) {
         self.world.cut_power(self.nodes[node].host);
+        self.nodes[node].disks.iter().for_each(Disks::cut_power);
         self.executors.abandon(node).into_iter().for_each(|host| self.world.cut_power(host));
     }
 

@@ -30,7 +30,7 @@ const UNREADABLE: &str = "unreadable files";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 37] = [
+const KINDS: [(&str, Fault); 38] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -39,6 +39,7 @@ const KINDS: [(&str, Fault); 37] = [
     ("slow", Nemesis::slow),
     ("power loss", Nemesis::cut_power),
     ("power loss in a commit", Nemesis::cut_power_in_commit),
+    ("crash in a store's job", Nemesis::crash_in_store_job),
     (POWER_LOSS_EVERYWHERE, Nemesis::cut_power_everywhere),
     ("disk errors", Nemesis::fail_disks),
     ("full disk", Nemesis::fill_disks),

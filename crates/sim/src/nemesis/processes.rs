@@ -63,7 +63,21 @@ impl Nemesis {
     pub(super) fn cut_power_in_commit(&mut self, cluster: &mut Cluster) -> Option<()> {
         let (node, draw) = (self.restartable(cluster)?, self.random.bits());
         let disks = cluster.nodes[node].disks.clone()?;
-        cluster.world.cut_power_at_flush(cluster.nodes[node].host, move || disks.fail(draw));
+        cluster.world.cut_power_at_flush(cluster.nodes[node].host, move || {
+            disks.fail(draw);
+            disks.cut_power();
+        });
+        self.undo(cluster, Action::Start(node))
+    }
+
+    /// A store stops at any file operation of a job. Mostly it also loses what it had not synced.
+    pub(super) fn crash_in_store_job(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let node = self.restartable(cluster)?;
+        let disks = cluster.nodes[node].disks.as_ref()?;
+        disks.stop_store_after(self.random.within(0..24));
+        if !self.random.one_in(4) {
+            disks.cut_power();
+        }
         self.undo(cluster, Action::Start(node))
     }
 

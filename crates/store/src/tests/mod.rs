@@ -1,9 +1,12 @@
 //! Stores are judged against `model`, which keeps every op and folds them all for each read.
 
 mod cluster;
+mod crashes;
 mod disk;
 mod faults;
+mod jobs;
 mod model;
+mod races;
 mod reads;
 mod restore;
 mod rows;
