@@ -84,6 +84,7 @@ Begin with the first two.
 |---|---|
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [simulation](simulation.md) | The whole cluster from a seed |
+| [crashes-at-each-operation](crashes-at-each-operation.md) | Tests that miss no sync of the store, nor its guard against a race |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
 | [an-honest-benchmark](an-honest-benchmark.md) | Replayed users, an archive that nobody read, and runs too short |
 | [second-readings](second-readings.md) | Reprieves and the engine's short cuts, checked by another |
