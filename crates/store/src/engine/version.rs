@@ -315,6 +315,12 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// The rows in some runs that no version lists, oldest first.
+    pub fn uncommitted(runs: &[Vec<Slice>], imports: &Imports) -> Rows {
+        let runs = runs.iter().rev().map(|slices| Arc::new(Run::new(0, slices.clone()))).collect();
+        Rows { runs, fold: None, imports: imports.clone() }
+    }
+
     /// The table that each run has for a place, newest first.
     #[inline]
     pub(super) fn tables_at(&self, place: Place) -> impl Iterator<Item = &Arc<Table>> {

@@ -3,6 +3,7 @@
 //! The store already follows the range in the ledgers. It asks a peer for the rows at its own
 //! frontier, writes them to new tables as they come, and meanwhile keeps the records above that. The
 //! next fold commits those tables together with those records, and from then on the spans are whole.
+//! Records that are too many for memory go to a [`Spill`], so a copy never holds the store's frontier back.
 //!
 //! The peer stops short after a few tables' worth, and the rest is another copy. So a large range comes in
 //! installments, each of which outlasts a crash of either side.
@@ -18,8 +19,10 @@ use wire::message::read::Unable;
 use wire::message::survey::{Content, Purpose, Survey};
 use wire::{Io, Moment, Peer};
 
+use super::spill::{Replay, Spill};
 use crate::engine::{Engine, FORMAT, Fault, Result, Slice};
 use crate::export::Ingest;
+use crate::fold::Backlog;
 use crate::history::weigh;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
@@ -36,13 +39,19 @@ const REFUSALS: u32 = 6;
 const PLANNED_TRIES: u32 = 2;
 /// However low the rate, a source hears from a copy this often, or it would take the copy for idle.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// The fold that commits a copy replays what this many folds have spilled. More is first replayed on another
+/// thread, during which further folds spill.
+const MAX_SPILLS_AT_COMMIT: u32 = 2;
 
 /// A copy of some spans of one range, from its first question to the fold that commits it.
 pub struct Copy {
     pub spans: Spans,
-    pub snapshot: Time,
-    /// Those above the snapshot that touch the spans.
-    pub records: Vec<Arc<Record>>,
+    /// The time of its rows.
+    snapshot: Time,
+    /// The records above the snapshot that touch the spans: the older on the disk, and the newer in memory.
+    spilled: Option<Spilled>,
+    records: Vec<Arc<Record>>,
+    /// The weight of those in memory.
     pub weight: usize,
     /// The id and the time of each import that its source knows of.
     pub imports: Vec<(Time, Time)>,
@@ -51,6 +60,25 @@ pub struct Copy {
     due: Moment,
     transfer: Option<Transfer>,
     asked: u32,
+}
+
+struct Spilled {
+    spill: Spill,
+    /// It has the records up to this time.
+    through: Time,
+    /// How many folds have added to it.
+    folds: u32,
+}
+
+/// All that a fold needs to commit a copy.
+pub struct Copied {
+    /// Its rows, oldest first. The first run is what the source sent.
+    pub runs: Vec<Vec<Slice>>,
+    /// The records that follow the rows.
+    pub spill: Option<Spill>,
+    /// The records that follow those.
+    pub backlog: Backlog,
+    pub imports: Vec<(Time, Time)>,
 }
 
 struct Transfer {
@@ -74,7 +102,8 @@ struct Transfer {
 /// What a transfer has written.
 enum Tables {
     Open(Box<Ingest>),
-    Finished(Vec<Slice>),
+    /// The runs, oldest first.
+    Finished(Vec<Vec<Slice>>),
 }
 
 /// What came of writing some pages of a transfer.
@@ -96,6 +125,7 @@ impl Copy {
         Copy {
             spans,
             snapshot: frontier,
+            spilled: None,
             records: Vec::new(),
             weight: 0,
             imports: Vec::new(),
@@ -109,20 +139,65 @@ impl Copy {
     /// Keeps those of an advance's records that it will need.
     pub fn follow(&mut self, records: &[Arc<Record>]) {
         for record in records {
-            if record.writes.iter().flat_map(|write| &write.ids).any(|id| self.spans.contains(Place::of(id)))
-            {
-                self.weight += weigh(record);
-                self.records.push(record.clone());
+            // A fan-out touches every copy, and each keeps only its own part.
+            if let Some(part) = record.filtered(|_, id| self.spans.contains(Place::of(id))) {
+                self.weight += weigh(&part);
+                self.records.push(Arc::new(part));
             }
         }
     }
 
-    /// The tables that hold all its rows, once they are synced.
-    pub fn slices(&self) -> Option<&[Slice]> {
-        match &self.transfer.as_ref()?.tables {
-            Some(Tables::Finished(slices)) => Some(slices),
-            _ => None,
-        }
+    /// Gives up the records in memory, which are all up to `frontier`. The caller must append them to the spill.
+    pub fn spill(&mut self, engine: &Engine, frontier: Time) -> (Spill, Vec<Arc<Record>>) {
+        let new = || Spilled { spill: Spill::new(engine, &self.spans), through: frontier, folds: 0 };
+        let spilled = self.spilled.get_or_insert_with(new);
+        spilled.through = frontier;
+        spilled.folds += 1;
+        self.weight = 0;
+        (spilled.spill.clone(), std::mem::take(&mut self.records))
+    }
+
+    /// Has a worker replay a long spill, if all the rows have come. No fold may be appending to it.
+    pub fn replay(&mut self, engine: &Arc<Engine>, replay: Replay, workers: &mut Workers) {
+        let Some(transfer) = &mut self.transfer else { return };
+        let Some(Tables::Finished(runs)) = &mut transfer.tables else { return };
+        let Some(Spilled { spill, through, .. }) = self.spilled.take_if(|it| it.folds > MAX_SPILLS_AT_COMMIT)
+        else {
+            return;
+        };
+        // If the replay fails, the source is asked for the rows at that time.
+        self.snapshot = through;
+        let (id, mut runs, spans) = (transfer.id, std::mem::take(runs), self.spans.clone());
+        transfer.tables = None;
+        transfer.is_writing = true;
+        let (engine, mut imports) = (engine.clone(), engine.version().imports.clone());
+        imports.extend(self.imports.iter().copied());
+        // It has to outpace the folds, so it must not have the low priority of other copying.
+        workers.run(Lane::Bulk, move || match spill.replay(&engine, &spans, &mut runs, &imports, replay) {
+            Err(fault @ Fault::Failed(_)) => Err(fault),
+            outcome => Ok(Done::Ingested(Ingested { id, tables: outcome.map(|()| Tables::Finished(runs)) })),
+        });
+    }
+
+    /// Whether a fold can commit it: its rows are synced, and little of its spill is left.
+    pub fn is_complete(&self) -> bool {
+        matches!(self.transfer, Some(Transfer { tables: Some(Tables::Finished(_)), .. }))
+            && self.spilled.as_ref().is_none_or(|spilled| spilled.folds <= MAX_SPILLS_AT_COMMIT)
+    }
+
+    /// The earliest time up to which a fold can commit it.
+    pub fn min_base(&self) -> Time {
+        self.spilled.as_ref().map_or(self.snapshot, |spilled| spilled.through)
+    }
+
+    /// Ends a [complete](Copy::is_complete) copy, for a fold up to `base`.
+    pub fn finish(self, base: Time) -> Copied {
+        let Copy { spans, spilled, mut records, imports, transfer, .. } = self;
+        let Some(Transfer { tables: Some(Tables::Finished(runs)), .. }) = transfer else {
+            unreachable!("only a complete copy is committed")
+        };
+        records.retain(|record| record.stamp().time() <= base);
+        Copied { runs, spill: spilled.map(|it| it.spill), backlog: Backlog { spans, records }, imports }
     }
 
     /// Whether its source has sent anything.
@@ -196,7 +271,11 @@ impl Copy {
         transfer.bytes = 0;
         let write = move || {
             pages.into_iter().try_for_each(|page| ingest.add(page))?;
-            if ended { ingest.finish().map(Tables::Finished) } else { Ok(Tables::Open(ingest)) }
+            if ended {
+                ingest.finish().map(|run| Tables::Finished(vec![run]))
+            } else {
+                Ok(Tables::Open(ingest))
+            }
         };
         workers.run(Lane::Copy, move || match write() {
             Err(fault @ Fault::Failed(_)) => Err(fault),

@@ -10,6 +10,7 @@
 
 mod copy;
 mod load;
+mod spill;
 mod write;
 
 use std::sync::Arc;
@@ -241,7 +242,7 @@ impl Replica {
         self.copies.iter_mut().for_each(|copy| copy.lost(peer, io.now()));
     }
 
-    /// Takes in the records that have become complete, unless folds or copies are too far behind.
+    /// Takes in the records that have become complete, unless folds are too far behind.
     pub fn advance(&mut self, now: Moment) {
         if self.follower.as_ref().is_some_and(Follower::trimmed) && causal::rules::holds(9) {
             tracing::warn!("the ledgers no longer have what this store lacks, so it copies its ranges");
@@ -254,12 +255,11 @@ impl Replica {
         if self.import.is_some() {
             return;
         }
-        // Other replicas answer meanwhile. Giving up a slow copy instead might repeat for ever.
         let unfolded = self.history.as_ref().map_or(0, |history| history.newest.weight);
         // On a full disk no fold is coming, and the others may have none either. Writes are being refused
         // then, so what is left to take in is little, and older history gives way to it.
         let limit = if self.writer.is_blocked() { self.memory() } else { self.memory() / 4 };
-        if unfolded.max(self.copies.iter().map(|copy| copy.weight).sum()) > limit {
+        if unfolded > limit {
             return;
         }
         let Some(mut advance) = self.follower.as_mut().and_then(Follower::advance) else { return };
@@ -456,6 +456,7 @@ impl Replica {
         }
         let history_bytes = self.history.as_ref().map_or(0, History::weight) as f64;
         let gauges = [
+            ("copy_backlog_bytes", self.copies.iter().map(|copy| copy.weight).sum::<usize>() as f64),
             ("disk_bytes", disk_bytes),
             ("history_bytes", history_bytes),
             ("index_bytes", self.engine.index_bytes() as f64),

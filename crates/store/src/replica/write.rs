@@ -12,7 +12,8 @@ use lattice::Record;
 use wire::map::Map;
 use wire::{Io, Moment};
 
-use super::copy::Copy;
+use super::copy::{Copied, Copy};
+use super::spill::{Replay, Spill};
 use crate::engine::{Checkpoint, Engine, Fault, Result, Slice, Version};
 use crate::fold::{Backlog, Contested, fold};
 use crate::history::History;
@@ -26,6 +27,10 @@ const FOLDS_A_HISTORY: u32 = 2;
 /// A fold stops short of the frontier by this part of that time. History is lost in a restart, and
 /// this keeps the snapshots that executors were using readable after one.
 const SHORT_OF_FRONTIER: u32 = 80;
+/// A fold is called for once the records take about this part of the store's memory.
+const FOLD_SHARE: u64 = 16;
+/// A fold spills the records of each copy that has more than this part of the store's memory.
+const SPILL_SHARE: u64 = 64;
 
 /// What came of a job.
 pub enum Written {
@@ -33,6 +38,8 @@ pub enum Written {
     Folded(u64, Option<Contested>),
     SetAside(Spans),
     Swept,
+    /// Only copies' records were written, as nothing is whole.
+    Spilled,
     /// Nothing was written, since the disk was full.
     NoRoom,
     /// Nothing was written, since damage was found. The engine has been told.
@@ -180,7 +187,7 @@ impl Writer {
                 }
             }
             Written::SetAside(spans) => self.damaged = self.damaged.difference(&spans),
-            Written::Swept => {}
+            Written::Swept | Written::Spilled => {}
             Written::NoRoom => self.block(now),
             Written::Damaged => self.next_fold = Some(now),
         }
@@ -199,8 +206,9 @@ impl Writer {
                 engine.commit(|version| version.set_aside(&spans)).map(|()| Written::SetAside(spans))
             });
         }
-        // A sweep costs little, and makes room for the rest.
         if !self.busy {
+            chores.copies.iter_mut().for_each(|copy| copy.replay(&self.engine, replay(chores.map), workers));
+            // A sweep costs little, and makes room for the rest.
             self.sweep(chores.may_sweep, workers);
         }
         if let Some(import) = chores.import {
@@ -227,10 +235,10 @@ impl Writer {
     fn fold(&mut self, due: bool, chores: &mut Chores, workers: &mut Workers, now: Moment) -> bool {
         let Some(history) = &mut chores.history else { return false };
         let (newest, settings) = (&history.newest, &chores.map.settings);
-        let heavy = newest.weight as f64 > (settings.store_memory_bytes / 16) as f64 * self.heavy_at;
-        let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.slices().is_some()).collect();
+        let heavy = newest.weight as f64 > (settings.store_memory_bytes / FOLD_SHARE) as f64 * self.heavy_at;
+        let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.is_complete()).collect();
         let wanted = if heavy { newest.end } else { newest.end - settings.history / SHORT_OF_FRONTIER };
-        let base = complete.iter().map(|copy| copy.snapshot).fold(wanted.max(newest.base), Time::max);
+        let base = complete.iter().map(Copy::min_base).fold(wanted.max(newest.base), Time::max);
         let horizon = base - settings.history;
         let idle = newest.weight == 0 && self.contested.iter().any(|contested| contested.due <= horizon);
         let awaited = self.awaited.iter().any(|&time| newest.base < time && time <= base);
@@ -243,24 +251,31 @@ impl Writer {
             .extract_if(.., |contested| contested.due <= horizon)
             .map(|contested| contested.record);
         let records = newest.records(newest.base, base).iter().cloned().chain(visits).collect();
-        let mut backlogs = vec![Backlog { spans: newest.whole.clone(), records }];
-        let (mut copied, mut imports) = (Vec::new(), Vec::new());
-        for mut copy in complete {
-            imports.append(&mut copy.imports);
-            copied.push((copy.spans.clone(), copy.slices().unwrap_or_default().to_vec()));
-            copy.records.retain(|record| record.stamp().time() <= base);
-            backlogs.push(Backlog { spans: copy.spans, records: copy.records });
-        }
-        let whole: Spans = backlogs.iter().flat_map(|backlog| backlog.spans.iter()).collect();
+        let backlog = Backlog { spans: newest.whole.clone(), records };
+        let copied = Vec::from_iter(complete.into_iter().map(|copy| copy.finish(base)));
+        let whole = copied.iter().fold(newest.whole.clone(), |whole, copy| whole.union(&copy.backlog.spans));
+        // The records that copies keep would otherwise outlive the history's, which are bounded.
+        let is_heavy = |copy: &&mut Copy| copy.weight as u64 > settings.store_memory_bytes / SPILL_SHARE;
+        let spills = chores.copies.iter_mut().filter(is_heavy);
+        let spills = Vec::from_iter(spills.map(|copy| copy.spill(&self.engine, newest.end)));
         if whole.is_empty() {
-            // The disk is left alone: it may hold the last copy of something, however old.
+            // The rows are left alone: they may be the last copy of something, however old.
             history.succeed(newest.rows.clone(), base, whole, now);
+            if !spills.is_empty() {
+                self.run(workers, move |_| append(spills).map(|()| Written::Spilled));
+            }
             return true;
         }
         self.folding = Some((base, whole.clone()));
-        let checkpoint = Checkpoint { cluster: self.cluster, map_version: chores.map.version, base, whole };
-        let job = Fold { after: newest.base, backlogs, copied, imports, imported: None, horizon, checkpoint };
-        self.run(workers, move |engine| job.run(engine));
+        let job = Fold {
+            after: newest.base,
+            backlog,
+            copied,
+            import: None,
+            replay: replay(chores.map),
+            checkpoint: Checkpoint { cluster: self.cluster, map_version: chores.map.version, base, whole },
+        };
+        self.run(workers, move |engine| append(spills).and_then(|()| job.run(engine)));
         true
     }
 
@@ -294,11 +309,10 @@ impl Writer {
         self.folding = Some((base, whole.clone()));
         let job = Fold {
             after: newest.base,
-            backlogs: vec![Backlog { spans: whole.clone(), records }],
+            backlog: Backlog { spans: whole.clone(), records },
             copied: Vec::new(),
-            imports: vec![(import.id, base)],
-            imported: Some(staging.prepared.within(&whole)),
-            horizon: base - map.settings.history,
+            import: Some((import.id, staging.prepared.within(&whole))),
+            replay: replay(map),
             checkpoint: Checkpoint { cluster: self.cluster, map_version: map.version, base, whole },
         };
         self.run(workers, move |engine| job.run(engine));
@@ -325,43 +339,72 @@ impl Writer {
     }
 }
 
+fn replay(map: &Map) -> Replay {
+    Replay {
+        batch_bytes: (map.settings.store_memory_bytes / FOLD_SHARE) as usize,
+        history: map.settings.history,
+    }
+}
+
+/// Tries every one even if another fails, since a spill must either have its records or know that it has not.
+fn append(spills: Vec<(Spill, Vec<Arc<Record>>)>) -> Result<()> {
+    let outcomes = Vec::from_iter(spills.into_iter().map(|(spill, records)| spill.append(&records)));
+    outcomes.into_iter().collect()
+}
+
 /// A fold, and the copies that it commits.
 struct Fold {
-    /// The first backlog is of the spans that were whole already, and has their records after this time.
+    /// The backlog is of the spans that were whole already, and has their records after this time.
     after: Time,
-    backlogs: Vec<Backlog>,
-    copied: Vec<(Spans, Vec<Slice>)>,
-    /// The id and the time of each import whose rows may be among the copied or the imported ones.
-    imports: Vec<(Time, Time)>,
-    imported: Option<Vec<Slice>>,
-    horizon: Time,
+    backlog: Backlog,
+    copied: Vec<Copied>,
+    /// The id and the rows of an import that takes effect at the fold's base.
+    import: Option<(Time, Vec<Slice>)>,
+    replay: Replay,
     checkpoint: Checkpoint,
 }
 
 impl Fold {
     fn run(self, engine: &Engine) -> Result<Written> {
-        let Fold { after, backlogs, copied, imports, imported, horizon, checkpoint } = self;
+        let Fold { after, backlog, copied, import, replay, checkpoint } = self;
         let mut below = Version::clone(&engine.version());
         let continues = match &below.checkpoint {
-            Some(old) => old.base == after && backlogs[0].spans.difference(&old.whole).is_empty(),
+            Some(old) => old.base == after && backlog.spans.difference(&old.whole).is_empty(),
             None => after == Time::ZERO,
         };
-        assert_rule!(9, continues || backlogs[0].spans.is_empty(), "a fold begins where the rows end");
+        assert_rule!(9, continues || backlog.spans.is_empty(), "a fold begins where the rows end");
+
+        let imports = copied.iter().flat_map(|copy| &copy.imports).copied();
+        let imports = Vec::from_iter(imports.chain(import.as_ref().map(|(id, _)| (*id, checkpoint.base))));
+        below.imports.extend(imports.iter().copied());
+        // Copies' spans are disjoint, so they share the runs that their replays have made.
+        let (mut backlogs, mut sent, mut replayed) = (vec![backlog], Vec::new(), Vec::<Vec<Slice>>::new());
+        for Copied { mut runs, spill, backlog, .. } in copied {
+            if let Some(spill) = spill {
+                spill.replay(engine, &backlog.spans, &mut runs, &below.imports, replay)?;
+            }
+            sent.push((backlog.spans.clone(), runs.remove(0)));
+            replayed.resize(replayed.len().max(runs.len()), Vec::new());
+            replayed.iter_mut().zip(runs).for_each(|(shared, run)| shared.extend(run));
+            backlogs.push(backlog);
+        }
+        replayed.iter_mut().for_each(|run| run.sort_by_key(|slice| slice.span));
 
         let ingest = |version: &mut Version| {
-            copied.iter().for_each(|(spans, slices)| version.ingest(spans, slices.clone()));
+            sent.iter().for_each(|(spans, slices)| version.ingest(spans, slices.clone()));
+            replayed.iter().for_each(|run| version.add_fold(run.clone(), checkpoint.clone()));
             version.imports.extend(imports.iter().copied());
         };
         ingest(&mut below);
-        let mut writer = engine.writer();
+        let (horizon, mut writer) = (checkpoint.base - replay.history, engine.writer());
         let contested = fold(below.rows(), &backlogs, horizon, &mut |key, cell| writer.push(key, cell))?;
         let slices = writer.finish(&checkpoint.whole)?;
-        let number = below.folds + 1 + u64::from(imported.is_some());
+        let number = below.folds + 1 + u64::from(import.is_some());
         engine.commit(|version| {
             ingest(version);
             version.add_fold(slices, checkpoint.clone());
-            if let Some(imported) = imported {
-                version.add_fold(imported, checkpoint);
+            if let Some((_, imported)) = import {
+                version.add_fold(imported, checkpoint.clone());
                 version.staging = None;
             }
         })?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
 use wire::Message;
+use wire::map::Map;
 use wire::message::read::Want;
 use wire::message::survey::{Content, Sample, Survey};
 use world::Fate;
@@ -189,6 +190,29 @@ fn a_copy_keeps_to_the_rate_that_is_set() {
     assert!(cluster.stores[0].1.bytes() < 20_000_000);
     cluster.run(seconds(6));
     assert!(cluster.stores[0].1.bytes() > 30_000_000);
+    assert_eq!(cluster.problems(), NONE);
+}
+
+/// Half of all writes go to one id, and a store's memory holds two seconds of them. Copies take far longer.
+#[test]
+fn slow_copies_under_heavy_writes_end_in_bounded_memory_and_hold_back_no_read() {
+    let mut cluster = with_small_pages(6);
+    cluster.limit_copies(4000);
+    cluster.run(seconds(12));
+    (3..6).for_each(|store| cluster.drain(store, true));
+    let is_drained = |map: &Map| map.ranges.iter().all(|range| (4..=6).all(|node| !range.involves(node)));
+    let mut elapsed = 0;
+    while !is_drained(&cluster.map()) {
+        elapsed += 1;
+        assert!(elapsed < 120, "the copies do not end");
+        assert_eq!(cluster.run(seconds(1)), 0, "reads go unanswered in second {elapsed}");
+        let status = cluster.status();
+        for (name, bytes) in status.roles.iter().flat_map(|role| &role.report.gauges) {
+            let limit = status.map.settings.store_memory_bytes as f64 / 2.0;
+            assert!(name != "copy_backlog_bytes" || *bytes < limit, "copies hold {bytes} bytes of records");
+        }
+    }
+    assert!(elapsed > 10, "the copies were meant to be slow");
     assert_eq!(cluster.problems(), NONE);
 }
 
