@@ -198,7 +198,7 @@ impl Crew {
     }
 
     /// Does what is due, and returns when the next launch is: all else can wait for a regular turn.
-    pub fn tend(&mut self, cache_server: Option<Address>, drain_limit: Duration, io: &mut dyn Io) -> Moment {
+    pub fn tend(&mut self, cache_server: Address, drain_limit: Duration, io: &mut dyn Io) -> Moment {
         let now = io.now();
         let never_launched = |_: &u16, executor: &mut Executor| {
             executor.berth.stage == Stage::Leaving && executor.process.is_none()
@@ -209,7 +209,6 @@ impl Crew {
             let Berth { address, pid, stage, .. } = executor.berth;
             let wait = match (executor.process, stage, pid) {
                 (None, ..) => {
-                    let Some(cache_server) = cache_server else { continue };
                     self.launches += 1;
                     let id = self.launches << 16 | u64::from(port);
                     self.launcher

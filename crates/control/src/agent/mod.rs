@@ -19,7 +19,7 @@ use wire::message::admin::{Admin, Command, Declined, LogLine};
 use wire::message::control::{Control, Report};
 use wire::message::fleet::{Assignment, Fleet, Roll};
 use wire::message::invoke::Invoke;
-use wire::{Io, Machine, Message, Moment, Peer};
+use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::desk;
 use crew::Crew;
@@ -51,6 +51,8 @@ pub struct Agent {
     uplink: Uplink,
     host: IpAddr,
     cores: u32,
+    /// The address in the last map that listed this node.
+    cache_server: Option<Address>,
     crew: Crew,
     logs: Logs,
     assignment: Assignment,
@@ -71,6 +73,7 @@ impl Agent {
             uplink: Uplink::new(identity, Role::Agent),
             host: config.host,
             cores: config.cores,
+            cache_server: None,
             crew: Crew::new(config.host, config.ports, launcher),
             logs: Logs::default(),
             assignment: Assignment::new(),
@@ -130,10 +133,11 @@ impl Agent {
 
     fn tend(&mut self, io: &mut dyn Io) -> Moment {
         let Some(map) = self.uplink.map() else { return Moment::NEVER };
-        let cache_server = map.address(self.uplink.node(), Role::Cache);
-        // A node that has been removed from the map must still send its executors away, or they stay on rosters.
-        let nothing = Assignment::new();
-        self.crew.follow(if cache_server.is_some() { &self.assignment } else { &nothing }, io.now());
+        // A node that has been removed from the map goes on as one that is drained. It is assigned each of its slots
+        // until another executor serves that.
+        self.cache_server = map.address(self.uplink.node(), Role::Cache).or(self.cache_server);
+        let Some(cache_server) = self.cache_server else { return Moment::NEVER };
+        self.crew.follow(&self.assignment, io.now());
         self.crew.tend(cache_server, map.settings.request_limit + Duration::from_secs(5), io)
     }
 }

@@ -150,6 +150,34 @@ fn a_dead_agents_slots_go_to_the_others_and_come_back_without_a_gap() {
 }
 
 #[test]
+fn a_removed_agent_ends_its_executors_once_others_serve_their_slots() {
+    let mut cluster = Cluster::scaled(60, 60);
+    // The others are busy, so they take its slots a few at a time.
+    cluster.launchers.iter().for_each(|launcher| launcher.0.lock().unwrap().machine_busy = 0.9);
+    cluster.load(0.0, ms(1000));
+    let seen = cluster.gateway(0).rosters.len();
+    cluster.edit(0, Edit::Remove { node: 4 }).unwrap();
+    cluster.load(0.0, ms(12_000));
+    let removed = cluster.agents[0].address(0).ip();
+    assert_eq!(cluster.roster().slots.iter().flatten().filter(|address| address.ip() != removed).count(), 60);
+    assert_eq!((cluster.running(), cluster.started()), (60, 80));
+    for roster in &cluster.gateway(0).rosters[seen..] {
+        assert_eq!(roster.slots.iter().flatten().count(), 60, "a slot was empty");
+    }
+}
+
+#[test]
+fn a_removed_agent_still_kills_an_executor_that_is_frozen() {
+    let mut cluster = Cluster::scaled(3, 3);
+    let frozen = *cluster.launchers[0].0.lock().unwrap().running.keys().next().unwrap();
+    cluster.launchers[0].0.lock().unwrap().ignores_drain = true;
+    cluster.edit(0, Edit::Remove { node: 4 }).unwrap();
+    cluster.load(0.0, ms(45_000));
+    assert!(!cluster.launchers[0].0.lock().unwrap().running.contains_key(&frozen));
+    assert_eq!((cluster.serving(), cluster.running()), (3, 3));
+}
+
+#[test]
 fn busy_machines_take_a_lost_agents_slots_in_a_trickle_and_it_has_the_rest_back_warm() {
     let mut cluster = Cluster::scaled(300, 300);
     cluster.launchers.iter().for_each(|launcher| launcher.0.lock().unwrap().machine_busy = 0.9);

@@ -92,6 +92,8 @@ pub struct Pretended {
     pub started: usize,
     pub machine_busy: f32,
     pub ports_in_use: Vec<u16>,
+    /// Its executors end only if they are killed.
+    pub ignores_drain: bool,
     events: VecDeque<Launched>,
 }
 
@@ -108,7 +110,9 @@ impl Launcher for Pretend {
     }
 
     fn drain(&mut self, id: u64) {
-        self.kill(id);
+        if !self.0.lock().unwrap().ignores_drain {
+            self.kill(id);
+        }
     }
 
     fn kill(&mut self, id: u64) {
