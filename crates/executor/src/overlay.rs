@@ -8,11 +8,10 @@ use std::sync::Arc;
 use cache::Name;
 use causal::{Stamp, View, rules};
 use hashbrown::HashTable;
-use lattice::{Key, Op, Origin, Record, Selector, Tag, Value, Write};
+use lattice::{Key, MAX_WRITE_BYTES, Op, Origin, Record, Selector, Tag, Value, Write};
 use smallvec::SmallVec;
 use wire::Table;
 
-const MAX_WRITE_BYTES: usize = 8 << 20;
 /// A record carries a fan-out's entry once, but every store must make room for it in each feed.
 const MAX_SPREAD_BYTES: usize = 64 << 20;
 

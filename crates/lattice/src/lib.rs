@@ -16,6 +16,7 @@ mod elements;
 mod feed;
 mod json;
 mod key;
+mod limits;
 mod part;
 mod prefetch;
 mod record;
@@ -30,6 +31,7 @@ pub use elements::{Elements, Stretch};
 pub use feed::{Feed, Window};
 pub use json::Json;
 pub use key::{Family, Key, Kind, Place, Span, Tag};
+pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_WRITE_BYTES, max_value_bytes};
 pub use part::{Items, Part};
 pub use prefetch::prefetch;
 pub use record::{Op, Origin, Record, Write};
@@ -39,6 +41,3 @@ pub use versions::Versions;
 
 /// An id, member, field or name. Short ones need no allocation.
 pub type Text = compact_str::CompactString;
-
-/// The longest id, member or field that stores can hold. Functions are held to a lower limit.
-pub const MAX_NAME_BYTES: usize = 16 << 10;

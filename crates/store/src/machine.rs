@@ -204,6 +204,7 @@ impl Store {
             import: self.uplink.map().and_then(|map| map.import.as_ref()),
             memory_bytes: settings.store_memory_bytes,
             needed: replica.needed(),
+            held: replica.held(),
             frontier: replica.history().map(History::frontier),
             is_full,
         };
@@ -251,7 +252,7 @@ impl Machine for Store {
             (Message::Publish(message), Some(replica)) => replica.publish(message, io),
             (Message::Survey(message), _) => self.survey(from, message, io),
             (Message::Stage(message), Some(replica)) => {
-                self.stager.receive(from, message, replica.engine(), io)
+                self.stager.receive(from, message, replica.held(), replica.engine(), io)
             }
             (Message::Control(message), replica) => {
                 let changed = self.uplink.receive(from, message, io);
@@ -295,7 +296,7 @@ impl Machine for Store {
             }
             self.space.report(&mut report);
             report.effort = effort;
-            report.prepared = self.engine.as_deref().and_then(Stager::vote);
+            report.prepared = self.engine.as_deref().and_then(|engine| self.stager.vote(engine));
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("damages".into(), self.damages.into()));
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));

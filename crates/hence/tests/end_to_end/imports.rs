@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::{Value, json};
 
+use crate::full_disks::BRISK;
 use crate::harness::{Client, Cluster, eventually};
 
 /// The lines of [`numbered`] make four batches.
@@ -53,6 +54,15 @@ fn begin(cluster: &Cluster, text: &str) -> Child {
         staged_bytes(cluster).iter().any(|bytes| *bytes > 0.0).then_some(())
     });
     child
+}
+
+/// A command that ends with its test, even if that fails.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 fn end(mut child: Child) {
@@ -170,6 +180,61 @@ fn a_bad_line_is_named_and_the_import_goes_on_once_it_is_mended() {
     write_file(&cluster, "long", &numbered(1));
     cluster.run("import contract long");
     assert_eq!(common_value(&mut client.stranger()), 1);
+}
+
+#[test]
+fn an_import_takes_exactly_the_names_that_functions_can_use() {
+    let (cluster, mut client) = Cluster::serving();
+    let lines = |name: &str| {
+        [line("counter", name, 1.into()), line("set", "a", json!([name])), line("map", "a", json!({name: 1}))]
+    };
+    let longest = "é".repeat(512);
+    let too_long = format!("{longest}x");
+    client.call("write", json!({"steps": [["set.remove", "a", too_long]]})).thrown();
+    for text in lines(&too_long) {
+        write_file(&cluster, "lines", &text);
+        assert!(cluster.refuses("import contract lines").contains("1024 bytes"));
+    }
+    write_file(&cluster, "lines", &lines(&longest).concat());
+    cluster.run("import contract lines");
+    client.write(json!([["counter.add", longest, 1], ["set.remove", "a", longest]]));
+    let steps = json!([["counter.get", longest], ["set.size", "a"], ["map.get", "a", longest]]);
+    assert_eq!(client.read(steps), json!([2, 0, 1]));
+}
+
+#[test]
+fn imported_entries_equal_written_ones_however_they_were_spelt() {
+    let (cluster, mut client) = Cluster::serving();
+    let entries = r#"[{"cr\u00e9\u00e9": 2.0, "10": "\/\ud83d\ude00\u000A", "9": [1E21, 1e-7, -0, 12345678901234567890]},
+        {"créé": 1e1}]"#
+        .replace('\n', "");
+    write_file(&cluster, "lines", &format!(r#"{{"family": "feed", "id": "imported", "value": {entries}}}"#));
+    cluster.run("import contract lines");
+    let read = client.read(json!([["feed.newest", "imported", 9]]))[0].take();
+    client.write(json!([["feed.append", "written", read[1]], ["feed.append", "written", read[0]]]));
+    for ids in [json!(["imported"]), json!(["imported", "written"])] {
+        assert_eq!(client.read(json!([["feed.mergeNewest", ids, 9, {"by": "créé"}]]))[0], read);
+    }
+}
+
+#[test]
+fn an_import_that_has_filled_the_disks_ends_once_stores_are_added() {
+    // Large values lie in files of their own, which must shrink too.
+    for length in [2000, 20_000] {
+        let (cluster, mut client) = Cluster::serving_with(&format!("--storage 3 --store-disk-mb 24 {BRISK}"));
+        let (count, value) = (21_000_000 / length, "x".repeat(length));
+        let lines = (0..count).map(|id| line("register", &id.to_string(), value.as_str().into()));
+        write_file(&cluster, "lines", &String::from_iter(lines));
+        let mut command = Running(cluster.command("import contract lines").spawn().unwrap());
+        eventually("storage is full", || cluster.run("status").contains("storage is full").then_some(()));
+
+        cluster.run("storage add 3");
+        assert!(eventually("the import ends", || command.0.try_wait().unwrap()).success());
+        eventually("there is room", || (!cluster.run("status").contains("storage is full")).then_some(()));
+        client.write(json!([["counter.add", "a", 1]]));
+        cluster.wait_until_whole();
+        assert!(cluster.run("verify").contains(&format!("of {} keys", count + 1)));
+    }
 }
 
 #[test]

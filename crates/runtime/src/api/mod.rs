@@ -10,7 +10,7 @@ mod write;
 
 use std::borrow::Cow;
 
-use lattice::{Family, Kind};
+use lattice::{Family, Kind, MAX_NAME_BYTES};
 use wire::Table;
 
 pub use declare::Declarations;
@@ -19,9 +19,6 @@ pub use memo::Dependencies;
 use crate::CallId;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, ErrorKind, Js, Mould, Ref, Type};
-
-/// In bytes, of an id, a member or a field. Stores use them as keys.
-const LONGEST_NAME: usize = 1024;
 
 #[derive(Clone, Copy)]
 enum Native {
@@ -194,9 +191,9 @@ impl Engine {
     #[inline]
     fn name<'a>(&self, what: &str, value: Ref<'a>) -> Attempt<Cow<'a, str>> {
         match self.vm.text(value)? {
-            Some(name) if name.len() <= LONGEST_NAME => Ok(name),
+            Some(name) if name.len() <= MAX_NAME_BYTES => Ok(name),
             Some(_) => {
-                Err(self.must_be(ErrorKind::Range, what, &format!("at most {LONGEST_NAME} bytes long")))
+                Err(self.must_be(ErrorKind::Range, what, &format!("at most {MAX_NAME_BYTES} bytes long")))
             }
             None if value.type_of() == Type::String => {
                 Err(self.must_be(ErrorKind::Type, what, "valid Unicode"))

@@ -71,7 +71,7 @@ impl Engine {
     fn ask_many(&self, question: &Question, ids: Ref, missing: &mut Missing) -> Attempt<Js> {
         let mut answers = self.vm.array();
         let plain = ids.elements().and_then(|ids| {
-            let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= super::LONGEST_NAME));
+            let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= lattice::MAX_NAME_BYTES));
             plain.collect::<Option<SmallVec<[&str; BATCH]>>>()
         });
         let Some(plain) = plain else {

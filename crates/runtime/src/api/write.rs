@@ -1,16 +1,15 @@
 //! Writes. Each is checked, encoded at once, and handed to the host.
+//!
+//! The host limits the sum of a request's writes. The same limit here keeps one from growing without bound first.
 
 use causal::View;
-use lattice::{Count, Family, Kind, Op, Text, Write};
+use lattice::{Count, Family, Kind, MAX_WRITE_BYTES, Op, Text, Write};
 use smallvec::SmallVec;
 
 use crate::CallId;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, ErrorKind, Js, Ref};
 use crate::report::size;
-
-/// The host limits the sum of a request's writes. This keeps one from growing without bound first.
-const LARGEST_WRITE: usize = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -43,8 +42,8 @@ impl Engine {
             self.for_each_id(target, |id| {
                 ids.push(Text::from(id));
                 bytes += 1 + id.len();
-                let too_many = || format!("at most {} in all", size(LARGEST_WRITE));
-                if bytes > LARGEST_WRITE {
+                let too_many = || format!("at most {} in all", size(MAX_WRITE_BYTES));
+                if bytes > MAX_WRITE_BYTES {
                     Err(self.must_be(ErrorKind::Range, "the ids", &too_many()))
                 } else {
                     Ok(())
@@ -70,8 +69,8 @@ impl Engine {
     fn op(&self, call: CallId, method: Method, [first, second]: [Ref; 2]) -> Attempt<Op> {
         let name = |what| self.name(what, first).map(Text::from);
         let json = |value| {
-            let json = self.codec.encode(&self.vm, value, LARGEST_WRITE);
-            json.map_err(|why| self.unencodable("a value", why, LARGEST_WRITE))
+            let json = self.codec.encode(&self.vm, value, MAX_WRITE_BYTES);
+            json.map_err(|why| self.unencodable("a value", why, MAX_WRITE_BYTES))
         };
         let number = || {
             let number = first.as_number().filter(|number| number.is_finite());

@@ -3,10 +3,11 @@
 //! Freezing an object afterwards would give it a private copy of its shape, as large as the object.
 //! Built from read-only properties, frozen objects share their shapes as others do.
 
+use lattice::MAX_JSON_DEPTH;
 use smallvec::SmallVec;
 
 use super::shapes::Shapes;
-use super::{Codec, DEEPEST, plain_prefix};
+use super::{Codec, plain_prefix};
 use crate::quickjs::{Attempt, ErrorKind, Js, Thrown, Vm};
 
 impl Codec {
@@ -103,9 +104,9 @@ impl<'a> Parser<'a> {
     fn value(&mut self, depth: usize) -> Attempt<Js> {
         match self.peek() {
             Some(b'"') => self.string(),
-            Some(b'{' | b'[') if depth == DEEPEST => {
-                Err(self.vm.throw_new(ErrorKind::Range, format!("JSON is nested more than {DEEPEST} deep")))
-            }
+            Some(b'{' | b'[') if depth == MAX_JSON_DEPTH => Err(self
+                .vm
+                .throw_new(ErrorKind::Range, format!("JSON is nested more than {MAX_JSON_DEPTH} deep"))),
             Some(b'{') => self.object(depth + 1),
             Some(b'[') => self.array(depth + 1),
             _ => self.word(),

@@ -4,16 +4,16 @@
 //! proxy, a cycle) it gives up, and the engine's own `JSON.stringify` starts again from the top.
 //! An object that is still text is copied as it is.
 
-use lattice::Json;
+use lattice::{Json, MAX_JSON_DEPTH};
 
 use super::shapes::Shapes;
-use super::{Codec, DEEPEST, is_escaped, plain_prefix};
+use super::{Codec, is_escaped, plain_prefix};
 use crate::quickjs::{Characters, Ref, Thrown, Type, Vm};
 
 /// Anything deeper may be a cycle.
 const DEEPEST_WALK: usize = 64;
 /// How deeply the text of a lazy object may nest, so that no walk which copies it ends up too deep.
-pub const MAX_SPLICED_DEPTH: usize = DEEPEST - DEEPEST_WALK;
+pub const MAX_SPLICED_DEPTH: usize = MAX_JSON_DEPTH - DEEPEST_WALK;
 const MOST_SKIPPED: usize = 1 << 20;
 const LARGEST_KEPT_BUFFER: usize = 64 << 10;
 
@@ -61,7 +61,7 @@ impl Codec {
         match vm.text(text.get())? {
             None => Err(Unencodable::Nothing),
             Some(text) if text.len() > most_bytes => Err(Unencodable::TooLarge),
-            Some(text) if Json::depth(&text) > DEEPEST => Err(Unencodable::TooDeep),
+            Some(text) if Json::depth(&text) > MAX_JSON_DEPTH => Err(Unencodable::TooDeep),
             Some(text) => Ok(Json::from(&*text)),
         }
     }

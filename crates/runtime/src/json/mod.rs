@@ -14,9 +14,6 @@ pub use scan::field;
 
 use crate::quickjs::Vm;
 
-/// How deeply arrays and objects may nest. Whatever is written can be read again.
-const DEEPEST: usize = 1000;
-
 /// One engine's encoder and decoder.
 pub struct Codec {
     shapes: RefCell<shapes::Shapes>,

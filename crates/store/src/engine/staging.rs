@@ -39,6 +39,24 @@ impl Staging {
         self.runs.retain(|run| !run.slices.is_empty());
     }
 
+    /// The spans of which it has anything.
+    pub fn occupied(&self) -> Spans {
+        self.progress.values().fold(self.prepared_spans.clone(), |all, part| all.union(&part.begun()))
+    }
+
+    /// Drops all that it has in `spans`, as if none of it had been sent.
+    pub fn forget(&mut self, spans: &Spans) {
+        self.remove(spans, |_| true);
+        Arc::make_mut(&mut self.prepared).replace(spans, Vec::new());
+        self.prepared_spans = self.prepared_spans.difference(spans);
+        self.progress.values_mut().for_each(|progress| progress.restrict(&spans.complement()));
+    }
+
+    /// Its runs of lines, and the prepared one.
+    pub fn all_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.runs.iter().chain([&self.prepared])
+    }
+
     /// Drops all lines, so that they are sent again.
     pub fn forget_unprepared(&mut self) {
         self.runs.clear();

@@ -37,6 +37,13 @@ impl Slice {
     pub fn row_bytes(&self) -> f64 {
         self.share * self.table.file.handle.length() as f64
     }
+
+    /// The number of each file of blobs that its table refers to, and an estimate of the part of that which it holds.
+    pub fn blob_shares(&self) -> impl Iterator<Item = (u64, f64)> {
+        let files = self.table.blob_files.iter().zip(&self.table.footer.blobs);
+        files
+            .map(|(file, &(number, bytes))| (number, self.share * bytes as f64 / file.handle.length() as f64))
+    }
 }
 
 impl PartialEq for Slice {
@@ -169,7 +176,7 @@ impl Version {
     }
 
     fn staged_slices(&self) -> impl Iterator<Item = &Slice> {
-        let runs = self.staging.iter().flat_map(|staging| staging.runs.iter().chain([&staging.prepared]));
+        let runs = self.staging.iter().flat_map(Staging::all_runs);
         runs.flat_map(|run| &run.slices)
     }
 

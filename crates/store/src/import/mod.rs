@@ -15,10 +15,12 @@
 //! prepared rows depend on the input alone.
 
 mod batch;
+mod canonical;
 mod command;
 mod json;
 mod prepare;
 mod progress;
+mod reclaim;
 mod sender;
 mod staged;
 mod stager;

@@ -14,9 +14,14 @@ impl Progress {
     /// The spans that have exactly the batches before `position`.
     pub fn at(&self, position: Position) -> Spans {
         if position == Position::default() {
-            return self.0.values().flat_map(Spans::iter).collect::<Spans>().complement();
+            return self.begun().complement();
         }
         self.0.get(&position).cloned().unwrap_or_default()
+    }
+
+    /// The spans that have any batch.
+    pub fn begun(&self) -> Spans {
+        self.0.values().flat_map(Spans::iter).collect()
     }
 
     /// Moves those of `spans` that stand at `from` on to `to`, and returns them.

@@ -3,6 +3,8 @@
 //! Two jobs may run at once. One **flushes** the pieces that have come into a new run. The other takes a
 //! **step** of a merge, which moves one span from some runs to another and commits. Any union of staged runs
 //! is as good as any other, so a merge that a crash cuts short needs no record.
+//!
+//! What it has of ranges that have moved away is dropped, and on a full disk the files that held it are rewritten.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use wire::{Io, Moment, Peer};
 
 use super::prepare::Preparer;
 use super::progress::Progress;
+use super::reclaim::Rewrite;
 use super::staged::{self, Checked, Union};
 use crate::engine::pack::take_frame;
 use crate::engine::{Engine, Fault, Imports, Result, Run, RunWriter, Staging};
@@ -41,6 +44,8 @@ pub struct Situation<'a> {
     pub memory_bytes: u64,
     /// The spans that the map wants it to have.
     pub needed: &'a Spans,
+    /// Those, and the spans that it has yet to be let go from.
+    pub held: &'a Spans,
     /// `None` if it has no rows that records could bring up to date.
     pub frontier: Option<Time>,
     pub is_full: bool,
@@ -75,19 +80,21 @@ pub struct Stager {
     is_flushing: bool,
     is_stepping: bool,
     merge: Option<Merge>,
+    /// The spans that the step under way is dropping.
+    forgetting: Spans,
     /// Why the last job failed, and when to go on.
     setback: Option<(String, Moment)>,
 }
 
 impl Stager {
-    /// Takes a message from an import's command.
-    pub fn receive(&mut self, from: Peer, message: Stage, engine: &Engine, io: &mut dyn Io) {
+    /// Takes a message from an import's command. Lines outside `held` are passed over.
+    pub fn receive(&mut self, from: Peer, message: Stage, held: &Spans, engine: &Engine, io: &mut dyn Io) {
         match message {
             Stage::Ask { id, import, part } if self.open == Some(import) => {
                 self.senders.insert(from, part);
                 self.tell(from, Some(id), engine, io);
             }
-            Stage::Piece(piece) if self.open == Some(piece.import) => self.accept(piece, io.now()),
+            Stage::Piece(piece) if self.open == Some(piece.import) => self.accept(piece, held, io.now()),
             _ => {}
         }
     }
@@ -98,7 +105,7 @@ impl Stager {
     }
 
     /// A piece that is dropped here is sent again once its command has asked where the store stands.
-    fn accept(&mut self, mut piece: Piece, now: Moment) {
+    fn accept(&mut self, mut piece: Piece, held: &Spans, now: Moment) {
         let Some(lines) = take_frame(&mut Bytes::from(std::mem::take(&mut piece.lines).into_vec()), 0) else {
             return tracing::warn!("a piece of an import fails its checksum, and will be sent again");
         };
@@ -108,6 +115,7 @@ impl Stager {
         }
         // Rule 63: a batch counts only on top of the very batches that came before it.
         let offered = piece.spans.iter().copied().filter(|span| span.first <= span.last).collect();
+        let offered = held.intersection(&offered);
         let spans = self.accepted.entry(piece.part).or_default().advance(&offered, piece.from, piece.to);
         if !spans.is_empty() {
             if self.queue.is_empty() {
@@ -134,6 +142,9 @@ impl Stager {
     /// Takes a worker's outcome.
     pub fn finished(&mut self, Staged { was_flush, failure }: Staged, engine: &Engine, io: &mut dyn Io) {
         *(if was_flush { &mut self.is_flushing } else { &mut self.is_stepping }) = false;
+        if !was_flush {
+            self.forgetting = Spans::default();
+        }
         if let Some(fault) = failure {
             tracing::warn!("an import cannot be staged just now: {fault}");
             self.setback = Some((fault.to_string(), io.now() + RETRY_WHEN_FULL));
@@ -143,11 +154,13 @@ impl Stager {
         }
     }
 
-    /// The store's vote. It stands until the import is decided (rule 60).
-    pub fn vote(engine: &Engine) -> Option<Prepared> {
+    /// The store's vote. It stands until the import is decided, for as long as the store holds the span (rule 60).
+    pub fn vote(&self, engine: &Engine) -> Option<Prepared> {
         let version = engine.version();
         let staging = version.staging.as_ref()?;
-        Some(Prepared { import: staging.import, spans: staging.prepared_spans.iter().collect() })
+        // The map may give a span back while it is being dropped.
+        let spans = staging.prepared_spans.difference(&self.forgetting);
+        Some(Prepared { import: staging.import, spans: spans.iter().collect() })
     }
 
     /// Starts whatever jobs there are to do.
@@ -180,7 +193,24 @@ impl Stager {
         }
         match staging {
             Some(staging) if staging.import == import.id && is_wanted => {
+                let (id, unheld) = (import.id, staging.occupied().difference(store.held));
+                if !unheld.is_empty() {
+                    self.open = None;
+                    if is_idle {
+                        self.forgetting = unheld.clone();
+                        self.run(false, engine, workers, move |engine| {
+                            commit(engine, id, |it| it.forget(&unheld))
+                        });
+                    }
+                    return Moment::NEVER;
+                }
                 if self.open.is_none() && is_idle {
+                    if let Some(rewrite) = store.is_full.then(|| Rewrite::choose(staging)).flatten() {
+                        self.run(false, engine, workers, move |engine| {
+                            commit(engine, id, rewrite.write(engine)?)
+                        });
+                        return Moment::NEVER;
+                    }
                     self.open = Some(import.id);
                     self.accepted = staging.progress.clone();
                     self.queue.clear();
@@ -207,7 +237,8 @@ impl Stager {
     }
 
     fn close(&mut self) {
-        *self = Stager { is_flushing: self.is_flushing, is_stepping: self.is_stepping, ..Stager::default() };
+        let Stager { is_flushing, is_stepping, forgetting, .. } = std::mem::take(self);
+        *self = Stager { is_flushing, is_stepping, forgetting, ..Stager::default() };
     }
 
     fn work(

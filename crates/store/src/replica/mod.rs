@@ -135,6 +135,11 @@ impl Replica {
         &self.needed
     }
 
+    /// The spans in which it has any part, or which it has found on its disk.
+    pub fn held(&self) -> &Spans {
+        &self.held
+    }
+
     pub fn serving(&mut self) -> Option<(&mut History, &mut Load)> {
         Some((self.history.as_mut()?, &mut self.load))
     }

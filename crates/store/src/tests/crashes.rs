@@ -150,11 +150,12 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
     let (mut io, mut before) = (Clock(Moment(0), Random::new(0)), Held::by(&engine));
     for turn in 0..400 {
         // It passes over a piece that it has already, or cannot take yet.
-        stager.receive(Peer::Caller(0), piece(turn / 4 % BATCHES), &engine, &mut io);
+        stager.receive(Peer::Caller(0), piece(turn / 4 % BATCHES), &Span::ALL.into(), &engine, &mut io);
         let store = Situation {
             import: Some(&import),
             memory_bytes: 1 << 20,
             needed: &all,
+            held: &all,
             frontier: None,
             is_full: false,
         };
@@ -169,5 +170,5 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
             before = after;
         }
     }
-    assert_eq!(Stager::vote(&engine).unwrap().spans, [Span::ALL]);
+    assert_eq!(stager.vote(&engine).unwrap().spans, [Span::ALL]);
 }

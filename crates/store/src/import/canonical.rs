@@ -1,0 +1,190 @@
+//! Spells JSON as `JSON.stringify(JSON.parse(text))` does.
+//!
+//! Everything that a function writes is spelt so, and readers rely on that: they find a field, and tell whether two
+//! entries are the same, by comparing text.
+
+use std::ops::Range;
+
+use lattice::MAX_JSON_DEPTH;
+use smallvec::SmallVec;
+
+/// Every integer with up to this many digits is a JavaScript number, and is written as it stands.
+const MAX_EXACT_DIGITS: usize = 15;
+
+/// Appends well-formed `json` to `out`, or says why no function could have written it.
+pub fn write(json: &str, out: &mut Vec<u8>) -> Result<(), String> {
+    // Where in `out` the keys of all open objects are, and where those of each open object or array begin.
+    let (mut keys, mut open) = (SmallVec::<[Range<usize>; 32]>::new(), SmallVec::<[usize; 16]>::new());
+    let (bytes, mut at, mut last_string) = (json.as_bytes(), 0, 0);
+    while let Some(&byte) = bytes.get(at) {
+        match byte {
+            b'"' => {
+                last_string = out.len();
+                at += write_string(&json[at..], out);
+                continue;
+            }
+            b'-' | b'0'..=b'9' => {
+                at += write_number(&json[at..], out)?;
+                continue;
+            }
+            b':' => keys.push(last_string..out.len()),
+            b'{' | b'[' if open.len() == MAX_JSON_DEPTH => {
+                return Err(format!("a value is nested more than {MAX_JSON_DEPTH} deep"));
+            }
+            b'{' | b'[' => open.push(keys.len()),
+            b'}' | b']' => {
+                let first = open.pop().unwrap_or_default();
+                end_object(&mut keys[first..], out)?;
+                keys.truncate(first);
+            }
+            _ => {}
+        }
+        if byte > b' ' {
+            out.push(byte);
+        }
+        at += 1;
+    }
+    Ok(())
+}
+
+/// Checks and orders the members that end `out`, given where their keys are.
+fn end_object(keys: &mut [Range<usize>], out: &mut Vec<u8>) -> Result<(), String> {
+    // JavaScript lists array indexes first, in ascending order, and then the other keys as they came.
+    let rank = |key: &Range<usize>| array_index(&out[key.start + 1..key.end - 1]).unwrap_or(u32::MAX);
+    let ordered = (!keys.is_sorted_by_key(rank)).then(|| {
+        let ends = keys[1..].iter().map(|next| next.start - 1).chain([out.len()]);
+        let mut members = Vec::from_iter(keys.iter().zip(ends).map(|(key, end)| (key, &out[key.start..end])));
+        members.sort_by_cached_key(|(key, _)| rank(key));
+        Vec::from_iter(members.into_iter().map(|(_, member)| member)).join(&b',')
+    });
+    let text = |key: &Range<usize>| &out[key.clone()];
+    keys.sort_unstable_by_key(|key| (key.len(), text(key)));
+    if let Some(pair) = keys.windows(2).find(|pair| text(&pair[0]) == text(&pair[1])) {
+        return Err(format!("an object has the key {} twice", String::from_utf8_lossy(text(&pair[0]))));
+    }
+    if let Some(ordered) = ordered {
+        out.splice(out.len() - ordered.len().., ordered);
+    }
+    Ok(())
+}
+
+/// The number that a key spells, if it has no sign and no leading zero.
+fn array_index(key: &[u8]) -> Option<u32> {
+    match key {
+        [b'0'] | [b'1'..=b'9', ..] => str::from_utf8(key).ok()?.parse().ok(),
+        _ => None,
+    }
+}
+
+/// Writes the number that `json` begins with, and returns its length there.
+fn write_number(json: &str, out: &mut Vec<u8>) -> Result<usize, String> {
+    let in_number = |byte: &u8| matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E');
+    let text = &json[..json.bytes().take_while(in_number).count()];
+    if text.len() <= MAX_EXACT_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
+        out.extend_from_slice(text.as_bytes());
+    } else {
+        let number = text.parse().ok().filter(|number: &f64| number.is_finite());
+        let number = number.ok_or("a number is too large for JavaScript")?;
+        out.extend_from_slice(ryu_js::Buffer::new().format(number).as_bytes());
+    }
+    Ok(text.len())
+}
+
+/// Writes the string that `json` begins with, and returns its length there.
+fn write_string(json: &str, out: &mut Vec<u8>) -> usize {
+    let (bytes, mut copied, mut at) = (json.as_bytes(), 0, 1);
+    loop {
+        at += memchr::memchr2(b'"', b'\\', &bytes[at..]).expect("a well-formed string ends");
+        if bytes[at] == b'"' {
+            out.extend_from_slice(&bytes[copied..=at]);
+            return at + 1;
+        }
+        if !matches!(bytes[at + 1], b'/' | b'u') {
+            at += 2;
+            continue;
+        }
+        out.extend_from_slice(&bytes[copied..at]);
+        let unit =
+            |start: usize| u16::from_str_radix(json.get(start..start + 6)?.strip_prefix("\\u")?, 16).ok();
+        match char::decode_utf16([at, at + 6].into_iter().map_while(unit)).next() {
+            None => {
+                out.push(b'/');
+                at += 2;
+            }
+            Some(Ok(character)) => {
+                write_character(character, out);
+                at += 6 * character.len_utf16();
+            }
+            Some(Err(lone)) => {
+                write_code_unit(lone.unpaired_surrogate(), out);
+                at += 6;
+            }
+        }
+        copied = at;
+    }
+}
+
+fn write_character(character: char, out: &mut Vec<u8>) {
+    match character {
+        '"' | '\\' => out.extend([b'\\', character as u8]),
+        '\u{8}' => out.extend(b"\\b"),
+        '\t' => out.extend(b"\\t"),
+        '\n' => out.extend(b"\\n"),
+        '\u{c}' => out.extend(b"\\f"),
+        '\r' => out.extend(b"\\r"),
+        ..' ' => write_code_unit(character as u16, out),
+        _ => out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes()),
+    }
+}
+
+fn write_code_unit(unit: u16, out: &mut Vec<u8>) {
+    out.extend_from_slice(format!("\\u{unit:04x}").as_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn canonical(json: &str) -> Result<String, String> {
+        let mut out = Vec::new();
+        write(json, &mut out).map(|()| String::from_utf8(out).unwrap())
+    }
+
+    #[test]
+    fn values_are_spelt_as_javascript_spells_them() {
+        for (given, expected) in [
+            (
+                r#"{ "a b": [1, "\" :" , {"a b": null}],	"c\\": {} }"#,
+                r#"{"a b":[1,"\" :",{"a b":null}],"c\\":{}}"#,
+            ),
+            (r#"["\ud800"]"#, r#"["\ud800"]"#),
+            (r#""\uD800\u0041\uDC00\uD83D\uDE00""#, r#""\ud800A\udc00😀""#),
+            (
+                r#""\u00e9\/\\u0041\u0022\u005C\u000a\u001F\u007f\u2028é""#,
+                "\"é/\\\\u0041\\\"\\\\\\n\\u001f\u{7f}\u{2028}é\"",
+            ),
+            (
+                "[2.0, -0, -0.0, 1E3, 1e20, 1e21, 1e-6, 1e-7, 1e-999]",
+                "[2,0,0,1000,100000000000000000000,1e+21,0.000001,1e-7,0]",
+            ),
+            ("[true, false, -12, 0.10, 9007199254740993]", "[true,false,-12,0.1,9007199254740992]"),
+            (r#"{"b":1,"10":{"1":0,"0":[]},"a":2,"\u0039":3}"#, r#"{"9":3,"10":{"0":[],"1":0},"b":1,"a":2}"#),
+            (
+                r#"{"01":0,"4294967295":0,"-1":0,"4294967294":0}"#,
+                r#"{"4294967294":0,"01":0,"4294967295":0,"-1":0}"#,
+            ),
+        ] {
+            assert_eq!(canonical(given).unwrap(), expected);
+            assert_eq!(canonical(expected).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn values_that_no_function_could_write_are_refused() {
+        assert!(canonical(r#"[{"a": 1, "b": {"a": 2}, "\u0061": 3}]"#).unwrap_err().contains("twice"));
+        assert!(canonical("[1e999]").unwrap_err().contains("too large"));
+        let nested = |depth| "[".repeat(depth) + &"]".repeat(depth);
+        assert!(canonical(&nested(MAX_JSON_DEPTH)).is_ok());
+        assert!(canonical(&nested(MAX_JSON_DEPTH + 1)).is_err());
+    }
+}
