@@ -30,6 +30,7 @@ Begin with the first two.
 | [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |
 | [store-engine](store-engine.md) | Choosing the first engine |
+| [garbage](garbage.md) | How a store finds dead bytes, purges deleted data, and keeps its files few |
 | [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
 | [copying-and-verifying](copying-and-verifying.md) | Why no files move, copies in installments, and one snapshot at any size |

@@ -72,7 +72,7 @@ Each entry carries its stamp, a quarter of its bytes, for the sake of cursors, r
 Merging all runs whenever the newer ones outweigh the oldest bounds space, but by arithmetic it takes loading to
 3.7 to 4.7 bytes written for each stored, though a load leaves no garbage. And tombstones weigh nothing, so it would not
 notice a mass deletion. Places are hashes, so the store instead merges three slivers of all runs, writes nothing, and sees
-how much would go.
+how much would go. Slivers miss large keys, and [have since been replaced](garbage.md).
 
 ## Results
 

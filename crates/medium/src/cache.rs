@@ -49,6 +49,14 @@ impl Drop for Residency {
     }
 }
 
+/// How many files this process may have open just now.
+pub fn open_file_limit() -> u64 {
+    let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
+    // SAFETY: `limit` is valid for the call.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+    limit.rlim_cur
+}
+
 fn advise(file: &File, extent: Range<u64>, advice: libc::c_int) {
     // SAFETY: it takes no pointers.
     unsafe {

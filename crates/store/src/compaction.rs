@@ -6,24 +6,34 @@
 //!
 //! - **Tiers.** [`FANOUT`] runs of about one size become one, as in Lucene's `LogMergePolicy`. A row is
 //!   written once for each tier, and a read has a few runs of each to look in.
-//! - **Garbage.** Writes are blind, so nobody knows what they have overwritten. But places are hashes,
-//!   so merging a sliver of every run, and writing nothing, measures what merging all would free.
-//! - **Age.** A change that is half of `purge_after` old has every run merged, and then every file of
-//!   blobs rewritten that holds a dead value. That is how deleted data leaves the disk.
-//! - **Waste.** A table that is damaged or mostly cut away is rewritten, and so are blobs in files that
-//!   are mostly dead.
+//! - **Garbage.** Writes are blind, so nobody knows what they have overwritten. An **audit** merges a
+//!   span of every run and writes nothing, which tells exactly what is dead there. Audits begin at a
+//!   byte drawn at random, so garbage is found in proportion to its size wherever it lies. While they
+//!   find enough, the span is merged into the oldest run and the next is audited. How much is enough,
+//!   and how often they begin, depends on the room that is left.
+//! - **Age.** Twice in `purge_after`, at times of its own, a store that has changed begins a **sweep**. It
+//!   audits all places at an even pace, and merges the spans in which anything at all has died. Then it
+//!   rewrites the tables that have been cut, and empties the files of blobs that hold a dead value. That
+//!   is how deleted data leaves the disk.
+//! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
+//!   are largely dead.
 //!
 //! A run is never merged while the history needs the rows from before it. Old snapshots can therefore
 //! be read from the current runs, and keep no replaced table on the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use causal::Time;
 use lattice::{Place, Span};
+use wire::Space;
+use wire::map::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::engine::{Cell, Engine, Fault, Merge, Result, RowKey, Run, Slice, Version};
+use crate::engine::{
+    Cell, Engine, Fault, Merge, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Slice, Sweep, Version,
+};
 use crate::layout::Merger;
 use crate::leisure::Pacer;
 use crate::spans::Spans;
@@ -35,36 +45,76 @@ const FANOUT: usize = 6;
 const TIER_RATIO: f64 = 3.8;
 /// Folds wait for merges when there are this many runs.
 const MAX_RUNS: usize = 48;
-/// The rows that one measurement of garbage reads, as a part of a table.
-const SAMPLES_A_TABLE: f64 = 128.0;
-/// Files of blobs are emptied this part of the store at a time, which is the room that that takes.
-const RELOCATED_SHARE: u64 = 8;
+/// The part of some bytes that may be dead before they are rewritten, on a full disk and on a roomy one.
+const MIN_GARBAGE: f64 = 0.05;
+const MAX_GARBAGE: f64 = 0.45;
+/// On a roomy disk, each fold earns audits that come to nothing this many tables to read.
+const AUDITED_TABLES_A_FOLD: f64 = 0.25;
+/// An audit ends after this many tables' worth of rows.
+const MAX_AUDITED_TABLES: u64 = 2;
+/// A sweep commits its progress, and gives way to merges, after this many audits that found nothing.
+const MAX_AUDITS_A_STEP: usize = 16;
+/// A file of blobs is small if it takes more than this many to match a table.
+const SMALL_FILES_A_TABLE: u64 = 4;
+/// Files of blobs are emptied at most this part of the store at a time, which is the room that that takes.
+const MAX_RELOCATED: f64 = 0.125;
 
 /// What the rest of the store asks of compaction.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Limits {
     /// No run of a later fold may be merged.
-    pub fold: u64,
+    fold: u64,
     /// Deleted data must have left the disk within this time.
-    pub purge_after: Duration,
-    pub is_full: bool,
+    purge_after: Duration,
+    /// The part of some bytes that may be dead before they are rewritten.
+    garbage: f64,
+    /// How far into each period this store's sweeps begin, from zero to one.
+    phase: f64,
 }
 
 impl Limits {
-    /// The part of some bytes that may be dead before they are rewritten.
-    fn garbage(self) -> f64 {
-        if self.is_full { 0.05 } else { 0.45 }
+    /// The limits for a store whose disk, if it has been measured, is as `space` says.
+    pub fn new(fold: u64, purge_after: Duration, space: Option<Space>, node: NodeId) -> Limits {
+        // A span may hold more garbage than the disk has room left, as the average span holds half as much.
+        // It is rounded, so that limits seldom change.
+        let room = space.map_or(f64::MAX, |space| Space::FULL / space.share() - 1.0);
+        let garbage = ((1.5 * room / MIN_GARBAGE).round() * MIN_GARBAGE).clamp(MIN_GARBAGE, MAX_GARBAGE);
+        // Multiples of the golden ratio keep nodes with consecutive ids far apart.
+        let phase = (f64::from(node) * (5f64.sqrt() - 1.0) / 2.0).fract();
+        Limits { fold, purge_after, garbage, phase }
+    }
+
+    /// The first time, from `time` on, at which this store may begin a sweep.
+    fn next_sweep(self, time: Time) -> Time {
+        let period = (self.purge_after.as_micros() as u64 / 2).max(1);
+        let offset = (self.phase * period as f64) as u64;
+        Time(time.0 + (offset + period - time.0 % period) % period)
     }
 }
 
-/// Has a worker take steps while there are any.
+/// The state of the search for garbage. Nothing is lost if it is forgotten.
 #[derive(Default)]
+pub struct Collector {
+    /// Where to audit next, if the last audit found enough.
+    next: Option<Place>,
+    /// The tables' worth of rows that may be read in vain. An audit may take it below zero.
+    credit: f64,
+    /// The number of the last fold that earned credit.
+    fold: u64,
+}
+
+/// Has a worker take steps while there are any.
 pub struct Compactor {
-    is_busy: bool,
+    /// The worker has it during a step.
+    collector: Option<Collector>,
     /// The limits under which there was last nothing to do, unless the rows have changed since.
     idle_under: Option<Limits>,
-    /// The limits under which garbage was last measured.
-    sampled_under: Option<Limits>,
+}
+
+impl Default for Compactor {
+    fn default() -> Compactor {
+        Compactor { collector: Some(Collector::default()), idle_under: None }
+    }
 }
 
 impl Compactor {
@@ -75,69 +125,87 @@ impl Compactor {
 
     /// Whether folds should wait for it.
     pub fn is_behind(&self, engine: &Engine) -> bool {
-        self.is_busy && engine.version().runs.len() >= MAX_RUNS
+        self.collector.is_none() && engine.version().runs.len() >= MAX_RUNS
     }
 
     /// Starts a step if there may be one.
     pub fn poll(&mut self, engine: &Arc<Engine>, limits: Limits, workers: &mut Workers) {
-        if self.is_busy || self.idle_under.replace(limits) == Some(limits) {
-            return;
-        }
-        self.is_busy = true;
-        let (engine, may_sample) = (engine.clone(), self.sampled_under != Some(limits));
+        let is_due = |_: &mut Collector| self.idle_under.replace(limits) != Some(limits);
+        let Some(mut collector) = self.collector.take_if(is_due) else { return };
+        let engine = engine.clone();
         workers.run(Lane::Merge, move || {
-            let outcome = match step(&engine, limits, may_sample) {
+            let has_worked = match step(&engine, limits, &mut collector) {
                 // It is tried again when the rows next change.
-                Err(Fault::Full(_)) => None,
-                outcome => engine.unless_damaged(outcome)?,
+                Err(Fault::Full(_)) => false,
+                outcome => engine.unless_damaged(outcome)? == Some(true),
             };
-            Ok(Done::Compacted(outcome.map(|has_worked| Compacted { limits, has_worked })))
+            Ok(Done::Compacted(Compacted { collector, has_worked }))
         });
     }
 
-    /// Takes a worker's outcome, which is `None` if the step failed.
-    pub fn compacted(&mut self, outcome: Option<Compacted>) {
-        self.is_busy = false;
-        match outcome {
-            Some(Compacted { has_worked: true, .. }) => self.wake(),
-            Some(Compacted { limits, .. }) => self.sampled_under = Some(limits),
-            None => {}
+    /// Takes a worker's outcome.
+    pub fn compacted(&mut self, outcome: Compacted) {
+        self.collector = Some(outcome.collector);
+        if outcome.has_worked {
+            self.wake();
         }
     }
 }
 
 /// What came of looking for a step.
 pub struct Compacted {
-    limits: Limits,
+    collector: Collector,
     has_worked: bool,
 }
 
-/// Some runs, and the span in which to rewrite them. The output may be the only input.
+/// Some runs, and the span in which to rewrite them. The output may be the oldest input.
 struct Step {
     merge: Merge,
     span: Span,
+    /// It stops short of the end of the span once it has written this many tables.
+    max_tables: u64,
+}
+
+/// What merging a span of all runs would do.
+struct Audit {
+    span: Span,
+    /// The bytes that would be dropped, blobs included.
+    dead: u64,
+    /// The bytes of rows that would be written.
+    rewritten: u64,
+    /// The bytes of rows that were read to find this out, roughly.
+    read: u64,
+    /// See [`Merger::has_dropped`].
+    has_deleted: bool,
 }
 
 /// Takes the most useful step, and returns whether there was one.
-pub fn step(engine: &Engine, limits: Limits, may_sample: bool) -> Result<bool> {
+pub fn step(engine: &Engine, limits: Limits, collector: &mut Collector) -> Result<bool> {
     let version = engine.version();
-    let planner = Planner { engine, version: &version, limits };
-    let relocated = planner.blob_files_to_empty();
+    let mut planner = Planner { engine, version: &version, limits, relocated: BTreeSet::new() };
+    let wasteful = planner.wasteful_blob_files();
+    if !wasteful.is_empty() {
+        return engine.commit(|version| version.purge.blob_files.extend(wasteful)).map(|()| true);
+    }
+    planner.relocated = planner.blob_files_to_empty();
     let mut step = planner.wasteful_table();
-    if limits.is_full {
-        step = step.or_else(|| planner.table_referring_to(&relocated));
+    if limits.garbage < MAX_GARBAGE && version.runs.len() < MAX_RUNS / 2 {
+        step = step.or_else(|| planner.table_with_relocated_blobs());
     }
-    step = step.or_else(|| planner.smallest_merge()).or_else(|| planner.table_referring_to(&relocated));
-    if step.is_none() {
-        step = planner.full_merge(may_sample)?;
+    step = step.or_else(|| planner.smallest_merge()).or_else(|| planner.table_with_relocated_blobs());
+    match step {
+        Some(step) => planner.take(step, |_, _| {}).map(|_| true),
+        // No merge is under way, so any span of all runs may be merged.
+        None => Ok(planner.collect(collector)? || planner.sweep()?),
     }
-    step.map_or(Ok(false), |step| step.take(engine, &version, relocated).map(|()| true))
 }
 
 struct Planner<'a> {
     engine: &'a Engine,
     version: &'a Version,
     limits: Limits,
+    /// The files of blobs that are being emptied.
+    relocated: BTreeSet<u64>,
 }
 
 impl Planner<'_> {
@@ -156,47 +224,65 @@ impl Planner<'_> {
         self.version.runs.iter().find_map(|run| {
             let first = run.slices.iter().find(|slice| is_wanted(run, slice))?;
             let last = run.slices.iter().rfind(|slice| Arc::ptr_eq(&slice.table, &first.table))?;
-            let merge = Merge { inputs: vec![run.id], output: run.id, purges: false };
-            Some(Step { merge, span: Span { first: first.span.first, last: last.span.last } })
+            let merge = Merge { inputs: vec![run.id], output: run.id };
+            Some(Step { merge, span: Span { first: first.span.first, last: last.span.last }, max_tables: 1 })
         })
+    }
+
+    /// Whether so many dead bytes are worth much rewriting, given the size of the whole store.
+    fn is_worthwhile(&self, dead: f64) -> bool {
+        dead > self.limits.garbage / 2.0 * self.version.file_bytes as f64
     }
 
     fn wasteful_table(&self) -> Option<Step> {
         let tables = self.version.tables();
+        let cut = tables.values().map(|(table, share)| (1.0 - share) * table.file.handle.length() as f64);
+        let garbage = if self.is_worthwhile(cut.sum()) { self.limits.garbage } else { MAX_GARBAGE };
         self.rewrite(|run, slice| {
-            let is_sparse = || 1.0 - tables[&slice.table.file.number()].1 > self.limits.garbage();
+            let is_sparse = || 1.0 - tables[&slice.table.file.number()].1 > garbage;
             slice.table.is_damaged() || is_sparse() && !self.is_input(run)
         })
     }
 
-    fn table_referring_to(&self, files: &BTreeSet<u64>) -> Option<Step> {
-        let &first = files.first()?;
+    fn table_with_relocated_blobs(&self) -> Option<Step> {
+        let &first = self.relocated.first()?;
         self.rewrite(|_, slice| slice.table.blob_file(first).is_some())
     }
 
-    /// The oldest few of the files of blobs that are to go.
+    /// The files of blobs that are largely dead, and are not yet to be emptied. To empty any file may take
+    /// rewriting every table, so there are none until together they are worth it.
+    fn wasteful_blob_files(&self) -> Vec<u64> {
+        let mut usage = self.version.blob_usage();
+        usage.retain(|number, (length, used)| {
+            (*used as f64) < (1.0 - self.limits.garbage) * *length as f64
+                && !self.version.purge.blob_files.contains(number)
+        });
+        let dead: u64 = usage.values().map(|(length, used)| length - used).sum();
+        if self.is_worthwhile(dead as f64) { usage.into_keys().collect() } else { Vec::new() }
+    }
+
+    /// The oldest few of the files of blobs that are to be emptied.
     fn blob_files_to_empty(&self) -> BTreeSet<u64> {
-        let (usage, garbage) = (self.version.blob_usage(), self.limits.garbage());
-        // To empty any file may take rewriting every table, so it must be worth it for the whole store.
-        let dead: u64 = usage.values().map(|(length, used)| length.saturating_sub(*used)).sum();
-        let is_worthwhile = dead as f64 > garbage / 2.0 * self.version.file_bytes as f64;
-        let is_doomed = |(number, (length, used)): &(u64, (u64, u64))| {
-            self.version.purging.contains(number)
-                || is_worthwhile && (*used as f64) < (1.0 - garbage / 2.0) * *length as f64
+        let usage = self.version.blob_usage();
+        let mut room = self.version.file_bytes as f64 * MAX_RELOCATED.min(self.limits.garbage / 2.0);
+        let fits = |number: &u64| {
+            let fits = room >= 0.0;
+            room -= usage[number].1 as f64;
+            fits
         };
-        let mut bytes = 0;
-        let fits = |(_, (length, _)): &(u64, (u64, u64))| {
-            bytes += length;
-            bytes - length <= self.version.file_bytes / RELOCATED_SHARE
-        };
-        usage.into_iter().filter(is_doomed).take_while(fits).map(|(number, _)| number).collect()
+        self.version.purge.blob_files.iter().copied().take_while(fits).collect()
     }
 
     /// The next step of whichever merge has least left to do, be it under way or due.
     fn smallest_merge(&self) -> Option<Step> {
         let stretches = self.version.runs.split(|run| !self.is_free(run));
         let due = stretches.flat_map(|runs| self.tiers(runs)).filter(|tier| tier.len() >= FANOUT);
-        let merges = self.version.merges.iter().cloned().chain(due.map(|tier| self.merge_of(tier, false)));
+        let merges = self
+            .version
+            .merges
+            .iter()
+            .cloned()
+            .chain(due.map(|tier| self.merge_of(tier, self.engine.new_run_id())));
         let left = |merge: &Merge| {
             merge.inputs.iter().filter_map(|&id| self.version.run(id)).map(|run| run.row_bytes()).sum::<f64>()
         };
@@ -214,8 +300,31 @@ impl Planner<'_> {
         })
     }
 
-    fn merge_of(&self, runs: &[Arc<Run>], purges: bool) -> Merge {
-        Merge { inputs: runs.iter().map(|run| run.id).collect(), output: self.engine.new_run_id(), purges }
+    /// The files of blobs whose values are to move when these slices are rewritten. Small files are joined,
+    /// which keeps the number of files in proportion to their bytes. A value moves only into a file at least
+    /// twice the size, so it moves a logarithmic number of times.
+    fn blob_files_to_move(&self, slices: &[Slice]) -> BTreeSet<u64> {
+        let (mut small, mut moved) = (BTreeMap::<u64, f64>::new(), 0.0);
+        for Slice { table, share, .. } in slices {
+            for (file, &(number, bytes)) in table.blob_files.iter().zip(&table.footer.blobs) {
+                if self.relocated.contains(&number) {
+                    moved += share * bytes as f64;
+                } else if file.handle.length() < self.engine.sizes.table / SMALL_FILES_A_TABLE {
+                    *small.entry(number).or_default() += share * bytes as f64;
+                }
+            }
+        }
+        let mut small = Vec::from_iter(small);
+        small.sort_by(|a, b| a.1.total_cmp(&b.1));
+        moved += small.iter().map(|(_, bytes)| bytes).sum::<f64>();
+        while let Some((_, bytes)) = small.pop_if(|(_, bytes)| 2.0 * *bytes > moved) {
+            moved -= bytes;
+        }
+        small.into_iter().map(|(number, _)| number).chain(self.relocated.iter().copied()).collect()
+    }
+
+    fn merge_of(&self, runs: &[Arc<Run>], output: u64) -> Merge {
+        Merge { inputs: runs.iter().map(|run| run.id).collect(), output }
     }
 
     fn next_step(&self, merge: Merge) -> Option<Step> {
@@ -224,87 +333,189 @@ impl Planner<'_> {
         // A span that was copied in behind the merge is a step of its own.
         let output = self.version.run(merge.output).into_iter().flat_map(|run| &run.slices);
         let next = output.map(|slice| slice.span.first).find(|&place| place > first);
-        Some(Step { merge, span: Span { first, last: Place(next.map_or(u64::MAX, |place| place.0 - 1)) } })
+        let last = Place(next.map_or(u64::MAX, |place| place.0 - 1));
+        Some(Step { merge, span: Span { first, last }, max_tables: 1 })
     }
 
-    /// The first step of merging every run that the history allows. No merge may be under way.
-    fn full_merge(&self, may_sample: bool) -> Result<Option<Step>> {
-        let runs = &self.version.runs[self.version.runs.partition_point(|run| run.fold > self.limits.fold)..];
-        let Some(checkpoint) = &self.version.checkpoint else { return Ok(None) };
-        let mut unpurged = runs.iter().filter_map(|run| run.unpurged);
-        let purges = unpurged.any(|time| checkpoint.base.since(time) >= self.limits.purge_after / 2);
-        if purges {
-            tracing::info!(runs = runs.len(), "the store merges all its runs, to remove deleted data");
-        } else if may_sample && runs.len() > 1 && self.garbage_in(runs)? > self.limits.garbage() {
-            tracing::debug!(
-                runs = runs.len(),
-                "the store merges all its runs, as much in them is overwritten"
-            );
+    /// All the runs that the history allows to be merged.
+    fn old_runs(&self) -> &[Arc<Run>] {
+        &self.version.runs[self.version.runs.partition_point(|run| run.fold > self.limits.fold)..]
+    }
+
+    /// Audits a span if that is due, and merges it if enough there is dead. Returns whether it audited.
+    fn collect(&self, collector: &mut Collector) -> Result<bool> {
+        let (purge, garbage) = (&self.version.purge, self.limits.garbage);
+        // The less room there is, the smaller the garbage that matters and the sooner it must be found.
+        let earned = AUDITED_TABLES_A_FOLD * (MAX_GARBAGE / garbage).powi(2);
+        let folds = self.version.folds - std::mem::replace(&mut collector.fold, self.version.folds);
+        collector.credit = (collector.credit + earned * folds as f64).min(earned);
+        let may_have_garbage =
+            self.old_runs().len() > 1 && (purge.oldest_change.is_some() || purge.sweep.is_some());
+        let first = match collector.next.take().filter(|_| may_have_garbage) {
+            Some(next) => next,
+            None if may_have_garbage && collector.credit > 0.0 => self.draw_place()?,
+            None => return Ok(false),
+        };
+        let audit = self.audit(first)?;
+        if audit.dead as f64 > garbage * (audit.dead + audit.rewritten) as f64 {
+            let last = self.take(self.merge_of_all(audit.span), |_, _| {})?;
+            collector.next = Some(Place(last.0.wrapping_add(1)));
         } else {
-            return Ok(None);
+            collector.credit -=
+                (audit.read as f64 / self.engine.sizes.table as f64).max(AUDITED_TABLES_A_FOLD);
         }
-        Ok(self.next_step(self.merge_of(runs, purges)))
+        Ok(true)
     }
 
-    /// The part of the runs' values that merging them would drop. It is the median of three samples,
-    /// so that one odd key does not set off a merge of everything.
-    fn garbage_in(&self, runs: &[Arc<Run>]) -> Result<f64> {
-        let spans = Vec::from_iter(
-            Spans::from_iter(runs.iter().flat_map(|run| &run.slices).map(|it| it.span)).iter(),
-        );
-        let (places, bytes) = (spans.iter().map(|it| it.fraction()), runs.iter().map(|run| run.row_bytes()));
-        let sample_bytes = self.engine.sizes.table as f64 / SAMPLES_A_TABLE;
-        let width =
-            (places.sum::<f64>() * sample_bytes.max(4096.0) / bytes.sum::<f64>() * u64::MAX as f64) as u64;
-        let mut shares = [0.0; 3];
-        for (salt, share) in (0..).zip(&mut shares) {
-            let draw = xxh3_64([self.limits.fold, salt].map(u64::to_le_bytes).as_flattened());
-            let Span { first, last } = spans[draw as usize % spans.len()];
-            let middle = first.0 + (draw.rotate_left(32) % (last.0 - first.0).max(1));
-            let span = Span {
-                first: Place(middle.saturating_sub(width / 2)),
-                last: Place(middle.saturating_add(width / 2)),
-            };
-            let mut merger = Merger::new(runs.iter().map(|run| run.within(&span.into())).collect(), true)?;
-            let mut kept = 0;
-            let mut count = |_: RowKey, cell: Cell| {
-                kept += cell.length();
+    /// Draws a byte of the old runs, blobs included, and returns where to begin an audit that covers it.
+    fn draw_place(&self) -> Result<Place> {
+        let slices = || self.old_runs().iter().flat_map(|run| &run.slices);
+        let bytes = |slice: &Slice| slice.share * slice.table.bytes_with_blobs() as f64;
+        let draw = xxh3_64(&self.engine.new_run_id().to_le_bytes()) as f64 / u64::MAX as f64;
+        let mut left = draw * slices().map(bytes).sum::<f64>();
+        let Some(slice) = slices().find(|slice| {
+            left -= bytes(slice);
+            left < 0.0
+        }) else {
+            return Ok(Place(0));
+        };
+        // One key may hold most of a table, so the place cannot be told without reading it.
+        let reader = Reader::new(Rows::default(), Mode::Scan);
+        let (mut cursor, mut pacer) = (RunCursor::new(vec![slice.clone()], &reader)?, Pacer::default());
+        let mut place = slice.span.first;
+        left += bytes(slice);
+        while let Some(row) = cursor.current.as_ref().filter(|_| left >= 0.0 && place < slice.span.last) {
+            place = row.place();
+            left -= (row.key().stored_bytes() + row.cell().map_err(|it| it.at(place))?.length()) as f64;
+            cursor.advance(&reader)?;
+            pacer.tick();
+        }
+        // A merge that began within a table of the oldest run would leave that one cut.
+        let mut oldest = self.oldest_slices_from(place).map(|slice| slice.span);
+        let start = oldest.next().map_or(place, |span| span.first.min(place));
+        let before = Spans::from(Span { first: start, last: place })
+            .difference(&Span { first: place, last: place }.into());
+        let lead: f64 =
+            self.old_runs().iter().flat_map(|run| run.within(&before)).map(|it| it.row_bytes()).sum();
+        Ok(if lead < (MAX_AUDITED_TABLES * self.engine.sizes.table) as f64 { start } else { place })
+    }
+
+    /// The slices of the oldest run that end at or after a place.
+    fn oldest_slices_from(&self, place: Place) -> impl Iterator<Item = &Slice> {
+        let slices = self.old_runs().last().map_or(&[][..], |run| &run.slices);
+        slices[slices.partition_point(|slice| slice.span.last < place)..].iter()
+    }
+
+    /// Merges about a table's worth of the old runs from a place on, and writes nothing. If it can, it ends
+    /// where a table of the oldest run does.
+    fn audit(&self, first: Place) -> Result<Audit> {
+        let (sizes, mut bytes) = (self.engine.sizes, 0.0);
+        let end = self.oldest_slices_from(first).find(|slice| {
+            bytes += slice.row_bytes();
+            bytes >= sizes.table as f64 / 2.0
+        });
+        let mut span = Span { first, last: end.map_or(Place(u64::MAX), |slice| slice.span.last) };
+        let inputs = Vec::from_iter(self.old_runs().iter().map(|run| run.within(&span.into())));
+        let (mut merger, mut pacer) = (Merger::new(inputs, true)?, Pacer::default());
+        let (mut kept, mut rewritten) = (0, 0);
+        loop {
+            if merger.passed.rows >= MAX_AUDITED_TABLES * sizes.table
+                && let Some(next) = merger.boundary()
+            {
+                span.last = Place(next.0 - 1);
+                break;
+            }
+            let mut count = |key: RowKey, cell: Cell| {
+                kept += key.stored_bytes() + cell.length();
+                rewritten += key.stored_bytes() + cell.stored_bytes();
                 Ok(())
             };
-            // A huge key is not read to its end.
-            for _ in 0..(sample_bytes as usize / 16).max(1000) {
-                if !merger.step(&mut count)? {
-                    break;
-                }
+            if !merger.step(&mut count)? {
+                break;
             }
-            *share = merger.value_bytes.saturating_sub(kept) as f64 / merger.value_bytes.max(1) as f64;
+            pacer.tick();
         }
-        shares.sort_by(f64::total_cmp);
-        Ok(shares[1])
+        let dead = merger.passed.total().saturating_sub(kept);
+        Ok(Audit { span, dead, rewritten, read: merger.passed.rows, has_deleted: merger.has_dropped })
     }
-}
 
-impl Step {
-    fn take(self, engine: &Engine, version: &Version, mut relocated: BTreeSet<u64>) -> Result<()> {
-        let Step { merge, mut span } = self;
+    /// A step that merges a span of all the old runs into the oldest. There must be one.
+    fn merge_of_all(&self, span: Span) -> Step {
+        let runs = self.old_runs();
+        Step { merge: self.merge_of(runs, runs[runs.len() - 1].id), span, max_tables: MAX_AUDITED_TABLES + 1 }
+    }
+
+    /// Takes the next step of a sweep if one is due, and returns whether it was.
+    fn sweep(&self) -> Result<bool> {
+        let Some(now) = self.version.checkpoint.as_ref().map(|checkpoint| checkpoint.base) else {
+            return Ok(false);
+        };
+        let Some(sweep) = self.version.purge.sweep else { return self.begin_sweep(now) };
+        let Some(mut first) = sweep.next else {
+            let cut = self.version.cut_tables();
+            let step = self.rewrite(|_, slice| cut.contains(&slice.table.file.number()));
+            return step.map_or(Ok(false), |step| self.take(step, |_, _| {}).map(|_| true));
+        };
+        // Half of `purge_after` is left for the sweep and for the blobs, which share it by their bytes.
+        let rows = self.version.runs.iter().map(|run| run.row_bytes()).sum::<f64>();
+        let length =
+            (self.limits.purge_after / 4).mul_f64(rows / (self.version.file_bytes as f64).max(rows + 1.0));
+        let is_due = |place: Place| sweep.start + length.mul_f64(place.0 as f64 / u64::MAX as f64) <= now;
+        if self.limits.fold < sweep.fold || !is_due(first) {
+            return Ok(false);
+        }
+        let after = |last: Place| last.0.checked_add(1).map(Place);
+        let pass =
+            |version: &mut Version, last| version.purge.sweep = Some(Sweep { next: after(last), ..sweep });
+        for audits in 1.. {
+            let Audit { span, has_deleted, .. } = self.audit(first)?;
+            if has_deleted {
+                self.take(self.merge_of_all(span), pass)?;
+            } else if let Some(next) = after(span.last).filter(|&it| audits < MAX_AUDITS_A_STEP && is_due(it))
+            {
+                first = next;
+                continue;
+            } else {
+                self.engine.commit(|version| pass(version, span.last))?;
+            }
+            break;
+        }
+        Ok(true)
+    }
+
+    fn begin_sweep(&self, now: Time) -> Result<bool> {
+        let start = self.version.purge.oldest_change.map(|time| self.limits.next_sweep(time));
+        let Some(start) = start.filter(|&start| start <= now) else { return Ok(false) };
+        tracing::info!("the store begins a sweep of its rows, to remove deleted data");
+        self.engine.commit(|version| {
+            let fold = version.runs.iter().map(|run| run.fold).max().unwrap_or(0);
+            version.purge.sweep = Some(Sweep { start, fold, next: Some(Place(0)) });
+            version.purge.oldest_change = None;
+        })?;
+        Ok(true)
+    }
+
+    /// Takes a step, and returns the last place that it came to. Unless the step turns out to be in vain,
+    /// `note` is given that place and the version that is about to be committed.
+    fn take(&self, step: Step, note: impl FnOnce(&mut Version, Place)) -> Result<Place> {
+        let (Planner { engine, version, .. }, Step { merge, mut span, max_tables }) = (self, step);
         let inputs = Vec::from_iter(merge.inputs.iter().filter_map(|&id| version.run(id)));
         // To fill the disk in vain would hold up folds, and the ledgers that share it.
-        let rows = inputs.iter().flat_map(|run| run.within(&span.into())).map(|slice| slice.row_bytes());
-        if engine.free_bytes()? < engine.sizes.table.min(rows.sum::<f64>() as u64) {
+        let all = Vec::from_iter(inputs.iter().flat_map(|run| run.within(&span.into())));
+        let rows = all.iter().map(Slice::row_bytes);
+        let free = engine.free_bytes()?;
+        if free < engine.sizes.table.min(rows.sum::<f64>() as u64) {
             return Err(Fault::Full("there is no room for a step of compaction".into()));
         }
-        if inputs.len() > 1 {
-            // Folds of few large values leave small files, which must not pile up.
-            let is_small = |(_, (length, _)): &(u64, (u64, u64))| *length < engine.sizes.table / 32;
-            relocated.extend(version.blob_usage().into_iter().filter(is_small).map(|(number, _)| number));
-        }
+        let max_tables = (free / engine.sizes.table / 2).clamp(1, max_tables);
         let is_bottom = version.runs.last().is_some_and(|oldest| merge.inputs.contains(&oldest.id));
         let mut merger = Merger::new(inputs.iter().map(|run| run.within(&span.into())).collect(), is_bottom)?;
         let (mut writer, mut pacer) = (engine.writer(), Pacer::default());
-        writer.relocated = relocated;
+        writer.relocated = self.blob_files_to_move(&all);
         for rows in 0.. {
             // Rows that are dropped fill no table, so they are counted too.
-            let is_enough = writer.is_full() || rows > engine.sizes.table / 16;
+            let is_enough = writer.is_full() && writer.tables_ended() + 1 >= max_tables
+                || rows > max_tables * engine.sizes.table / 16;
             if is_enough && let Some(next) = merger.boundary() {
                 span.last = Place(next.0 - 1);
                 break;
@@ -317,18 +528,28 @@ impl Step {
 
         let done = Spans::from(span);
         let before = Vec::from_iter(inputs.iter().map(|run| run.within(&done)));
-        // A new run's slices bridge the gaps between its inputs'. An old run must keep its gaps, as a
-        // merge that it is the output of may have yet to fill them.
+        // The new slices bridge the gaps between the inputs'. A run that is rewritten alone must keep its
+        // gaps, as a merge that it is the output of may have yet to fill them.
         let checkpoint = version.checkpoint.iter().filter(|_| merge.inputs != [merge.output]);
         let whole = checkpoint.flat_map(|checkpoint| checkpoint.whole.within(span));
         let slices =
             writer.finish(&before.iter().flatten().map(|slice| slice.span).chain(whole).collect())?;
+        // A narrow span may have held most of a table, if a large key is there.
+        let tables = version.tables();
+        let share_left = |&(number, bytes): &(u64, u64)| {
+            let (table, share) = tables[&number];
+            (number, (share - bytes as f64 / table.bytes_with_blobs() as f64).max(f64::EPSILON))
+        };
+        let shares_left = BTreeMap::from_iter(merger.passed.tables.iter().map(share_left));
         engine.commit(|version| {
             // Part of the span may have been dropped, set aside or copied afresh meanwhile.
             let now = merge.inputs.iter().map(|&id| version.run(id).map(|run| run.within(&done)));
             if now.eq(before.into_iter().map(Some)) {
                 version.advance_merge(merge, &done, slices);
+                version.limit_shares(&shares_left);
+                note(version, span.last);
             }
-        })
+        })?;
+        Ok(span.last)
     }
 }

@@ -44,4 +44,4 @@ pub use machine::Store;
 
 /// The version of everything in a store's folder. A node refuses a folder of any other, so raise
 /// this with each change that an earlier or later build would misread.
-pub const FOLDER_FORMAT: u32 = 3;
+pub const FOLDER_FORMAT: u32 = 4;

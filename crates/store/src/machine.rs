@@ -11,7 +11,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::busy;
 use crate::compaction::{Compactor, Limits};
-use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result};
+use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes};
 use crate::history::History;
 use crate::import::{Situation, Stager};
 use crate::replica::{Pressure, Replica};
@@ -132,7 +132,11 @@ impl Store {
                     }
                     opened => opened,
                 };
-                self.engine.insert(Arc::new(engine?))
+                let mut engine = engine?;
+                if let bytes @ 1.. = map.settings.store_disk_bytes {
+                    engine.sizes.table = engine.sizes.table.min(Sizes::table_for(bytes));
+                }
+                self.engine.insert(Arc::new(engine))
             }
         };
         self.disk_version = engine.version().checkpoint.as_ref().map_or(0, |saved| saved.map_version);
@@ -188,7 +192,8 @@ impl Store {
         let Some(engine) = &self.engine else { return Ok(self.reopen) };
         let next = self.space.poll(engine, &mut self.workers, now);
         let settings = &self.uplink.map().expect("the engine was opened with one").settings;
-        let is_full = self.space.update(self.replica.as_ref(), settings).is_some_and(wire::Space::is_full);
+        let space = self.space.update(self.replica.as_ref(), settings);
+        let is_full = space.is_some_and(wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next) };
         replica.advance(now);
         let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
@@ -211,7 +216,9 @@ impl Store {
         let next = next.min(self.stager.poll(situation, engine, &mut self.workers, now));
 
         let fold = replica.history().and_then(History::oldest_fold).unwrap_or_else(|| engine.version().folds);
-        let limits = Limits { fold, purge_after: settings.purge_after, is_full };
+        // A change cannot be purged while the history needs the rows from before it.
+        let purge_after = settings.purge_after.saturating_sub(settings.history);
+        let limits = Limits::new(fold, purge_after, space, self.uplink.node());
         self.compactor.poll(engine, limits, &mut self.workers);
         self.remove_set_aside();
         Ok(next)

@@ -58,7 +58,7 @@ const THREADS: [(&str, usize); 7] = [
 pub enum Done {
     Nothing,
     Written(Written),
-    Compacted(Option<Compacted>),
+    Compacted(Compacted),
     Ingested(Ingested),
     Paged(Paged),
     Staged(Staged),

@@ -168,6 +168,12 @@ impl Cursor {
         self.table.damage(self.segment.places_in(self.ahead.start - 1), "a block")
     }
 
+    /// The number of its table's file.
+    #[inline]
+    pub fn table_number(&self) -> u64 {
+        self.table.file.number()
+    }
+
     /// The place of its row.
     #[inline]
     pub fn place(&self) -> Place {

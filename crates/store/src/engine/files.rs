@@ -98,15 +98,16 @@ pub trait File: Send + Sync {
 
     /// Prepares to read an extent that is not cached. It either starts bringing the extent into the
     /// cache, or returns a descriptor with which to read it past the cache.
-    fn prepare(&self, _extent: Range<u64>) -> Option<&std::fs::File> {
+    fn prepare(&self, _extent: Range<u64>) -> Option<Arc<std::fs::File>> {
         None
     }
 }
 
 /// Reads extents that are not cached. They all go to the disk before any is waited for.
 pub fn read_together(reads: &[(&DataFile, Range<u64>)]) -> Result<Vec<Bytes>> {
+    let descriptors = Vec::from_iter(reads.iter().map(|(file, extent)| file.handle.prepare(extent.clone())));
     let direct =
-        reads.iter().map(|(file, extent)| Some((file.handle.prepare(extent.clone())?, extent.clone())));
+        descriptors.iter().zip(reads).map(|(it, (_, extent))| Some((it.as_deref()?, extent.clone())));
     let results = medium::read_directly(&Vec::from_iter(direct)).into_iter().zip(reads);
     let finish = |(result, (file, extent)): (Option<medium::Extent>, &(&DataFile, Range<u64>))| match result {
         Some(bytes) => Ok(Bytes::from_owner(bytes)),

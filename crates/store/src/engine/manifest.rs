@@ -11,7 +11,7 @@ use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
-use super::version::{Checkpoint, Merge, Run, SetAside, Slice, Version};
+use super::version::{Checkpoint, Merge, Purge, Run, SetAside, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared};
 use crate::import::Progress;
 use crate::spans::Spans;
@@ -30,7 +30,7 @@ struct Manifest {
     tables: Vec<(u64, u64, u64)>,
     runs: Vec<ListedRun>,
     merges: Vec<Merge>,
-    purging: Vec<u64>,
+    purge: Purge,
     set_aside: Vec<(Spans, Vec<u64>)>,
     staging: Option<ListedStaging>,
     imports: Imports,
@@ -49,18 +49,16 @@ struct ListedStaging {
 struct ListedRun {
     id: u64,
     fold: u64,
-    unpurged: Option<Time>,
-    /// Each slice's table, span and share.
-    slices: Vec<(u64, Span, f64)>,
+    /// Each slice's table, span and share, and its table's width.
+    slices: Vec<(u64, Span, f64, u64)>,
 }
 
 /// Replaces the manifest.
 pub fn save(version: &Version, shared: &Shared) -> Result<()> {
-    let slice = |slice: &Slice| (slice.table.file.number(), slice.span, slice.share);
+    let slice = |slice: &Slice| (slice.table.file.number(), slice.span, slice.share, slice.table_width);
     let run = |run: &Arc<Run>| ListedRun {
         id: run.id,
         fold: run.fold,
-        unpurged: run.unpurged,
         slices: run.slices.iter().map(slice).collect(),
     };
     let staging = |staging: &Staging| ListedStaging {
@@ -80,7 +78,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         tables: version.all_tables().map(table).collect(),
         runs: version.runs.iter().map(run).collect(),
         merges: version.merges.clone(),
-        purging: version.purging.iter().copied().collect(),
+        purge: version.purge.clone(),
         set_aside: version.set_aside.iter().map(set_aside).collect(),
         staging: version.staging.as_ref().map(staging),
         imports: version.imports.clone(),
@@ -128,7 +126,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         checkpoint: manifest.checkpoint,
         folds: manifest.folds,
         merges: manifest.merges,
-        purging: manifest.purging.into_iter().collect(),
+        purge: manifest.purge,
         imports: manifest.imports,
         ..Version::default()
     };
@@ -166,13 +164,13 @@ impl ListedRun {
     /// Adds to `lost` the number and the span of each slice whose table could not be opened.
     fn open(self, tables: &BTreeMap<u64, Arc<Table>>, lost: &mut Vec<(u64, Span)>) -> Arc<Run> {
         let mut slices = Vec::new();
-        for (number, span, share) in self.slices {
+        for (number, span, share, table_width) in self.slices {
             match tables.get(&number) {
-                Some(table) => slices.push(Slice { table: table.clone(), span, share }),
+                Some(table) => slices.push(Slice { table: table.clone(), span, share, table_width }),
                 None => lost.push((number, span)),
             }
         }
-        Arc::new(Run { id: self.id, fold: self.fold, unpurged: self.unpurged, slices })
+        Arc::new(Run { id: self.id, fold: self.fold, slices })
     }
 }
 

@@ -20,6 +20,7 @@
 
 mod cursor;
 mod files;
+mod handles;
 mod index;
 mod manifest;
 mod memory;
@@ -49,13 +50,13 @@ pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
 pub use staging::{Imports, Staging};
 use table::IndexCache;
-pub use version::{Checkpoint, Merge, Rows, Run, Slice, Version};
+pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
 pub use writer::RunWriter;
 
 use crate::spans::Spans;
 
 /// The version of the engine's files and of the layout. It is in the manifest, and in every page of a copy.
-pub const FORMAT: u8 = 4;
+pub const FORMAT: u8 = 5;
 
 /// Why rows could not be read or written.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -117,6 +118,13 @@ pub struct Sizes {
     pub blob: usize,
     /// A table, together with its new blobs. It is also the size of a step of a merge.
     pub table: u64,
+}
+
+impl Sizes {
+    /// The size of a table that suits a disk. A merge needs room for about one table for each of its inputs.
+    pub fn table_for(capacity: u64) -> u64 {
+        (capacity / 128).clamp(256 << 10, 64 << 20)
+    }
 }
 
 /// What all the tables and writers of an engine share.

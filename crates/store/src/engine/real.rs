@@ -10,25 +10,24 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
-use medium::{Ballast, Residency};
+use medium::Ballast;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::files::{Disk, File, Folder, file_number};
+use super::handles::{Handle, HandleCache};
 use super::{Fault, Result, Sizes};
 
 /// Enough to write the manifest many times, which must be done before a range can be dropped.
 const BALLAST_BYTES: u64 = 4 << 20;
 /// A miss is remembered for about this many more.
 const REMEMBERED_MISSES: usize = 1 << 17;
-/// A merge needs room for about one table for each of its inputs, so a small disk has small tables.
-const TABLES_A_DISK: u64 = 128;
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Fault {
@@ -68,14 +67,16 @@ impl Disk for RealDisk {
         let path = self.create(numbers.pop().unwrap_or(1))?;
         let ballast = Ballast::open(&self.0, BALLAST_BYTES)?;
         let capacity = ballast.free_bytes()? + medium::folder_bytes(&path);
-        let table = (capacity / TABLES_A_DISK).clamp(256 << 10, 64 << 20);
+        let table = Sizes::table_for(capacity);
+        let remover = Arc::new(Remover::start()?);
         let folder = RealFolder {
             directory: fs::File::open(&path)?,
             path,
             set_aside: numbers.into_iter().map(|number| self.numbered(number)).collect(),
             ballast,
             misses: (0..REMEMBERED_MISSES).map(|_| AtomicU32::new(0)).collect(),
-            remover: Arc::new(Remover::start()?),
+            handles: Arc::new(HandleCache::new(remover.clone())),
+            remover,
         };
         Ok((Arc::new(folder), Sizes { block: 1024, id: 16 << 10, segment: 3 << 10, blob: 8 << 10, table }))
     }
@@ -97,12 +98,13 @@ struct RealFolder {
     ballast: Ballast,
     /// Hashes of the extents that were missed lately.
     misses: Arc<[AtomicU32]>,
+    handles: Arc<HandleCache>,
     remover: Arc<Remover>,
 }
 
 /// A thread that removes files and closes them. Either may take long, and a file's last user may be
 /// the serving thread.
-struct Remover {
+pub(super) struct Remover {
     queue: Option<Sender<Box<dyn FnOnce() + Send>>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -116,7 +118,8 @@ impl Remover {
         Ok(Remover { queue: Some(queue), thread: Some(thread) })
     }
 
-    fn run(&self, job: impl FnOnce() + Send + 'static) {
+    /// Has the thread run a job, after those that it already has.
+    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
         _ = self.queue.as_ref().map(|queue| queue.send(Box::new(job)));
     }
 }
@@ -129,18 +132,16 @@ impl Drop for Remover {
 }
 
 impl RealFolder {
-    fn wrap(&self, path: PathBuf, file: fs::File) -> io::Result<RealFile> {
-        medium::advise_random(&file);
-        let length = file.metadata()?.len();
-        Ok(RealFile {
-            path,
-            residency: Residency::of(&file, length),
-            file: Arc::new(file),
-            length,
-            direct: OnceLock::new(),
-            misses: self.misses.clone(),
-            remover: self.remover.clone(),
-        })
+    /// A file that is new stays open until it is finished.
+    fn wrap(&self, path: PathBuf, file: fs::File, is_new: bool) -> io::Result<RealFile> {
+        let (length, id) = (file.metadata()?.len(), self.handles.new_id());
+        let writing = if is_new {
+            Some(file)
+        } else {
+            self.handles.insert(id, file, length);
+            None
+        };
+        Ok(RealFile { path, id, length, writing, handles: self.handles.clone(), misses: self.misses.clone() })
     }
 }
 
@@ -166,13 +167,13 @@ impl Folder for RealFolder {
             .truncate(true)
             .create_new(is_data)
             .open(&path)?;
-        Ok(Box::new(self.wrap(path, file)?))
+        Ok(Box::new(self.wrap(path, file, true)?))
     }
 
     fn open(&self, name: &str) -> Result<Option<Box<dyn File>>> {
         let path = self.path.join(name);
         let Some(file) = if_found(fs::File::open(&path))? else { return Ok(None) };
-        Ok(Some(Box::new(self.wrap(path, file)?)))
+        Ok(Some(Box::new(self.wrap(path, file, false)?)))
     }
 
     fn remove(&self, name: &str) {
@@ -214,24 +215,28 @@ impl Folder for RealFolder {
 
 struct RealFile {
     path: PathBuf,
-    file: Arc<fs::File>,
+    /// Its key in `handles`.
+    id: u64,
     length: u64,
-    /// `None` if the kernel will not say what it has cached.
-    residency: Option<Residency>,
-    /// `None` inside on a file system that has no direct reads.
-    direct: OnceLock<Option<fs::File>>,
+    /// `None` once it is finished.
+    writing: Option<fs::File>,
+    handles: Arc<HandleCache>,
     misses: Arc<[AtomicU32]>,
-    remover: Arc<Remover>,
 }
 
 impl Drop for RealFile {
     fn drop(&mut self) {
-        let handles = (self.file.clone(), self.direct.take(), self.residency.take());
-        self.remover.run(move || drop(handles));
+        self.handles.remove(self.id);
     }
 }
 
 impl RealFile {
+    /// Opens the file again if the cache has closed it.
+    fn handle(&self) -> io::Result<Arc<Handle>> {
+        let reopen = || Ok(self.handles.insert(self.id, fs::File::open(&self.path)?, self.length));
+        self.handles.get(self.id).map_or_else(reopen, Ok)
+    }
+
     /// Remembers a miss, and returns whether it repeats a recent one.
     fn is_missed_again(&self, offset: u64) -> bool {
         let hash = xxh3_64_with_seed(self.path.as_os_str().as_encoded_bytes(), offset);
@@ -246,22 +251,31 @@ impl File for RealFile {
     }
 
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.write_all(bytes)?;
+        let mut file = self.writing.as_ref().expect("a finished file is not appended to");
+        file.write_all(bytes)?;
         let start = self.length;
         self.length += bytes.len() as u64;
         // A whole table at once would fill the disk's queue, ahead of reads and the ledgers' commits.
-        Ok(medium::write_behind(&self.file, start..self.length)?)
+        Ok(medium::write_behind(file, start..self.length)?)
     }
 
     fn finish(&mut self) -> Result<()> {
-        self.residency = Residency::of(&self.file, self.length);
-        Ok(self.file.sync_data()?)
+        let file = self.writing.take().expect("a file is finished once");
+        file.sync_data()?;
+        self.handles.insert(self.id, file, self.length);
+        Ok(())
     }
 
     fn read(&self, extent: Range<u64>) -> Result<Bytes> {
+        let handle = match if_found(self.handle()) {
+            Ok(Some(handle)) => handle,
+            Ok(None) => return Ok(Bytes::new()),
+            Err(error) => return Err(error.into()),
+        };
         let mut bytes = vec![0; extent.end.min(self.length).saturating_sub(extent.start) as usize];
-        match medium::read_salvaging(&mut bytes, extent.start, |bytes, at| self.file.read_exact_at(bytes, at))
-        {
+        match medium::read_salvaging(&mut bytes, extent.start, |bytes, at| {
+            handle.file.read_exact_at(bytes, at)
+        }) {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Bytes::new()),
             Err(error) => Err(error.into()),
@@ -269,15 +283,16 @@ impl File for RealFile {
     }
 
     fn is_cached(&self, extent: Range<u64>) -> bool {
-        self.residency.as_ref().is_some_and(|residency| residency.is_cached(extent))
+        // To open a file may wait for the disk.
+        self.handles.get(self.id).is_some_and(|handle| handle.is_cached(extent))
     }
 
-    fn prepare(&self, extent: Range<u64>) -> Option<&fs::File> {
+    fn prepare(&self, extent: Range<u64>) -> Option<Arc<fs::File>> {
+        let handle = self.handle().ok()?;
         let is_direct =
-            self.residency.is_some() && extent.end <= self.length && !self.is_missed_again(extent.start);
-        let direct = is_direct.then(|| self.direct.get_or_init(|| medium::open_direct(&self.path)).as_ref());
-        direct.flatten().or_else(|| {
-            medium::advise_needed(&self.file, extent);
+            handle.is_mapped() && extent.end <= self.length && !self.is_missed_again(extent.start);
+        is_direct.then(|| handle.direct(&self.path)).flatten().or_else(|| {
+            medium::advise_needed(&handle.file, extent);
             None
         })
     }

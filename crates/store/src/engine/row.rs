@@ -86,6 +86,12 @@ impl<'a> RowKey<'a> {
         RowKey { part: Some(part), resets: false, ..self }
     }
 
+    /// About the bytes that its row takes in a block, apart from the value.
+    #[inline]
+    pub fn stored_bytes(self) -> u64 {
+        3 + self.part.map_or(size_of::<Place>() + self.id.len(), <[u8]>::len) as u64
+    }
+
     /// Whether both rows belong to one key.
     #[inline]
     pub fn is_same_key(self, other: RowKey) -> bool {
@@ -148,6 +154,11 @@ impl Cell<'_> {
             Cell::Inline(value) => value.len() as u64,
             Cell::Blob(blob) => blob.length,
         }
+    }
+
+    /// The bytes that it takes in a block.
+    pub fn stored_bytes(self) -> u64 {
+        if let Cell::Blob(_) = self { size_of::<[u64; 4]>() as u64 } else { self.length() }
     }
 
     /// A hash of the value, which is the same wherever it lies.

@@ -108,6 +108,11 @@ impl Table {
         size_of_val(&segments[..]) + 2 * size_of_val(&blobs[..]) + splits.sum::<usize>()
     }
 
+    /// The length of its file, and of all the blobs that its rows refer to.
+    pub fn bytes_with_blobs(&self) -> u64 {
+        self.file.handle.length() + self.footer.blobs.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
     /// One of the files of blobs that it refers to.
     pub fn blob_file(&self, number: u64) -> Option<&Arc<DataFile>> {
         self.footer.blobs.binary_search_by_key(&number, |(own, _)| *own).ok().map(|at| &self.blob_files[at])

@@ -30,6 +30,13 @@ pub struct Slice {
     pub span: Span,
     /// An estimate of the part of the table that it holds. Places are hashes, so that is usually close.
     pub share: f64,
+    /// How many places all the table's slices had when it was written, modulo 2^64.
+    pub(super) table_width: u64,
+}
+
+/// How many places some spans have, modulo 2^64.
+pub(super) fn width(spans: impl Iterator<Item = Span>) -> u64 {
+    spans.fold(0, |sum, span| sum.wrapping_add(span.last.0 - span.first.0).wrapping_add(1))
 }
 
 impl Slice {
@@ -58,8 +65,6 @@ pub struct Run {
     pub id: u64,
     /// The number of the newest fold that went into it.
     pub fold: u64,
-    /// The time of its oldest change that may have left deleted data on the disk.
-    pub unpurged: Option<Time>,
     /// In order, and disjoint.
     pub slices: Vec<Slice>,
 }
@@ -67,7 +72,7 @@ pub struct Run {
 impl Run {
     /// A run that is no part of the rows, so that no fold has gone into it.
     pub fn new(id: u64, slices: Vec<Slice>) -> Run {
-        Run { id, fold: 0, unpurged: None, slices }
+        Run { id, fold: 0, slices }
     }
 
     /// The sum of its slices' [`Slice::row_bytes`].
@@ -82,6 +87,7 @@ impl Run {
                 table: slice.table.clone(),
                 span,
                 share: slice.share * (span.fraction() / slice.span.fraction()),
+                table_width: slice.table_width,
             })
         });
         parts.collect()
@@ -104,8 +110,27 @@ pub struct Merge {
     /// Adjacent runs, newest first.
     pub inputs: Vec<u64>,
     pub output: u64,
-    /// Whether it is to rid the disk of all that its inputs have deleted.
-    pub purges: bool,
+}
+
+/// How far deleted data has been removed from the disk. `compaction` says how that is done.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Purge {
+    /// The time of the oldest change that came after the last sweep began.
+    pub oldest_change: Option<Time>,
+    pub sweep: Option<Sweep>,
+    /// Files of blobs that hold dead values, and have yet to be emptied.
+    pub blob_files: BTreeSet<u64>,
+}
+
+/// A pass over all places that is under way.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sweep {
+    /// When it was due to begin.
+    pub start: Time,
+    /// It removes all that this fold and earlier ones have deleted.
+    pub fold: u64,
+    /// The first place that it has not passed, or `None` once only tables that have been cut are left.
+    pub next: Option<Place>,
 }
 
 /// Files that have rows of damaged spans. They are kept until the spans have been copied afresh.
@@ -125,8 +150,7 @@ pub struct Version {
     /// Newest first.
     pub runs: Vec<Arc<Run>>,
     pub merges: Vec<Merge>,
-    /// Files of blobs that hold deleted values, which a purge has yet to remove.
-    pub purging: BTreeSet<u64>,
+    pub purge: Purge,
     pub set_aside: Vec<SetAside>,
     pub staging: Option<Staging>,
     pub imports: Imports,
@@ -167,6 +191,29 @@ impl Version {
             tables.entry(slice.table.file.number()).or_insert((&slice.table, 0.0)).1 += slice.share;
         }
         tables
+    }
+
+    /// The numbers of the tables that have lost some of their places, and so may hold rows that are dead.
+    pub fn cut_tables(&self) -> BTreeSet<u64> {
+        let mut lost = BTreeMap::new();
+        for slice in self.slices() {
+            let lost = lost.entry(slice.table.file.number()).or_insert(slice.table_width);
+            *lost = lost.wrapping_sub(width([slice.span].into_iter()));
+        }
+        lost.into_iter().filter(|&(_, lost)| lost > 0).map(|(number, _)| number).collect()
+    }
+
+    /// Lowers the estimates of the parts of tables that are in use, by number, to at most these.
+    pub fn limit_shares(&mut self, limits: &BTreeMap<u64, f64>) {
+        let tables = self.tables();
+        let factor = |(number, limit): (&u64, &f64)| Some((*number, limit / tables.get(number)?.1));
+        let factors = BTreeMap::from_iter(limits.iter().filter_map(factor).filter(|(_, it)| *it < 1.0));
+        let is_lowered = |slice: &Slice| factors.contains_key(&slice.table.file.number());
+        for run in self.runs.iter_mut().filter(|run| run.slices.iter().any(is_lowered)) {
+            for slice in &mut Arc::make_mut(run).slices {
+                slice.share *= factors.get(&slice.table.file.number()).unwrap_or(&1.0);
+            }
+        }
     }
 
     /// The tables of its runs and of the staged ones, each once.
@@ -219,7 +266,7 @@ impl Version {
         }
         for run in self.runs.iter_mut().filter(|run| !run.within(spans).is_empty()).map(Arc::make_mut) {
             run.replace(spans, Vec::new());
-            run.unpurged.get_or_insert(now);
+            self.purge.oldest_change.get_or_insert(now);
         }
     }
 
@@ -228,14 +275,17 @@ impl Version {
         self.remove(spans);
         match self.runs.last_mut() {
             Some(oldest) => Arc::make_mut(oldest).replace(spans, slices),
-            None => self.push_run(0, None, slices),
+            None => self.push_run(0, slices),
         }
     }
 
     /// Adds the run of a fold, and the checkpoint that is true with it.
     pub fn add_fold(&mut self, slices: Vec<Slice>, checkpoint: Checkpoint) {
         self.folds += 1;
-        self.push_run(self.folds, Some(checkpoint.base), slices);
+        if !slices.is_empty() {
+            self.purge.oldest_change.get_or_insert(checkpoint.base);
+        }
+        self.push_run(self.folds, slices);
         self.checkpoint = Some(checkpoint);
     }
 
@@ -243,29 +293,25 @@ impl Version {
     /// inputs had in `spans`.
     pub fn advance_merge(&mut self, merge: Merge, spans: &Spans, slices: Vec<Slice>) {
         let inputs = self.runs.iter_mut().filter(|run| merge.inputs.contains(&run.id)).map(Arc::make_mut);
-        let (mut fold, mut unpurged) = (0, None);
+        let mut fold = 0;
         for input in inputs {
             input.replace(spans, Vec::new());
             fold = fold.max(input.fold);
-            unpurged = input.unpurged.filter(|_| !merge.purges).into_iter().chain(unpurged).min();
         }
-        let Some(at) = self.runs.iter().position(|run| run.id == merge.output || run.id == merge.inputs[0])
-        else {
-            return;
-        };
+        let position = |id| self.runs.iter().position(|run| run.id == id);
+        let Some(at) = position(merge.output).or_else(|| position(merge.inputs[0])) else { return };
         if self.runs[at].id != merge.output {
-            self.runs.insert(at, Arc::new(Run { id: merge.output, fold, unpurged, slices: Vec::new() }));
+            self.runs.insert(at, Arc::new(Run { id: merge.output, fold, slices: Vec::new() }));
             self.merges.push(merge);
         }
         let output = Arc::make_mut(&mut self.runs[at]);
-        output.unpurged = output.unpurged.into_iter().chain(unpurged).min();
         assert!(output.within(spans).is_empty(), "a merge writes each place once");
         output.replace(spans, slices);
     }
 
-    fn push_run(&mut self, fold: u64, unpurged: Option<Time>, slices: Vec<Slice>) {
+    fn push_run(&mut self, fold: u64, slices: Vec<Slice>) {
         if let Some(id) = slices.first().map(|slice| slice.table.file.number()) {
-            self.runs.insert(0, Arc::new(Run { id, fold, unpurged, slices }));
+            self.runs.insert(0, Arc::new(Run { id, fold, slices }));
         }
     }
 
@@ -285,17 +331,18 @@ impl Version {
     pub(super) fn tidy(&mut self) {
         let empty: BTreeSet<u64> =
             self.runs.iter().filter(|run| run.slices.is_empty()).map(|run| run.id).collect();
-        let done = self.merges.extract_if(.., |merge| merge.inputs.iter().all(|id| empty.contains(id)));
-        let has_purged = done.filter(|merge| merge.purges).count() > 0;
+        self.merges.retain(|merge| !merge.inputs.iter().all(|id| empty.contains(id)));
         let merging = |id| self.merges.iter().any(|merge| merge.output == id || merge.inputs.contains(&id));
         self.runs.retain(|run| !run.slices.is_empty() || merging(run.id));
         self.set_aside.retain(|kept| !kept.spans.is_empty());
 
         let blobs = self.blob_usage();
-        self.purging.retain(|number| blobs.contains_key(number));
-        if has_purged {
-            self.purging
-                .extend(blobs.iter().filter(|(_, (length, used))| used < length).map(|(number, _)| number));
+        self.purge.blob_files.retain(|number| blobs.contains_key(number));
+        // Once no table is cut, the use of each file of blobs is known exactly.
+        if self.purge.sweep.is_some_and(|sweep| sweep.next.is_none()) && self.cut_tables().is_empty() {
+            let with_dead_values = blobs.iter().filter(|(_, (length, used))| used < length);
+            self.purge.blob_files.extend(with_dead_values.map(|(number, _)| number));
+            self.purge.sweep = None;
         }
         let tables = self.tables().into_values().map(|(table, _)| table.file.handle.length());
         let staged = self.staged_slices().flat_map(|it| {

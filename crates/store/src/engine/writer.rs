@@ -11,7 +11,7 @@ use super::index::SegmentBuilder;
 use super::pack::{begin_frame, end_frame, put_twice};
 use super::row::{Blob, BlockEncoder, Cell, RowKey};
 use super::table::{Footer, SegmentHandle, Table};
-use super::version::Slice;
+use super::version::{Slice, width};
 use super::{Fault, Result, Shared, Sizes};
 use crate::spans::Spans;
 
@@ -181,7 +181,10 @@ impl RunWriter {
             let (segments, end) = (&table.footer.segments, table.footer.segments.len() - 1);
             let own = spans.within(Span { first: segments[0].places.first, last: segments[end].places.last });
             let all: f64 = own.clone().map(Span::fraction).sum();
-            slices.extend(own.map(|span| Slice { table: table.clone(), span, share: span.fraction() / all }));
+            let table_width = width(own.clone());
+            let slice =
+                |span: Span| Slice { table: table.clone(), span, share: span.fraction() / all, table_width };
+            slices.extend(own.map(slice));
         }
         Ok(slices)
     }

@@ -23,8 +23,37 @@ pub struct Merger {
     /// While a feed is being merged, this is how many more entries it keeps.
     entries_left: Option<u64>,
     feed: FragmentWriter,
-    /// The length of all the values that it has passed.
-    pub value_bytes: u64,
+    pub passed: Passed,
+    /// Whether it has dropped anything that was deleted, overwritten or trimmed. Adding up the parts of a
+    /// counter, or joining those of a feed, is none of those.
+    pub has_dropped: bool,
+}
+
+/// The bytes that a merger has passed.
+#[derive(Default)]
+pub struct Passed {
+    /// Those of each table, by its number, with their blobs. A merge meets few tables, and mostly the latest.
+    pub tables: Vec<(u64, u64)>,
+    /// Those of all tables, without their blobs.
+    pub rows: u64,
+}
+
+impl Passed {
+    #[inline]
+    fn add(&mut self, row: &Cursor) -> Result<()> {
+        let (key_bytes, cell) = (row.key().stored_bytes(), row.cell()?);
+        self.rows += key_bytes + cell.stored_bytes();
+        match self.tables.iter_mut().rfind(|(table, _)| *table == row.table_number()) {
+            Some((_, sum)) => *sum += key_bytes + cell.length(),
+            None => self.tables.push((row.table_number(), key_bytes + cell.length())),
+        }
+        Ok(())
+    }
+
+    /// Those of all tables, with their blobs.
+    pub fn total(&self) -> u64 {
+        self.tables.iter().map(|(_, bytes)| bytes).sum()
+    }
 }
 
 impl Merger {
@@ -32,8 +61,8 @@ impl Merger {
     pub fn new(runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
         let reader = Reader::new(Rows::default(), Mode::Scan);
         let runs = runs.into_iter().map(|slices| RunCursor::new(slices, &reader)).collect::<Result<_>>()?;
-        let (place, sources, entries_left, feed) = Default::default();
-        Ok(Merger { runs, reader, is_bottom, place, sources, entries_left, feed, value_bytes: 0 })
+        let (place, sources, entries_left, feed, passed, has_dropped) = Default::default();
+        Ok(Merger { runs, reader, is_bottom, place, sources, entries_left, feed, passed, has_dropped })
     }
 
     /// The place of the next step, if it has done all that is below and nothing else.
@@ -85,7 +114,8 @@ impl Merger {
         let head = newer.last().and_then(|run| run.current.as_ref()).expect("it is a source").key();
         for run in older {
             while let Some(row) = run.current.as_ref().filter(|row| row.key().is_same_key(head)) {
-                self.value_bytes += row.cell()?.length();
+                self.passed.add(row)?;
+                self.has_dropped = true;
                 run.advance(&self.reader)?;
             }
         }
@@ -97,6 +127,8 @@ impl Merger {
         let mut rows = self.sources.iter().rev().filter_map(|&index| self.runs[index].current.as_ref());
         let newest = rows.clone().next().expect("there is a source");
         let key = RowKey { resets, ..newest.key() };
+        let adds_up = matches!(key.family.kind(), Kind::Feed | Kind::Counter);
+        self.has_dropped |= self.sources.len() > 1 && !adds_up;
         match key.family.kind() {
             Kind::Feed if key.part.is_some() => return Err(Fault::Malformed),
             Kind::Feed => {
@@ -107,6 +139,7 @@ impl Merger {
                 self.entries_left = Some(growth.count);
                 if self.is_bottom && growth.count == 0 {
                     self.feed.abandon();
+                    self.has_dropped = true;
                 }
                 return self.merge_entries(sink);
             }
@@ -116,13 +149,13 @@ impl Merger {
                 number.write(key, sink)?;
             }
             _ => match newest.cell()? {
-                Cell::Tombstone if self.is_bottom => {}
+                Cell::Tombstone if self.is_bottom => self.has_dropped = true,
                 cell => sink(key, cell)?,
             },
         }
         for &index in &self.sources {
             let run = &mut self.runs[index];
-            self.value_bytes += run.current.as_ref().map_or(Ok(0), |row| row.cell().map(Cell::length))?;
+            run.current.iter().try_for_each(|row| self.passed.add(row))?;
             run.advance(&self.reader)?;
         }
         Ok(())
@@ -139,7 +172,7 @@ impl Merger {
                 continue;
             };
             let (cell, is_part) = (row.cell()?, row.key().part.is_some());
-            self.value_bytes += cell.length();
+            self.passed.add(row)?;
             let mut entries = match cell {
                 _ if !is_part => Growth::of_head(cell)?.1,
                 Cell::Inline(entries) => entries,
@@ -148,12 +181,16 @@ impl Merger {
                     self.feed.push_alone(cell, sink)?;
                     &[]
                 }
-                _ => &[],
+                _ => {
+                    self.has_dropped = true;
+                    &[]
+                }
             };
             while *left > 0 && !entries.is_empty() {
                 *left -= 1;
                 self.feed.push(take_entry(&mut entries)?.0, sink)?;
             }
+            self.has_dropped |= !entries.is_empty();
             run.advance(&self.reader)?;
             if is_part {
                 return Ok(());

@@ -11,7 +11,7 @@ use world::Random;
 
 use super::model::Model;
 use super::rows::{NEVER, compact, exported, fold_into, get, hashes, open, put, write};
-use crate::compaction::{self, Limits};
+use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, Pass, RealDisk};
 use crate::spans::Spans;
 
@@ -221,8 +221,9 @@ fn a_disk_that_is_three_quarters_full_frees_what_is_deleted_or_shed() {
         write(&engine, Kind::Register, (0..1200).step_by(4).map(|id| (id.to_string(), Op::Assign(None))));
         let third = Span { first: Place(0), last: Place(u64::MAX / 3) };
         engine.commit(|version| version.remove(&third.into())).unwrap();
-        let limits = Limits { fold: u64::MAX, purge_after: NEVER, is_full: true };
-        while compaction::step(&engine, limits, true).unwrap() {}
+        let limits = Limits::new(u64::MAX, NEVER, Some(wire::Space::default()), 0);
+        let mut collector = Collector::default();
+        while compaction::step(&engine, limits, &mut collector).unwrap() {}
         assert!(disk.bytes() < before * 6 / 10, "{} of {before} bytes", disk.bytes());
     }
 }

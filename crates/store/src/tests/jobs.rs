@@ -11,7 +11,7 @@ use world::Random;
 
 use super::model::Model;
 use super::rows::{NEVER, exported, fold_into, open};
-use crate::compaction::{self, Limits};
+use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Checkpoint, Engine, MemoryDisk, Mode, Reader, Result, Rows, Run, RunCursor};
 use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
@@ -51,7 +51,7 @@ impl Job {
             }
             Job::Drop(spans) => engine.commit(|version| version.remove(spans)).unwrap(),
             Job::SetAside(spans) => engine.commit(|version| version.set_aside(spans)).unwrap(),
-            Job::Compact(limits) => _ = compaction::step(engine, *limits, true).unwrap(),
+            Job::Compact(limits) => _ = compaction::step(engine, *limits, &mut Collector::default()).unwrap(),
         }
     }
 }
@@ -101,7 +101,8 @@ impl Jobs {
     /// A step of compaction, under limits that call for each kind of step in time.
     pub fn compact(&mut self) -> Job {
         let purge_after = self.random.pick(&[NEVER, NEVER, NEVER, Duration::ZERO]);
-        Job::Compact(Limits { fold: u64::MAX, purge_after, is_full: self.random.one_in(4) })
+        let full = self.random.one_in(4).then(wire::Space::default);
+        Job::Compact(Limits::new(u64::MAX, purge_after, full, 0))
     }
 
     /// A job of any kind. The first is a fold.

@@ -4,6 +4,7 @@ mod cluster;
 mod crashes;
 mod disk;
 mod faults;
+mod garbage;
 mod jobs;
 mod model;
 mod races;

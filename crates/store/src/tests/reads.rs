@@ -10,7 +10,7 @@ use world::Random;
 
 use super::model::{Model, family};
 use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open};
-use crate::compaction::{self, Limits};
+use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk};
 use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
@@ -25,7 +25,7 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let purge_after = random.pick(&[NEVER, Duration::from_millis(5)]);
     let engine = open(disk);
     let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
-    let mut records = Vec::new();
+    let (mut records, mut collector) = (Vec::new(), Collector::default());
     for time in (10..25_000).step_by(10).map(Time) {
         records.push(model.record(time));
         history.newest.extend(records.last().cloned(), Time(time.0 + 5));
@@ -37,8 +37,11 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
         while history.expire(kept, Moment(time.0)).is_some() {}
         // Steps are few, so that reads and folds find merges half done.
         if random.one_in(2) {
-            let limits = Limits { fold: history.oldest_fold().unwrap(), purge_after, is_full: false };
-            compaction::step(&engine, limits, random.one_in(20)).unwrap();
+            let limits = Limits::new(history.oldest_fold().unwrap(), purge_after, None, 0);
+            if random.one_in(20) {
+                collector = Collector::default();
+            }
+            compaction::step(&engine, limits, &mut collector).unwrap();
             history.rebase(&engine.version());
         }
         if random.one_in(3) {

@@ -7,7 +7,7 @@ use causal::{Stamp, Time, View};
 use lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
 use wire::message::read::Want;
 
-use crate::compaction::{self, Limits};
+use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Checkpoint, Disk, Engine, Mode, Reader, Result, Rows};
 use crate::export::Export;
 use crate::fold::{Backlog, Contested, fold};
@@ -75,8 +75,8 @@ pub fn get(rows: Rows, id: impl ToString) -> Result<Option<String>> {
 
 /// Takes every step of compaction that is due.
 pub fn compact(engine: &Engine, purge_after: Duration) {
-    let limits = Limits { fold: u64::MAX, purge_after, is_full: false };
-    while compaction::step(engine, limits, true).unwrap() {}
+    let (limits, mut collector) = (Limits::new(u64::MAX, purge_after, None, 0), Collector::default());
+    while compaction::step(engine, limits, &mut collector).unwrap() {}
 }
 
 /// The place, hash and length of each row that an export of `spans` has.

@@ -1,0 +1,254 @@
+//! What compaction frees, when it does, and what it writes to do so.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lattice::{Kind, Op, Place, Span};
+use wire::Space;
+use world::Random;
+
+use super::rows::{NEVER, get, open, put, write};
+use crate::compaction::{self, Collector, Limits};
+use crate::engine::{Engine, MemoryDisk, RealDisk};
+
+/// A store that folds once a second, and compacts in between.
+struct Rig {
+    disk: MemoryDisk,
+    engine: Engine,
+    collector: Collector,
+    capacity: u64,
+    purge_after: Duration,
+    node: u32,
+    /// The length of every file that it has had, by number.
+    files: BTreeMap<u64, u64>,
+}
+
+impl Rig {
+    fn new(purge_after: Duration) -> Rig {
+        let disk = MemoryDisk::default();
+        let mut engine = open(&disk);
+        engine.sizes.table = 128 << 10;
+        let (collector, files) = Default::default();
+        Rig { disk, engine, collector, capacity: u64::MAX, purge_after, node: 1, files }
+    }
+
+    fn space(&self) -> Space {
+        Space { used: self.engine.version().file_bytes, capacity: self.capacity, is_blocked: false }
+    }
+
+    fn written(&self) -> u64 {
+        self.files.values().sum()
+    }
+
+    /// Folds some ops, takes every step that is due, and returns the bytes that those wrote.
+    fn second(&mut self, kind: Kind, ops: impl IntoIterator<Item = (String, Op)>) -> u64 {
+        write(&self.engine, kind, ops);
+        self.note_files();
+        let before = self.written();
+        loop {
+            let limits = Limits::new(u64::MAX, self.purge_after, Some(self.space()), self.node);
+            if !compaction::step(&self.engine, limits, &mut self.collector).unwrap() {
+                return self.written() - before;
+            }
+            self.note_files();
+        }
+    }
+
+    fn note_files(&mut self) {
+        let version = self.engine.version();
+        let tables = version.slices().map(|slice| &slice.table);
+        let files = tables.flat_map(|table| table.blob_files.iter().chain([&table.file]));
+        self.files.extend(files.map(|file| (file.number(), file.handle.length())));
+    }
+
+    fn load(&mut self, ids: usize, ids_a_fold: usize, bytes: usize) {
+        for first in (0..ids).step_by(ids_a_fold) {
+            self.second(Kind::Register, (first..first + ids_a_fold).map(|id| put(id, "value", bytes)));
+        }
+    }
+
+    /// Lets time pass with no writes, and returns what compaction wrote in each second.
+    fn idle(&mut self, seconds: u64) -> Vec<u64> {
+        (0..seconds).map(|_| self.second(Kind::Register, [])).collect()
+    }
+}
+
+fn delete(id: impl ToString) -> (String, Op) {
+    (id.to_string(), Op::Assign(None))
+}
+
+const DAY: u64 = 200;
+
+#[test]
+fn overwrites_never_fill_a_disk_that_live_data_does_not() {
+    for (bytes, live_percent) in [(500, 25), (500, 50), (500, 65), (3000, 25), (3000, 50), (3000, 65)] {
+        let (mut rig, mut random, ids) = (Rig::new(NEVER), Random::new(1), 6_000_000 / bytes);
+        rig.load(ids, ids / 100, bytes);
+        rig.capacity = rig.space().used * 100 / live_percent;
+        let (before, mut fullest) = (rig.written(), 0f64);
+        for _ in 0..400 {
+            rig.second(Kind::Register, (0..ids / 200).map(|_| put(random.below(ids), "value", bytes)));
+            fullest = fullest.max(rig.space().share());
+        }
+        let amplification = (rig.written() - before) as f64 / 12e6;
+        println!(
+            "{bytes} bytes, {live_percent}% live: at most {fullest:.2} full, {amplification:.1} written"
+        );
+        assert!(fullest < Space::FULL);
+        // The less room there is, the less is freed by each rewrite.
+        assert!(amplification < if live_percent <= 50 { 8.0 } else { 20.0 });
+    }
+}
+
+#[test]
+fn a_full_disk_frees_one_large_key_that_is_deleted() {
+    for (bytes, is_oldest) in [(1000, false), (1000, true), (20_000, false), (20_000, true)] {
+        let mut rig = Rig::new(NEVER);
+        let fields = |json: Option<String>| {
+            (0..1_000_000 / bytes).map(move |field| {
+                let value = json.as_deref().map(Into::into);
+                ("large".to_string(), Op::AssignField(field.to_string().as_str().into(), value))
+            })
+        };
+        let large = fields(Some(format!("\"{}\"", " ".repeat(bytes))));
+        rig.second(Kind::Map, large.clone().filter(|_| is_oldest));
+        rig.load(8000, 200, 500);
+        rig.second(Kind::Map, large.filter(|_| !is_oldest));
+        let before = rig.space().used;
+        rig.capacity = before * 5 / 4;
+        rig.second(Kind::Map, fields(None));
+        rig.idle(3);
+        assert!(rig.space().used < before - 900_000, "{:?} of {before} with {bytes}", rig.space());
+    }
+}
+
+#[test]
+fn files_of_large_values_are_joined_whatever_a_fold_brings() {
+    for ids_a_fold in [1, 2, 5, 20, 50] {
+        let mut rig = Rig::new(NEVER);
+        rig.load(1500, ids_a_fold, 3000);
+        let (files, used) = (rig.engine.version().blob_usage().len() as u64, rig.space().used);
+        let amplification = rig.written() as f64 / used as f64;
+        println!("{ids_a_fold} a fold: {files} files, {amplification:.1} written");
+        assert!(files < 4 * used / rig.engine.sizes.table && amplification < 4.0);
+    }
+}
+
+#[test]
+fn a_purge_rewrites_only_where_something_has_died() {
+    for bytes in [500, 3000] {
+        let mut rig = Rig::new(Duration::from_secs(DAY));
+        rig.second(Kind::Register, [put("key", "secret", bytes)]);
+        rig.load(10_000_000 / bytes, 100, bytes);
+        rig.second(Kind::Counter, [("count".into(), Op::Add(lattice::Count(1)))]);
+        rig.second(Kind::Counter, [("count".into(), Op::Add(lattice::Count(1)))]);
+        let quiet: u64 = rig.idle(DAY).iter().sum();
+        rig.second(Kind::Register, [delete("key")]);
+        let purged: u64 = rig.idle(DAY).iter().sum();
+        println!("{bytes} bytes: {quiet} written with nothing deleted, and {purged} after one delete");
+        assert!(!rig.disk.holds(b"secret"));
+        assert!(quiet < 200_000 && purged < 2_000_000);
+    }
+}
+
+#[test]
+fn purges_are_spread_over_time_and_stores_take_turns() {
+    let busiest_second = |node| {
+        let mut rig = Rig { node, ..Rig::new(Duration::from_secs(DAY)) };
+        rig.load(10_000, 1000, 500);
+        let before = rig.written();
+        let mut delete_some =
+            |second| rig.second(Kind::Register, (0..4).map(|id| delete(4 * second + id))) as f64 / 5e6;
+        let seconds = Vec::from_iter((0..2 * DAY).map(&mut delete_some));
+        let most = seconds.iter().copied().fold(0.0, f64::max);
+        println!("{most:.2} in one second, and {:.1} a day", (rig.written() - before) as f64 / 1e7);
+        assert!(most < 0.3);
+        seconds.iter().map(|&share| share > 0.02).collect::<Vec<_>>()
+    };
+    let [a, b, c] = [1, 2, 3].map(busiest_second);
+    let together = (0..a.len()).filter(|&at| a[at] && b[at] && c[at]).count();
+    assert!(4 * together < a.iter().filter(|&&is_busy| is_busy).count(), "{together} seconds");
+}
+
+#[test]
+fn whatever_dies_whenever_it_does_leaves_the_disk_in_time() {
+    const PURGE_AFTER: u64 = 40;
+    for seed in 0..6 {
+        let mut random = Random::new(seed);
+        let mut rig = Rig { node: seed as u32, ..Rig::new(Duration::from_secs(PURGE_AFTER)) };
+        rig.engine.sizes.table = random.pick(&[6000, 32 << 10]);
+        let (mut live, mut dead) = (BTreeMap::<usize, String>::new(), BTreeMap::<u64, Vec<String>>::new());
+        for second in 0..200 {
+            let mut ops = BTreeMap::new();
+            for _ in 0..if second < 10 { 50 } else { random.pick(&[0, 0, 0, 1, 3]) } {
+                let (id, text) = (random.below(400), format!("<{second}/{}>", ops.len()));
+                if ops.contains_key(&id) {
+                    continue;
+                }
+                dead.entry(second).or_default().extend(live.remove(&id));
+                if random.one_in(4) {
+                    ops.insert(id, delete(id));
+                } else {
+                    ops.insert(id, put(id, &text, random.pick(&[10, 300, 3000])));
+                    live.insert(id, text);
+                }
+            }
+            if random.one_in(30) {
+                let id = random.below(400);
+                let place = Place::of(&id.to_string());
+                rig.engine
+                    .commit(|version| version.remove(&Span { first: place, last: place }.into()))
+                    .unwrap();
+                dead.entry(second).or_default().extend(live.remove(&id).filter(|_| !ops.contains_key(&id)));
+                ops.remove(&id);
+            }
+            if random.one_in(20) {
+                let sizes = rig.engine.sizes;
+                rig = Rig {
+                    engine: {
+                        drop(rig.engine);
+                        open(&rig.disk)
+                    },
+                    collector: Collector::default(),
+                    ..rig
+                };
+                rig.engine.sizes = sizes;
+            }
+            rig.second(Kind::Register, ops.into_values());
+            for text in
+                second.checked_sub(PURGE_AFTER).and_then(|then| dead.remove(&then)).unwrap_or_default()
+            {
+                assert!(!rig.disk.holds(text.as_bytes()), "seed {seed}: {text} at {second}");
+            }
+        }
+        assert!(
+            live.iter()
+                .all(|(id, text)| get(rig.engine.version().rows(), id).unwrap().as_ref() == Some(text))
+        );
+    }
+}
+
+/// The limit on open files is the whole process's, so this runs itself again under a low one.
+#[test]
+fn a_store_may_have_more_files_than_it_may_open() {
+    const LIMIT: u64 = 64;
+    if medium::open_file_limit() > LIMIT {
+        let name = std::thread::current().name().unwrap().to_string();
+        let mut command = std::process::Command::new("sh");
+        command.arg("-c").arg(format!("ulimit -n {LIMIT} && exec \"$0\" --exact {name}"));
+        let output = command.arg(std::env::current_exe().unwrap()).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(said.contains("1 passed"), "{said}");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk(folder.path().into());
+    let mut engine = open(&disk);
+    engine.sizes.table = 8 << 10;
+    write(&engine, Kind::Register, (0..100).map(|id| put(id, &id.to_string(), 9000)));
+    drop(engine);
+    let engine = open(&disk);
+    assert!((0..100).all(|id| get(engine.version().rows(), id).unwrap() == Some(id.to_string())));
+    assert_eq!(engine.version().blob_usage().len(), 100);
+    let mappings = std::fs::read_to_string("/proc/self/maps").unwrap().matches(".data").count();
+    assert!(mappings as u64 <= LIMIT, "{mappings} mappings");
+}
