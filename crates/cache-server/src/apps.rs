@@ -33,6 +33,16 @@ pub struct Attached {
     pub reads: usize,
 }
 
+impl Attached {
+    /// Whether all these keys are of families that its own app has declared.
+    pub fn may_read(&self, wants: &[Want], cache: &Cache) -> bool {
+        let is_its_own = |Want { key, .. }: &Want| {
+            cache.region_of(key.family) == Some(self.region) && key.id.len() <= MAX_NAME_BYTES
+        };
+        wants.iter().all(is_its_own)
+    }
+}
+
 pub struct Apps {
     regions: Regions,
     apps: Table<Text, App>,
@@ -78,24 +88,17 @@ impl Apps {
         }
     }
 
-    /// `None` if the peer may not have these families.
+    /// `None` if the peer is not attached. A family that the app may not have is left out, so its reads are refused.
     pub fn declare(&mut self, peer: Peer, families: &[(Text, Kind)], cache: &mut Cache) -> Option<()> {
         let name = &self.executors.get(&peer)?.app;
         let app = self.apps.get_mut(name)?;
-        families.iter().try_for_each(|(family, kind)| {
+        for (family, kind) in families {
             let family = Family::new(name, family, *kind);
-            app.families += usize::from(cache.region_of(family).is_none());
-            (app.families <= MAX_FAMILIES && cache.add_family(app.region, family)).then_some(())
-        })
-    }
-
-    /// The peer, if all that it wants is its own app's.
-    pub fn reader(&mut self, peer: Peer, wants: &[Want], cache: &Cache) -> Option<&mut Attached> {
-        let executor = self.executors.get_mut(&peer)?;
-        let is_its_own = |Want { key, .. }: &Want| {
-            cache.region_of(key.family) == Some(executor.region) && key.id.len() <= MAX_NAME_BYTES
-        };
-        wants.iter().all(is_its_own).then_some(executor)
+            if app.families < MAX_FAMILIES && cache.region_of(family).is_none() {
+                app.families += usize::from(cache.add_family(app.region, family));
+            }
+        }
+        Some(())
     }
 
     /// Drops the rows of apps that have lingered long enough. Returns when the next will have.

@@ -72,7 +72,11 @@ impl CacheServer {
                 *awaits = Some(awaits.map_or(time, |earlier| earlier.min(time)));
             }
             Miss::Read { id, snapshot, wants, copies } => {
-                let executor = self.apps.reader(peer, &wants, &self.cache)?;
+                let executor = self.apps.executors.get_mut(&peer)?;
+                if !executor.may_read(&wants, &self.cache) {
+                    io.send(peer, Miss::Filled { id, values: Err(Unable::NotHere) }.into());
+                    return Some(());
+                }
                 if executor.reads >= MAX_READS_AN_EXECUTOR {
                     let why =
                         self.uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded);

@@ -9,7 +9,7 @@ use follow::Identity;
 use hence_cache_server::CacheServer;
 use lattice::{Family, Key, Kind, Selector};
 use wire::message::miss::Miss;
-use wire::message::read::Want;
+use wire::message::read::{Unable, Want};
 use wire::{Address, Message, Peer};
 use world::World;
 
@@ -31,17 +31,24 @@ impl Machine {
         Machine { world, server: host.address(1), ours, theirs }
     }
 
-    /// Whether the server is still talking to a new executor after it has sent these.
-    fn serves(&mut self, messages: impl IntoIterator<Item = Miss>) -> bool {
+    /// How many of a new executor's reads are refused, or `None` if the server hangs up on it.
+    /// A read that is let through is behind, since there is no relay.
+    fn refusals(&mut self, messages: impl IntoIterator<Item = Miss>) -> Option<usize> {
         let executor = self.world.add_probe("executor");
         for message in messages.into_iter().chain([Miss::Await(Time::ZERO)]) {
             self.world.send(executor, Peer::At(self.server), message);
         }
         self.world.run_for(Duration::from_millis(100));
-        self.world
-            .received(executor)
-            .iter()
-            .any(|(_, message)| matches!(message, Message::Miss(Miss::Reached)))
+        let (mut refusals, mut is_open) = (0, false);
+        for (_, message) in self.world.received(executor) {
+            match message {
+                Message::Miss(Miss::Filled { values: Err(Unable::NotHere), .. }) => refusals += 1,
+                Message::Miss(Miss::Filled { values: Err(Unable::Behind), .. }) => {}
+                Message::Miss(Miss::Reached) => is_open = true,
+                other => panic!("it was sent {other:?}"),
+            }
+        }
+        is_open.then_some(refusals)
     }
 }
 
@@ -54,7 +61,11 @@ fn declare() -> Miss {
 }
 
 fn read(app: &str) -> Miss {
-    let key = Key { family: Family::new(app, "posts", Kind::Register), id: "1".into() };
+    read_of(app, "posts")
+}
+
+fn read_of(app: &str, family: &str) -> Miss {
+    let key = Key { family: Family::new(app, family, Kind::Register), id: "1".into() };
     Miss::Read {
         id: 1,
         snapshot: Time(1),
@@ -67,10 +78,26 @@ fn read(app: &str) -> Miss {
 fn an_executor_is_served_only_the_app_whose_region_it_holds() {
     let mut machine = Machine::start();
     let (ours, theirs) = (machine.ours.clone(), machine.theirs.clone());
-    assert!(machine.serves([attach("theirs", &theirs), declare(), read("theirs")]));
-    assert!(machine.serves([attach("ours", &ours), declare(), read("ours")]));
+    assert_eq!(machine.refusals([attach("theirs", &theirs), declare(), read("theirs")]), Some(0));
+    assert_eq!(machine.refusals([attach("ours", &ours), declare(), read("ours")]), Some(0));
 
-    assert!(!machine.serves([read("theirs")]));
-    assert!(!machine.serves([attach("theirs", &ours), declare(), read("theirs")]));
-    assert!(!machine.serves([attach("ours", &ours), declare(), read("theirs")]));
+    assert_eq!(machine.refusals([read("theirs")]), None);
+    assert_eq!(machine.refusals([attach("theirs", &ours), declare(), read("theirs")]), None);
+    assert_eq!(machine.refusals([attach("ours", &ours), declare(), read("theirs")]), Some(1));
+}
+
+#[test]
+fn a_read_that_is_refused_leaves_the_connection_open() {
+    let mut machine = Machine::start();
+    let attach = attach("ours", &machine.ours);
+    assert_eq!(machine.refusals([attach, read("ours"), declare(), read("ours")]), Some(1));
+}
+
+#[test]
+fn an_app_with_too_many_families_is_refused_only_reads_of_the_excess() {
+    let mut machine = Machine::start();
+    let attach = attach("ours", &machine.ours);
+    let many = Miss::Declare((0..1 << 16).map(|name| (name.to_string().into(), Kind::Register)).collect());
+    let messages = [attach, declare(), many, declare(), read("ours"), read_of("ours", "65535")];
+    assert_eq!(machine.refusals(messages), Some(1));
 }

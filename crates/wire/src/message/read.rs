@@ -38,7 +38,7 @@ pub enum Unable {
     Behind,
     /// The snapshot is older than the store's history of this key.
     Expired,
-    /// The store does not hold the key's range.
+    /// The store does not hold the key's range. From a cache server: the key is not of the executor's app.
     NotHere,
     /// The answer would be larger than a function may hold.
     TooLarge,
