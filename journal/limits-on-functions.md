@@ -30,6 +30,20 @@ new one loads in under a millisecond. Calls that were waiting in it run again. T
 
 This is cheap only because we own the allocator: an engine is destroyed by freeing a list of blocks.
 
+## Natives that never poll
+
+The jump is not made out of Rust, so a native had no limit at all but the end of the process after 10 s. An independent check asked
+250,000 times for a memo that had read 5,000 keys, and the retries froze each executor in turn. We then read every native, and found the
+same in `getMany`, `mergeNewest`, the retry of misses, the encoding of memos' arguments, `console.log` and `Promise.all`.
+
+| Option | Outcome |
+|---|---|
+| A bound on each argument | Reasoned: the cost is a product of several sizes, each of which is reasonable alone |
+| Jump out of natives too | Reasoned: it would leave the host's tables half changed |
+| **Look at the timer's count in what loops call** | The host, `element`, `text` and the JSON codec compare two words of the thread's. The engine survives, unlike after a jump |
+
+`Promise.all` loops in C, and is now left by the jump like any built-in. One visit to the host is still not interrupted.
+
 ## Memory
 
 QuickJS's own limit is for the whole engine, so one call's bomb would fail its neighbours. Only one call runs at a

@@ -68,6 +68,20 @@ A merge in the feeds' one causal order needs a stamp on each entry, in stores, c
 goes by value. A plain merge of the feeds' fronts would let one late entry bury all those behind it. Instead the newest entries
 set a cut, each feed is read down to that, and what was read is sorted. The result does not depend on what was cached.
 
+Each feed was at first read `limit` deep, and repeats were removed afterwards, so `[1, 2, 3, 3, 3]` gave `[3]` for a limit of three. An
+independent check found that. Our property test could not: it removed repeats from its own input. Reading every feed whole would cost
+all merges for a rare case. So a merge now goes on in rounds, each four times deeper, with only the feeds that have not yet given `limit`
+distinct entries. Our first fix went on with any feed whose last entry was above the result's lowest. The simulation failed 13 of 30 seeds
+on it: feeds that were merely out of order were read deeper too, and a reversed one would have been read whole.
+
+## A module's variables
+
+A memo that reads a variable which each call sets gives one user another's result. Freezing variables would break packages that keep
+caches, and watching them needs a hook on every load in the interpreter. So `hence dev` runs recalled memos again, and compares.
+The switch is in the bundle. A cluster's setting would slow the other apps of a cluster that `hence dev` attaches to. Within one outermost
+run each memo and argument is checked once, or a recursion that memos make linear would be exponential in development alone.
+It finds only what the developer's own calls show.
+
 ## Evidence
 
 Each of the eight places that keep rules 35 to 40 was taken out alone, and a seed below 14 then failed on a wrong value. The

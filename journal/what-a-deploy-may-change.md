@@ -33,7 +33,25 @@ going back from `keep: 1000` to `keep: 10` destroys as much as a deploy would.
 `hence dev` does not go ahead by itself. It attaches to whatever cluster `--dir` names, and an editor that saves halfway
 through changing `1000` to `2000` would destroy a feed.
 
+## Declarations that the deploy did not see
+
+At first only the top level's declarations were compared, and we listed that as a limit. An independent check showed what it cost.
+`feed("fd", { keep: 1 })` inside a function destroyed a feed after a plain deploy. A read of a family that a function had declared made
+the cache server close the executor's connection, which failed every other call that waited on it. Each executor also took its
+manifest from its own run of the top level, so a `keep` that depends on the date got round the comparison too.
+
+| Option | Verdict |
+|---|---|
+| Tell the cache server of late families | Cures the stop, and not the loss |
+| Forbid declarations after the top level | Misses a top level that varies |
+| Fix the clock and the random numbers of the top level | Every executor would draw the same "random" values |
+| Refuse to load code whose top level has changed its mind | `counter("likes" + year)` would stop the whole app at New Year |
+| **The bundle carries the manifest, and any other declaration is unusable** | Chosen. Only the calls that use it fail, with a 422 that says why. The manifest is under the code's hash, and guards come from it too |
+
+A feed could be declared with several values of `keep`. A deploy could then move an id from the higher to the lower, and no comparison
+would see it. So a feed now has one. Letting the highest win was the alternative, but one file that left `keep` out would then have made
+a feed grow for ever, in silence.
+
 ## What is left
 
-A family that is declared inside a function is not in the manifest, and is not compared. Restoring the registry from an
-old copy forgets the deploys since, and so what they declared.
+Restoring the registry from an old copy forgets the deploys since, and so what they declared.

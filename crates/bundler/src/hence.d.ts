@@ -3,7 +3,8 @@
  *
  * A request reads one causally consistent snapshot, with its own writes on top. Its writes become
  * visible to others all together, or not at all. Values are JSON, and those read are frozen. Ids,
- * members and fields are strings of at most 1,024 bytes.
+ * members and fields are strings of at most 1,024 bytes. Declare each family at the top level of a
+ * module, in the same way on every run.
  */
 declare module "hence" {
   /** What a function runs in. It is good for that one call only. */
@@ -67,8 +68,8 @@ declare module "hence" {
    * an answer without being parsed or serialized again.
    *
    * Make it at the top level of a module. The body may read and use other memos, but not write or `ctx.call`.
-   * It must not use variables of a module that change. A result that used the time or a random number is not
-   * kept, nor is an error. Arguments and results are JSON, and results are frozen.
+   * It must not use variables of a module that change, which `hence dev` checks. A result that used the time or
+   * a random number is not kept, nor is an error. Arguments and results are JSON, and results are frozen.
    */
   export function memo<A, R>(body: (ctx: ReadContext, argument: A) => R | Promise<R>): Memo<A, Answer<R>>;
   export interface Memo<A, R> {

@@ -46,6 +46,7 @@ pub fn bundle(folder: &Path) -> Result<(Bundle, Manifest), Error> {
     if runtime.manifest().functions.is_empty() {
         return Err(Error(format!("{entry} exports nothing that query() or mutation() made")));
     }
+    bundle.manifest = Some(runtime.manifest().clone());
     Ok((bundle, runtime.manifest().clone()))
 }
 
@@ -88,7 +89,7 @@ fn link(files: &BTreeMap<String, Compiled>, entry: &str) -> Bundle {
     let is_module = |name: &&String| files.get(*name).is_none_or(|file| file.format == Format::Module);
     modules.extend(required.into_iter().filter(is_module).map(|name| commonjs::for_requirers(name)));
     modules.sort_by_key(|module| module.name != entry);
-    Bundle { modules }
+    Bundle { modules, manifest: None, checks_memos: false }
 }
 
 /// The engine says which import it could not link, but not where that is.

@@ -101,14 +101,12 @@ fn loss(name: &str, before: &Declaration, after: &Declaration) -> Option<String>
             "change {name} from a {from} to a {to}, which hides all its data until it is a {from} again"
         ));
     }
-    // With several declarations of one feed there is no telling which ids each is used for.
-    let most = *before.keeps.last()?;
-    let keep = after.keeps.difference(&before.keeps).chain(after.keeps.last()).min()?;
-    let from = if most == u64::MAX { "everything".into() } else { most.to_string() };
-    (*keep < most).then(|| {
+    let from = if before.keep == u64::MAX { "everything".into() } else { before.keep.to_string() };
+    (after.keep < before.keep).then(|| {
         format!(
-            "lower what {name} keeps from {from} to {keep}, which destroys older entries that no \
-             rollback can bring back"
+            "lower what {name} keeps from {from} to {}, which destroys older entries that no \
+             rollback can bring back",
+            after.keep
         )
     })
 }

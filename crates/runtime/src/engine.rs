@@ -1,6 +1,6 @@
 //! One instance of an app: its modules, run once, and the steps of the calls that it has in flight.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ptr::NonNull;
 use std::rc::{Rc, Weak};
 
@@ -18,6 +18,8 @@ use crate::{CallId, Host, Limits, Step};
 pub struct App {
     pub name: String,
     pub bundle: Bundle,
+    /// All that the app may use. It is empty only during the run of the top level that decides it.
+    pub manifest: OnceCell<Manifest>,
     pub limits: Limits,
 }
 
@@ -96,10 +98,6 @@ impl Engine {
             (_, Some(Promise::Pending)) => Err(self.throw("the app's top level waits for ever")),
             _ => self.name_functions(self.vm.exports(&entry)?.get()),
         }
-    }
-
-    pub fn manifest(&self) -> Manifest {
-        self.declarations.borrow().manifest()
     }
 
     fn allowance(&self) -> Usage {
@@ -279,6 +277,7 @@ impl Engine {
 
     #[inline]
     pub fn with_host<T>(&self, ask: impl FnOnce(&mut dyn Host) -> Attempt<T>) -> Attempt<T> {
+        self.vm.check_time()?;
         let Some(mut host) = self.host.take() else { return Err(self.throw("no function is running")) };
         // SAFETY: `step` holds the only other reference, and does not use it. No one else can get at
         // the pointer until it is put back.

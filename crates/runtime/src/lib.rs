@@ -17,6 +17,7 @@ mod json;
 mod quickjs;
 mod report;
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use wire::Table;
@@ -32,19 +33,20 @@ use quickjs::{Attempt, Js};
 pub struct Runtime {
     /// Where new calls start. Waiting calls may be in an earlier one.
     engine: Rc<Engine>,
-    manifest: Manifest,
     waiting: Table<CallId, (Call, Rc<Engine>)>,
 }
 
 impl Runtime {
     /// Runs the bundle's top level. The error is for the app's developer.
     pub fn load(app: &str, bundle: &Bundle, limits: Limits) -> Result<Runtime, String> {
-        let engine = Engine::load(Rc::new(App { name: app.into(), bundle: bundle.clone(), limits }))?;
-        Ok(Runtime { manifest: engine.manifest(), engine, waiting: Table::default() })
+        let manifest = bundle.manifest.clone().map_or_else(OnceCell::new, OnceCell::from);
+        let app = App { name: app.into(), bundle: bundle.clone(), manifest, limits };
+        Ok(Runtime { engine: Engine::load(Rc::new(app))?, waiting: Table::default() })
     }
 
+    /// The bundle's manifest if it has one, or else what its top level declared.
     pub fn manifest(&self) -> &Manifest {
-        &self.manifest
+        self.engine.app.manifest.get().expect("the top level has run")
     }
 
     pub fn start(&mut self, call: CallId, function: &str, arguments: &str, host: &mut dyn Host) -> Step {

@@ -12,6 +12,8 @@ use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type};
 const LONGEST_TEXT: usize = 4096;
 /// Where an error that came from a callee was first thrown.
 const THROWN_AT: &str = "thrownAt";
+/// The engine records fewer, but a function may give an error any `stack`.
+const MAX_FRAMES: usize = 64;
 
 #[derive(Default)]
 pub struct Report {
@@ -58,8 +60,24 @@ impl Engine {
             (_, message) => message,
         };
         let place =
-            text(THROWN_AT).or_else(|| place(&self.app.bundle.modules, &text_of(self.vm.trace(thrown))?));
+            text(THROWN_AT).or_else(|| Some(self.frame(&text_of(self.vm.trace(thrown))?)?.to_string()));
         Report { message: shorten(message), place: place.map(shorten) }
+    }
+
+    /// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
+    fn frame(&self, stack: &str) -> Option<Frame<'_>> {
+        let modules = &self.app.bundle.modules;
+        let frames = || stack.lines().take(MAX_FRAMES).filter_map(|frame| Frame::parse(modules, frame));
+        frames().find(|frame| !frame.module.name.contains("node_modules/")).or_else(|| frames().next())
+    }
+
+    /// Where the running native was called, and the variable that its result is for, as `name (file:line)`.
+    pub fn describe_declaration(&self) -> Attempt<String> {
+        let stack = self.vm.display(self.vm.trace(self.vm.error("")?.get())?.get())?;
+        Ok(self.frame(&stack).map_or_else(String::new, |frame| match frame.variable() {
+            Some(name) => format!("{name} ({frame})"),
+            None => format!("at {frame}"),
+        }))
     }
 
     /// The error that a callee's [`Report`] stands for.
@@ -75,15 +93,16 @@ impl Engine {
     }
 
     /// As `console.log` prints it.
-    pub fn show(&self, values: &[Ref]) -> String {
+    pub fn show(&self, values: &[Ref]) -> Attempt<String> {
         let mut line = String::new();
         for value in values {
             if line.len() <= LONGEST_TEXT {
+                self.vm.check_time()?;
                 line += &format!("{} ", self.report(*value));
             }
         }
         line.pop();
-        shorten(line)
+        Ok(shorten(line))
     }
 
     fn show_data(&self, value: Ref) -> Attempt<String> {
@@ -121,22 +140,43 @@ fn shorten(mut text: String) -> String {
     text
 }
 
-/// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
-fn place(modules: &[Module], stack: &str) -> Option<String> {
-    let frames = || stack.lines().filter_map(|frame| source_line(modules, frame));
-    let (file, line) =
-        frames().find(|(file, _)| !file.contains("node_modules/")).or_else(|| frames().next())?;
-    Some(format!("{file}:{line}"))
+/// A position in a module's code. It is shown as the `file:line` of its source.
+struct Frame<'a> {
+    module: &'a Module,
+    line: u32,
+    column: u32,
 }
 
-/// A frame is `at function (module:line:column)` or `at module:line:column`.
-fn source_line<'a>(modules: &'a [Module], frame: &str) -> Option<(&'a str, u32)> {
-    let (rest, column) = frame.trim_end_matches(')').rsplit_once(':')?;
-    let (rest, line) = rest.rsplit_once(':')?;
-    let position: (u32, u32) = (line.parse().ok()?, column.parse().ok()?);
-    let named = |module: &&Module| rest.strip_suffix(&module.name).is_some_and(|it| it.ends_with(['(', ' ']));
-    let module = modules.iter().find(named)?;
-    let begun = module.mappings.partition_point(|mapping| (mapping.line, mapping.column) <= position);
-    let line = module.mappings.get(begun.saturating_sub(1)).map_or(position.0, |mapping| mapping.source_line);
-    Some((module.name.split('?').next()?, line))
+impl<'a> Frame<'a> {
+    /// A frame is `at function (module:line:column)` or `at module:line:column`.
+    fn parse(modules: &'a [Module], frame: &str) -> Option<Frame<'a>> {
+        let (rest, column) = frame.trim_end_matches(')').rsplit_once(':')?;
+        let (rest, line) = rest.rsplit_once(':')?;
+        let named =
+            |module: &&Module| rest.strip_suffix(&module.name).is_some_and(|it| it.ends_with(['(', ' ']));
+        Some(Frame {
+            line: line.parse().ok()?,
+            column: column.parse().ok()?,
+            module: modules.iter().find(named)?,
+        })
+    }
+
+    /// The variable that is assigned here. The bundler prints each statement on a line of its own.
+    fn variable(&self) -> Option<&'a str> {
+        let line = self.module.code.lines().nth(self.line.checked_sub(1)? as usize)?;
+        let before = line.get(..(self.column as usize).saturating_sub(1))?;
+        let (target, between) = before.rsplit_once(" = ")?;
+        let is_name = |text: &str| text.chars().all(|it| it.is_alphanumeric() || "_$.(".contains(it));
+        target.split_whitespace().next_back().filter(|name| is_name(name) && is_name(between))
+    }
+}
+
+impl fmt::Display for Frame<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Module { name, mappings, .. } = self.module;
+        let begun =
+            mappings.partition_point(|mapping| (mapping.line, mapping.column) <= (self.line, self.column));
+        let line = mappings.get(begun.saturating_sub(1)).map_or(self.line, |mapping| mapping.source_line);
+        write!(f, "{}:{line}", name.split('?').next().unwrap_or_default())
+    }
 }

@@ -122,12 +122,22 @@ fn the_manifest_lists_what_is_exported() {
 }
 
 #[test]
+fn a_function_may_declare_only_what_the_top_level_did() {
+    assert_eq!(evaluate("return feed('f', { keep: 3 }) === feeds && counter('c').get(ctx, 'a')"), "0");
+    for family in ["counter('new')", "counter('r')", "feed('f', { keep: 1 })", "feed('f')"] {
+        let answer = evaluate(family);
+        assert!(answer.starts_with("threw: ") && answer.contains("top level"), "{family}: {answer}");
+    }
+}
+
+#[test]
 fn an_app_that_cannot_load_says_why() {
     for (code, complaint) in [
         ("\nthrow new Error('no')", "no (at index.js:2)"),
         ("\n\nlet let = ;", "(at index.js:3)"),
         ("mutation({ barier: true }, () => {})", "there is no option \"barier\""),
         ("counter('r')", "cannot be both a register and a counter"),
+        ("feed('f', { keep: 4 })", "cannot be both a feed that keeps 3 and a feed that keeps 4"),
         ("await new Promise(() => {})", "waits for ever"),
         ("for (;;);", "top level used more than 1s of CPU time"),
         ("import 'node:fs'", "there is no module named node:fs"),

@@ -96,6 +96,62 @@ fn a_built_in_that_never_polls_is_left_by_force() {
     }
 }
 
+/// Each asks 5,000 things of a host that takes a millisecond over each, with no JavaScript in between.
+#[test]
+fn a_native_stops_asking_the_host_once_its_time_is_up() {
+    for body in [
+        "await kept.get(ctx, 'a'); await kept.getMany(ctx, Array(5000).fill('a'))",
+        "await counters.getMany(ctx, Array(5000).fill('a'))",
+        "await counters.getMany(ctx, Array(5000).fill('é'))",
+        "await sets.hasMany(ctx, Array(5000).fill('a'), 'b')",
+        "await feeds.mergeNewest(ctx, Array(5000).fill('a'), 1)",
+    ] {
+        let code =
+            format!("const kept = memo(() => 1); {}", with_main(&format!("try {{ {body} }} catch {{}}")));
+        let sliced = Limits { slice: Some(Duration::from_millis(5)), ..Limits::default() };
+        for limits in [little_cpu(), sliced] {
+            let mut app = App::load(&bundle(&code), limits);
+            app.host.delay = Duration::from_millis(1);
+            let step = app.start("main", "{}").1;
+            assert!(app.host.reads + app.host.recalls < 500, "{body}");
+            match step {
+                Step::Done(Outcome::Threw(why)) => {
+                    assert!(limits.slice.is_none() && why.contains("CPU"), "{why}")
+                }
+                step => assert!(limits.slice.is_some() && step == Step::OverSlice, "{body}: {step:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_that_are_tried_again_stop_once_the_time_is_up() {
+    let mut app = app("await counters.getMany(ctx, Array(5000).fill('a'))", little_cpu());
+    app.host.cached = Some(Default::default());
+    let (call, _) = app.start("main", "{}");
+    (app.host.reads, app.host.delay) = (0, Duration::from_millis(1));
+    let step = app.runtime.resume(call, &mut app.host);
+    assert!(matches!(step, Step::Done(Outcome::Threw(why)) if why.contains("CPU")) && app.host.reads < 500);
+}
+
+/// Left alone, each would run for minutes, and the process would be ended.
+#[test]
+fn a_native_that_computes_for_long_is_stopped() {
+    for body in [
+        "await kept.getMany(ctx, Array(250000).fill(Array(1e5).fill(0.1)))",
+        "await kept.getMany(ctx, Array(250000).fill('x'.repeat(1 << 21)))",
+        "const error = new Error(); Object.defineProperty(error, 'stack', { value: ':1:1\\n'.repeat(2e6) });
+         for (;;) console.log(...Array(6e4).fill(error))",
+        "const below = Array.from({ length: 3e4 }).reduce((above) => Object.create(above), {});
+         Promise.all(Array(1e6).fill(below))",
+    ] {
+        let limits = Limits { cpu: Duration::from_millis(300), ..Limits::default() };
+        let mut app = App::load(&bundle(&format!("const kept = memo(() => 1); {}", with_main(body))), limits);
+        app.host.memoizer = Some(support::Memoizer::new(1 << 30));
+        assert!(app.call("main", "{}").contains("CPU time"), "{body}");
+    }
+}
+
 #[test]
 fn a_result_cannot_take_for_ever_to_look_at() {
     let keys = "Array.from({ length: 2000 }, (_, i) => ['key' + i])";

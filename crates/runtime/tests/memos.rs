@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use runtime::Limits;
 use support::{App, Memoizer, bundle};
+use wire::message::invoke::Bundle;
 
 const CARDS: &str = "
     const card = memo(async (ctx, id) => {
@@ -227,4 +228,49 @@ fn whatever_a_result_is_put_into_can_be_read_again() {
     for too_deep in ["[937, 0]", "[936, 65]"] {
         assert!(app.call("main", too_deep).contains("nested too deeply"));
     }
+}
+
+fn checked(code: &str) -> App {
+    App::load(&Bundle { checks_memos: true, ..bundle(code) }, Limits::default())
+}
+
+#[test]
+fn a_checked_memo_is_reported_if_it_gives_another_result_or_throws() {
+    for is_cold in [false, true] {
+        let mut app = checked(
+            "let user;
+             const inner = memo(async (ctx) => { const { name } = user; await counters.get(ctx, 'a'); return name });
+             const all = [memo(async (ctx) => 'é'.repeat(999) + await inner.get(ctx, { n: 1 }))];
+             export const main = query((ctx, given) => (user = given, all[0].get(ctx)));",
+        );
+        let mut logs_of = |user: &str| {
+            app.host.cached = is_cold.then(Default::default);
+            app.call("main", user);
+            std::mem::take(&mut app.host.logs)
+        };
+        assert_eq!([logs_of(r#"{"name":"a"}"#), logs_of(r#"{"name":"a"}"#)].concat(), [""; 0]);
+        let [inner, outer] = logs_of(r#"{"name":"b"}"#).try_into().unwrap();
+        let expected =
+            r#"error: the memo inner (index.js:2) kept "a" for the argument {"n":1}, but now gives "b"."#;
+        assert!(inner.starts_with(expected), "{inner}");
+        assert!(outer.starts_with("error: the memo at index.js:3 kept …éé"), "{outer}");
+        assert!(outer.contains(r#"éa" for the argument undefined"#) && outer.contains(r#"éb". "#), "{outer}");
+        assert!(logs_of("null")[0].contains("but now throws TypeError"));
+    }
+}
+
+#[test]
+fn checking_reports_no_sound_memo_and_keeps_a_recursion_linear() {
+    let mut app = checked(CARDS);
+    for function in ["sum", "sum", "like", "sum", "cards"] {
+        app.call(function, if function == "like" { r#""a""# } else { r#"["a", "b", "a"]"# });
+    }
+    assert!(app.host.logs.iter().all(|line| line.starts_with("log: ")), "{:?}", app.host.logs);
+
+    let mut app = checked(
+        "const fib = memo(async (ctx, n) => n < 2 ? n : await fib.get(ctx, n - 1) + await fib.get(ctx, n - 2));
+         export const main = query((ctx) => fib.get(ctx, 30));",
+    );
+    assert_eq!([app.call("main", "{}"), app.call("main", "{}")], ["832040"; 2]);
+    assert!(app.host.recalls < 300, "{}", app.host.recalls);
 }

@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use support::App;
@@ -12,6 +14,24 @@ const APP: &str = "
     export const merge = query((ctx, [ids, limit, options]) => long.mergeNewest(ctx, ids.map(String), limit, options));
     const merged = memo((ctx) => long.mergeNewest(ctx, ['0', '1'], 2));
     export const memoized = query((ctx) => merged.get(ctx));";
+
+/// Values in the order that they rank, which is not that of their JSON.
+const RANKS: [&str; 14] = [
+    "null",
+    "-1e21",
+    "-2",
+    "0",
+    "1e-7",
+    "9",
+    "10",
+    "1e21",
+    r#""""#,
+    r#""\n""#,
+    r#""!""#,
+    r#""\"""#,
+    r#""\uffff""#,
+    r#""😀""#,
+];
 
 fn filled(feeds: Value) -> App {
     let mut app = App::new(APP);
@@ -31,7 +51,7 @@ fn check<T: Ord + Clone>(
     (entry, by): (impl Fn(&T) -> Value, Option<&str>),
 ) {
     feeds.iter_mut().for_each(|feed| feed.sort());
-    feeds.iter_mut().for_each(Vec::dedup);
+    let has_repeats = feeds.iter().any(|feed| feed.windows(2).any(|pair| pair[0] == pair[1]));
     let mut expected = [feeds.concat(), given.clone()].concat();
     expected.sort_by(|a, b| b.cmp(a));
     expected.dedup();
@@ -43,7 +63,7 @@ fn check<T: Ord + Clone>(
         app.host.cached = is_cold.then(Default::default);
         let merged = merge(&mut app, feeds.len(), limit, json!({ "by": by, "with": entries(&given) }));
         assert_eq!(merged, entries(&expected));
-        assert!(app.host.rounds <= 1);
+        assert!(has_repeats || app.host.rounds <= 1);
     }
 }
 
@@ -64,6 +84,38 @@ proptest! {
         limit in 0..12usize,
     ) {
         check(feeds, given, limit, (|&at| json!({ "a": { "at": 0 }, "at": f64::from(at) + 0.5 }), Some("at")));
+    }
+
+    #[test]
+    fn feeds_that_repeat_their_entries_merge_as_they_sort(
+        feeds in prop::collection::vec(prop::collection::vec(0..6i32, 0..60), 0..4),
+        given in prop::collection::vec(0..6i32, 0..3),
+        limit in 0..8usize,
+    ) {
+        check(feeds, given, limit, (|&number| json!(number), None));
+    }
+
+    /// Entries of one rank come in any order, and any of them may take the last places.
+    #[test]
+    fn entries_that_share_ranks_merge_as_their_ranks_sort(
+        mut feeds in prop::collection::vec(prop::collection::vec((0..RANKS.len(), 0..3u8), 0..40), 0..4),
+        limit in 0..16usize,
+    ) {
+        feeds.iter_mut().for_each(|feed| feed.sort_by_key(|&(rank, _)| rank));
+        let model: BTreeSet<_> = feeds.concat().into_iter().collect();
+        let entry = |&(rank, other): &(usize, u8)| {
+            json!({ "at": serde_json::from_str::<Value>(RANKS[rank]).unwrap(), "place": [rank, other] })
+        };
+        let mut app = filled(feeds.iter().map(|feed| feed.iter().map(entry).collect::<Value>()).collect());
+        let warm = merge(&mut app, feeds.len(), limit, json!({ "by": "at" }));
+        app.host.cached = Some(Default::default());
+        assert_eq!(merge(&mut app, feeds.len(), limit, json!({ "by": "at" })), warm);
+
+        let place = |entry: &Value| serde_json::from_value(entry["place"].clone()).unwrap();
+        let merged: Vec<(usize, u8)> = warm.as_array().unwrap().iter().map(place).collect();
+        let distinct: BTreeSet<_> = merged.iter().copied().collect();
+        assert!(distinct.len() == merged.len() && distinct.is_subset(&model));
+        assert!(merged.iter().map(|it| it.0).eq(model.iter().rev().take(limit).map(|it| it.0)), "{warm}");
     }
 }
 
@@ -87,4 +139,16 @@ fn a_memo_depends_on_every_feed_of_a_merge() {
     assert_eq!(app.call("memoized", "{}"), "[6,5]");
     app.call("fill", "[[], [7]]");
     assert_eq!(app.call("memoized", "{}"), "[7,6]");
+}
+
+#[test]
+fn a_long_run_of_repeats_takes_few_trips_and_one_too_long_is_an_error() {
+    let feed = |repeats| json!([([vec![1], vec![2; repeats]].concat())]);
+    let mut app = filled(feed(5000));
+    app.host.cached = Some(Default::default());
+    assert_eq!(merge(&mut app, 1, 2, Value::Null), json!([2, 1]));
+    assert!(app.host.reads < 20, "{}", app.host.reads);
+
+    let answer = merge(&mut filled(feed(250_001)), 1, 2, Value::Null);
+    assert!(answer.as_str().is_some_and(|it| it.contains("at most 250000 entries")), "{answer}");
 }

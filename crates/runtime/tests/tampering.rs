@@ -38,10 +38,9 @@ fn what_a_native_is_reading_may_be_pulled_away() {
 
 #[test]
 fn natives_may_be_entered_again() {
-    let inner =
-        "registers.put(ctx, 'b', { c: [1] }); console.log({ d: 1 }); feed('g'); registers.get(ctx, 'b');";
+    let inner = "registers.put(ctx, 'b', { c: [1] }); console.log({ d: 1 }); feed('f', { keep: 3 }); registers.get(ctx, 'b');";
     survives(&format!("registers.put(ctx, 'c', {{ toJSON() {{ {inner} return 1 }} }}); return 1"), "1");
-    survives(&format!("feed('h', {{ get keep() {{ {inner} return 1 }} }}); return 1"), "1");
+    survives(&format!("feed('f', {{ get keep() {{ {inner} return 3 }} }}); return 1"), "1");
     survives(&format!("return sets.members(ctx, 'a', {{ get limit() {{ {inner} return 1 }} }})"), "[]");
 }
 

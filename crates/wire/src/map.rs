@@ -261,8 +261,8 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Declaration {
     pub kind: Kind,
-    /// For a feed, each `keep` that it is declared with, where `u64::MAX` keeps everything.
-    pub keeps: BTreeSet<u64>,
+    /// How many entries a feed keeps. It is `u64::MAX` for one that keeps everything, and for other kinds.
+    pub keep: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

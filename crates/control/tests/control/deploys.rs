@@ -17,8 +17,8 @@ fn mutation(guard: Option<&str>) -> Manifest {
     Manifest { functions: [("f".into(), function)].into(), ..Manifest::default() }
 }
 
-fn family(kind: Kind, keeps: &[u64]) -> Manifest {
-    let declaration = Declaration { kind, keeps: keeps.iter().copied().collect() };
+fn family(kind: Kind, keep: u64) -> Manifest {
+    let declaration = Declaration { kind, keep };
     Manifest { families: [("x".into(), declaration)].into(), ..Manifest::default() }
 }
 
@@ -37,10 +37,9 @@ fn no_run_of_deploys_and_rollbacks_gets_round_a_refusal() {
         (mutation(None), mutation(Some("a"))),
         (mutation(Some("a")), mutation(None)),
         (mutation(Some("a")), mutation(Some("b"))),
-        (family(Kind::Set, &[]), family(Kind::Counter, &[])),
-        (family(Kind::Feed, &[u64::MAX]), family(Kind::Feed, &[1000])),
-        (family(Kind::Feed, &[10]), family(Kind::Feed, &[5, 10])),
-        (family(Kind::Feed, &[5, 10]), family(Kind::Feed, &[5])),
+        (family(Kind::Set, u64::MAX), family(Kind::Counter, u64::MAX)),
+        (family(Kind::Feed, u64::MAX), family(Kind::Feed, 1000)),
+        (family(Kind::Feed, 10), family(Kind::Feed, 5)),
     ] {
         let mut cluster = Cluster::start();
         cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
@@ -59,7 +58,7 @@ fn of_two_racing_deploys_that_disagree_one_is_refused() {
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
     for (index, kind) in [Kind::Set, Kind::Counter].into_iter().enumerate() {
-        let command = Box::new(Command::Edit(deploy(&index.to_string(), family(kind, &[]))));
+        let command = Box::new(Command::Edit(deploy(&index.to_string(), family(kind, u64::MAX))));
         cluster.world.send(
             cluster.client,
             Peer::At(cluster.controller(index)),

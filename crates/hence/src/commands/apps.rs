@@ -37,7 +37,7 @@ impl Consent {
 
 impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        deploy(cluster, &self.folder, self.consent.families()).map(print)
+        deploy(cluster, &self.folder, Purpose::Serving { allow_loss: self.consent.families() }).map(print)
     }
 }
 
@@ -54,11 +54,25 @@ pub fn app_in(folder: &Path) -> Result<String> {
     Ok(name.into())
 }
 
+/// Why an app is deployed.
+pub enum Purpose {
+    /// By `hence deploy`, which may lose the data of these families.
+    Serving { allow_loss: Vec<Text> },
+    /// By `hence dev`, which has memos checked. A save is no consent to lose data: the edit may be half made,
+    /// and the cluster a real one.
+    Developing,
+}
+
 /// Says what was deployed.
-pub fn deploy(cluster: &Cluster, folder: &Path, allow_loss: Vec<Text>) -> Result<String> {
+pub fn deploy(cluster: &Cluster, folder: &Path, purpose: Purpose) -> Result<String> {
     let app = app_in(folder)?;
     let _spinner = spinner(format!("Deploying {app}"));
-    let (bundle, manifest) = bundler::bundle(folder)?;
+    let (mut bundle, manifest) = bundler::bundle(folder)?;
+    bundle.checks_memos = matches!(purpose, Purpose::Developing);
+    let allow_loss = match purpose {
+        Purpose::Serving { allow_loss } => allow_loss,
+        Purpose::Developing => Vec::new(),
+    };
     let functions = manifest.functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
     let map = cluster.edit(Edit::Deploy {
         app: app.as_str().into(),

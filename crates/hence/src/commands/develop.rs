@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 
-use super::apps::{app_in, deploy};
+use super::apps::{Purpose, app_in, deploy};
 use super::logs::Tail;
 use super::up::{Up, down};
 use crate::cluster::Cluster;
@@ -38,6 +38,8 @@ impl New {
 }
 
 /// Deploys an app at every save and shows what it prints, on a cluster that it starts if need be
+///
+/// Its memos run even when a result is kept, and any difference is reported.
 #[derive(clap::Args)]
 pub struct Dev {
     #[arg(default_value = ".")]
@@ -70,9 +72,8 @@ impl Dev {
             let sources = Some(sources(&self.folder, &cluster.dir));
             if sources != deployed {
                 deployed = sources;
-                // A save is no consent to lose data: the edit may be half made, and the cluster a real one.
                 print(
-                    deploy(cluster, &self.folder, Vec::new())
+                    deploy(cluster, &self.folder, Purpose::Developing)
                         .unwrap_or_else(|error| format!("Not deployed: {error:#}")),
                 );
             }

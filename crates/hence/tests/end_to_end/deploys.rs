@@ -2,6 +2,7 @@
 
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 
@@ -75,6 +76,40 @@ fn a_feed_keeps_less_only_if_the_command_names_it() {
     app.refuses("feed('log', { keep: 1000 });", "--allow-loss log");
     assert!(app.cluster.refuses("rollback app").contains("--allow-loss log"));
     app.cluster.run("rollback app --allow-loss log");
+}
+
+#[test]
+fn a_family_that_the_deploy_did_not_see_fails_only_its_own_calls_and_destroys_nothing() {
+    let log = "const log = feed('log', { keep: 10 });
+        export const fill = mutation((ctx) => [...'abcdefghij'].forEach((entry) => log.append(ctx, 'a', entry)));
+        export const size = query((ctx) => log.size(ctx, 'a'));";
+    let mut app = App::start(log);
+    app.client.call("fill", json!({})).ok();
+
+    app.deploy(&format!(
+        "{log} const drawn = counter(`likes ${{Math.random()}}`);
+        export const readDrawn = query((ctx) => drawn.get(ctx, 'a'));
+        export const readLate = query((ctx) => counter('late').get(ctx, 'a'));
+        export const trim = mutation((ctx) => feed('log', {{ keep: 1 }}).append(ctx, 'a', 'k'));"
+    ));
+    for function in ["trim", "readLate", "readDrawn"] {
+        let answer = app.client.call(function, json!({}));
+        assert!(answer.status == 422 && answer.body.to_string().contains("top level"), "{}", answer.body);
+        assert_eq!(app.client.call("size", json!({})).ok(), 10);
+    }
+
+    // The deploy sees a feed that keeps more, and each executor one that keeps less.
+    app.cluster.run("scale app --max 0");
+    eventually("no executor is left", || app.cluster.nodes("executor").is_empty().then_some(()));
+    let soon = SystemTime::now() + Duration::from_secs(5);
+    let soon_ms = soon.duration_since(UNIX_EPOCH).unwrap().as_millis();
+    app.deploy(&log.replace("keep: 10", &format!("keep: Date.now() < {soon_ms} ? 20 : 1")));
+    std::thread::sleep(soon.duration_since(SystemTime::now()).unwrap_or_default());
+    app.cluster.run("scale app --max 1");
+    assert_eq!(app.client.call("fill", json!({})).status, 422);
+    app.client.call("ping", json!({})).ok();
+    app.deploy(&log.replace("keep: 10", "keep: 20"));
+    assert_eq!(app.client.call("size", json!({})).ok(), 10);
 }
 
 /// An etcd of one member, which is killed when this is dropped.

@@ -42,6 +42,42 @@ fn a_new_app_is_deployed_at_every_save() {
 }
 
 #[test]
+fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_again() {
+    let cluster = Cluster::unstarted();
+    let folder = cluster.write_app(
+        "leaky",
+        "import { memo, query } from 'hence';
+        let asker: string, runs = 0;
+        const greeting = memo<string, string>(async (ctx, page) => {
+          runs++;
+          return `${page} for ${asker}`;
+        });
+        export const view = query(async (ctx, { user }) => {
+          asker = user;
+          return [await greeting.get(ctx, 'home'), runs];
+        });",
+    );
+    let log = cluster.scratch.path().join("log");
+    let mut command = cluster.command(&format!("dev --port {}", cluster.ports.first));
+    let mut dev = Foreground::start(command.arg(&folder), &log);
+    let shows =
+        |text: &str| eventually(text, || std::fs::read_to_string(&log).unwrap().contains(text).then_some(()));
+    let view = |user: &str| cluster.run(&format!(r#"call leaky view {{"user":"{user}"}}"#));
+
+    shows("Deployed leaky");
+    cluster.run("scale leaky --min 1 --max 1");
+    assert_eq!(view("Ada"), r#"["home for Ada",1]"#);
+    assert_eq!(view("Bob"), r#"["home for Bob",2]"#);
+    shows(
+        r#"the memo greeting (index.ts:3) kept "home for Ada" for the argument "home", but now gives "home for Bob""#,
+    );
+
+    cluster.deploy(&folder);
+    assert_eq!([view("Ada"), view("Ada")], [r#"["home for Ada",1]"#; 2]);
+    dev.interrupt();
+}
+
+#[test]
 fn state_can_be_listed_and_read() {
     let (cluster, mut client) = Cluster::serving();
     let steps = json!([

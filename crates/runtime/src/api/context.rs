@@ -98,7 +98,7 @@ impl Engine {
     /// What a module's top level prints is dropped: every executor would repeat it.
     pub(super) fn log(&self, level: &str, values: &[Ref]) -> Attempt<Js> {
         if let Some(call) = self.running_call() {
-            let line = self.show(values);
+            let line = self.show(values)?;
             self.with_host(|host| {
                 host.log(call, level, &line);
                 Ok(())

@@ -18,13 +18,12 @@ pub struct Declarations {
     /// By the number in the token that `query` or `mutation` returned.
     functions: Vec<Declared>,
     exported: Table<Text, usize>,
-    /// The bodies of memoized queries.
-    memos: Vec<Js>,
+    memos: Vec<DeclaredMemo>,
     /// False until the top level has run.
     complete: bool,
-    kinds: Table<Text, Kind>,
-    /// By name and `keep`.
-    families: Table<(Text, u64), Js>,
+    families: Table<Text, (Declaration, Js)>,
+    /// What to throw for each family that the top level has declared, but not as it did at the deploy.
+    complaints: Vec<String>,
     pub(super) built_ins: Option<BuiltIns>,
 }
 
@@ -32,6 +31,12 @@ struct Declared {
     handler: Js,
     traits: Function,
     name: Option<Text>,
+}
+
+struct DeclaredMemo {
+    body: Js,
+    /// Which memo it is, for the developer. It is empty unless memos are checked.
+    label: String,
 }
 
 pub(super) struct BuiltIns {
@@ -72,22 +77,28 @@ impl Declarations {
     }
 
     pub(super) fn memo_body(&self, function: u32) -> Js {
-        self.memos[function as usize].clone()
+        self.memos[function as usize].body.clone()
+    }
+
+    pub(super) fn memo_label(&self, function: u32) -> &str {
+        &self.memos[function as usize].label
+    }
+
+    pub(super) fn complaint(&self, number: usize) -> &str {
+        &self.complaints[number]
     }
 
     pub(super) fn exported_name(&self, token: usize) -> Option<Text> {
         self.functions.get(token)?.name.clone()
     }
 
-    pub fn manifest(&self) -> Manifest {
+    fn manifest(&self) -> Manifest {
         let function = |(name, token): (&Text, &usize)| (name.clone(), self.functions[*token].traits.clone());
-        let family = |(name, &kind): (&Text, &Kind)| {
-            let feeds = self.families.keys().filter(|(other, _)| kind == Kind::Feed && other == name);
-            (name.clone(), Declaration { kind, keeps: feeds.map(|&(_, keep)| keep).collect() })
-        };
+        let family =
+            |(name, (declaration, _)): (&Text, &(Declaration, Js))| (name.clone(), declaration.clone());
         Manifest {
             functions: self.exported.iter().map(function).collect(),
-            families: self.kinds.iter().map(family).collect(),
+            families: self.families.iter().map(family).collect(),
         }
     }
 }
@@ -101,6 +112,14 @@ pub fn name_of(kind: Kind) -> &'static str {
         Kind::Set => "set",
         Kind::Map => "map",
         Kind::Feed => "feed",
+    }
+}
+
+fn describe(&Declaration { kind, keep }: &Declaration) -> String {
+    match (kind, keep) {
+        (Kind::Feed, u64::MAX) => "a feed that keeps everything".into(),
+        (Kind::Feed, _) => format!("a feed that keeps {keep}"),
+        _ => format!("a {}", name_of(kind)),
     }
 }
 
@@ -164,11 +183,11 @@ impl Engine {
         if !self.vm.is_function(body) {
             return Err(self.must_be(ErrorKind::Type, "the body of a memo", "a function"));
         }
+        let label = if self.app.bundle.checks_memos { self.describe_declaration()? } else { String::new() };
         let function = self.declarations.borrow().memos.len() as u32;
-        self.declarations.borrow_mut().memos.push(self.vm.keep(body));
-        let object = self.vm.object()?;
-        self.install(object.get(), "get", Native::LookUp { function, is_many: false })?;
-        self.install(object.get(), "getMany", Native::LookUp { function, is_many: true }).map(|()| object)
+        self.declarations.borrow_mut().memos.push(DeclaredMemo { body: self.vm.keep(body), label });
+        let look_up = |is_many| Native::LookUp { function, is_many };
+        self.object_with([("get", look_up(false)), ("getMany", look_up(true))])
     }
 
     /// Ends the top level. Exports that `query` or `mutation` did not make are not functions.
@@ -181,9 +200,11 @@ impl Engine {
             }
         }
         self.declarations.borrow_mut().complete = true;
+        self.app.manifest.get_or_init(|| self.declarations.borrow().manifest());
         Ok(())
     }
 
+    /// Rule 25: a deploy is checked only for what its manifest says, so no other declaration may be used.
     pub(super) fn declare_family(&self, kind: Kind, name: Ref, options: Ref) -> Attempt<Js> {
         let name = Text::from(self.name("a family's name", name)?);
         self.allow_only(options, if kind == Kind::Feed { &["keep"] } else { &[] })?;
@@ -192,25 +213,46 @@ impl Engine {
             return Err(self.must_be(ErrorKind::Range, "keep", "at least 1"));
         }
 
-        let mut declarations = self.declarations.borrow_mut();
-        if let Some(other) = declarations.kinds.get(&name).filter(|other| **other != kind) {
-            let (first, second) = (name_of(*other), name_of(kind));
-            return Err(self.throw(&format!("the family {name:?} cannot be both a {first} and a {second}")));
+        let declaration = Declaration { kind, keep };
+        let methods = || methods(Family::new(&self.app.name, &name, kind), keep);
+        let deployed = self.app.manifest.get().map(|manifest| manifest.families.get(&name));
+        if let Some(deployed) = deployed.filter(|&deployed| deployed != Some(&declaration)) {
+            let complaint = format!(
+                "the family {name:?} is {} here, but was {} when the app was deployed: declare it at the top \
+                 level of a module, in the same way on every run",
+                describe(&declaration),
+                deployed.map_or("not declared".into(), describe),
+            );
+            let mut declarations = self.declarations.borrow_mut();
+            if declarations.complete {
+                return Err(self.throw(&complaint));
+            }
+            // A top level that threw would stop every function, and not only those that use this family.
+            let refusal = Native::Refuse { complaint: declarations.complaints.len() };
+            declarations.complaints.push(complaint);
+            drop(declarations);
+            return self.object_with(methods().into_iter().map(|(method, _)| (method, refusal)));
         }
-        if let Some(object) = declarations.families.get(&(name.clone(), keep)) {
-            return Ok(object.clone());
+
+        match self.declarations.borrow().families.get(&name) {
+            Some((earlier, object)) if *earlier == declaration => return Ok(object.clone()),
+            Some((earlier, _)) => {
+                let (first, second) = (describe(earlier), describe(&declaration));
+                return Err(self.throw(&format!("the family {name:?} cannot be both {first} and {second}")));
+            }
+            None => {}
         }
-        if declarations.families.len() == MOST_FAMILIES {
+        if self.declarations.borrow().families.len() == MOST_FAMILIES {
             return Err(self.throw(&format!("an app may have at most {MOST_FAMILIES} families")));
         }
-        let object = self.vm.object()?;
-        declarations.kinds.insert(name.clone(), kind);
-        declarations.families.insert((name.clone(), keep), object.clone());
-        drop(declarations);
+        let object = self.object_with(methods())?;
+        self.declarations.borrow_mut().families.insert(name, (declaration, object.clone()));
+        Ok(object)
+    }
 
-        for (method, native) in methods(Family::new(&self.app.name, &name, kind), keep) {
-            self.install(object.get(), method, native)?;
-        }
+    fn object_with(&self, methods: impl IntoIterator<Item = (&'static str, Native)>) -> Attempt<Js> {
+        let object = self.vm.object()?;
+        methods.into_iter().try_for_each(|(method, native)| self.install(object.get(), method, native))?;
         Ok(object)
     }
 

@@ -2,17 +2,20 @@
 //!
 //! It looks first at each feed's newest entry alone. The lowest of the best `limit` of those is the **cut**,
 //! and nothing below it can be in the result. Only feeds whose newest entry makes the cut are read further,
-//! and only until an entry does not. So a feed with nothing new costs one lookup, and nothing is decoded that
-//! is not returned.
+//! and only until an entry does not, or `limit` distinct ones have. So a feed with nothing new costs one lookup,
+//! and nothing is decoded that is not returned.
 //!
-//! A merge that misses is begun again when the values come. It asks for all of them in one trip.
+//! Feeds are read `limit` deep. Those whose repeats make that too few are read again in deeper **rounds**.
+//! A round that misses is begun again when the values come. It asks for all of them in one trip.
 
 use std::cmp::Ordering;
 use std::ops::Range;
 
 use lattice::{Family, Items, Part, Selector, Text};
 use smallvec::SmallVec;
+use wire::TableSet;
 
+use super::read::MAX_ELEMENTS;
 use crate::engine::Engine;
 use crate::json;
 use crate::quickjs::{Attempt, ErrorKind, Js, Pending, Ref};
@@ -21,6 +24,10 @@ use crate::{BATCH, CallId, Question};
 /// Roughly what the host spends on a feed that it is fetching.
 const BYTES_A_FEED: usize = 128;
 const MAX_LIMIT: u64 = 10_000;
+/// How many times deeper than the last each further round reads.
+const DEEPENING: u32 = 4;
+/// Entries are sorted whenever there are this many, since a sort cannot be interrupted.
+const MAX_UNSORTED: usize = 2 * MAX_LIMIT as usize;
 
 /// A merge that is waiting for misses.
 pub struct Waiting {
@@ -29,16 +36,20 @@ pub struct Waiting {
 }
 
 struct Merge {
-    /// For as many of a feed's entries as could be in the result.
+    /// For as many of a feed's entries as this round reads.
     question: Question,
     ids: Vec<Text>,
     entries: Entries,
+    cut: Option<Entry>,
+    /// The places of the feeds that this round reads. `None` until every feed's newest entry is known.
+    open: Option<Vec<usize>>,
 }
 
 /// Entries as JSON, each with what it is ranked by.
 struct Entries {
     /// The field to rank by, as it stands between quotes. Without one, entries are ranked by themselves.
     by: Option<String>,
+    limit: usize,
     text: String,
     all: Vec<Entry>,
     /// The entries that the caller gave as plain strings, which are handed back as they are.
@@ -103,7 +114,11 @@ impl Entries {
     fn add(&mut self, engine: &Engine, entry: Entry) -> Attempt<Entry> {
         let bytes = self.text.len() - entry.json.start + size_of::<Entry>();
         self.charged += bytes;
+        if self.all.len() == MAX_UNSORTED {
+            self.keep_greatest();
+        }
         self.all.push(entry.clone());
+        engine.vm.check_time()?;
         engine.vm.charge(bytes).map(|()| entry)
     }
 
@@ -121,12 +136,42 @@ impl Entries {
         by_rank.then_with(|| text(&a.json).cmp(text(&b.json)))
     }
 
+    #[inline]
+    fn makes_cut(&self, entry: &Entry, cut: Option<&Entry>) -> bool {
+        cut.is_none_or(|cut| self.compare(entry, cut).is_ge())
+    }
+
+    /// Adds a feed's entries after its newest, while they make the cut and until `limit` distinct ones have.
+    /// They are its newest `depth`. Returns whether older ones are needed too.
+    fn push_older(
+        &mut self,
+        engine: &Engine,
+        all: Items,
+        depth: usize,
+        cut: Option<&Entry>,
+    ) -> Attempt<bool> {
+        // In the first round, which is nearly always the last, repeats matter only if every entry makes the cut.
+        let (limit, mut seen) = (self.limit, TableSet::default());
+        for json in all.clone().filter(|json| depth == limit || seen.insert(*json)).take(limit).skip(1) {
+            let entry = self.push(engine, json)?;
+            if !self.makes_cut(&entry, cut) {
+                self.all.pop();
+                return Ok(false);
+            }
+        }
+        let has_older = all.len() == depth;
+        if has_older && depth == limit {
+            seen.extend(all);
+        }
+        Ok(has_older && seen.len() < limit)
+    }
+
     /// Leaves the greatest `limit` distinct entries, greatest first.
-    fn keep_greatest(&mut self, limit: usize) {
+    fn keep_greatest(&mut self) {
         let mut all = std::mem::take(&mut self.all);
         all.sort_by(|a, b| self.compare(b, a));
         all.dedup_by(|a, b| self.compare(a, b).is_eq());
-        all.truncate(limit);
+        all.truncate(self.limit);
         self.all = all;
     }
 }
@@ -137,7 +182,7 @@ impl Engine {
         if limit > MAX_LIMIT {
             return Err(self.must_be(ErrorKind::Range, "limit", &format!("at most {MAX_LIMIT}")));
         }
-        let mut entries = self.given_entries(options)?;
+        let mut entries = self.given_entries(options, limit as usize)?;
         let question =
             Question { call, mark: self.mark(call)?, family, selector: Selector::Newest(limit as u32) };
         let mut names = Vec::with_capacity(ids.elements().map_or(0, <[_]>::len));
@@ -146,7 +191,7 @@ impl Engine {
             entries.charged += BYTES_A_FEED + id.len();
             self.vm.charge(BYTES_A_FEED + id.len()).and_then(|()| self.depend_on(family, id))
         })?;
-        let mut merge = Merge { question, ids: names, entries };
+        let mut merge = Merge { question, ids: names, entries, cut: None, open: None };
         if let Some(answer) = self.try_merge(&mut merge)? {
             return self.vm.fulfilled(answer);
         }
@@ -155,12 +200,13 @@ impl Engine {
         Ok(promise)
     }
 
-    fn given_entries(&self, options: Ref) -> Attempt<Entries> {
+    fn given_entries(&self, options: Ref, limit: usize) -> Attempt<Entries> {
         let by = self.option(options, "by")?;
         let by = (!by.get().is_nullish()).then(|| self.name("by", by.get())).transpose()?;
         let by = by.map(|by| json::escaped(&by));
         let mut entries = Entries {
             by,
+            limit,
             text: String::with_capacity(1024),
             all: Vec::with_capacity(48),
             strings: Vec::with_capacity(32),
@@ -181,39 +227,39 @@ impl Engine {
     }
 
     /// The result, or `None` if a feed has missed.
-    fn try_merge(&self, Merge { question, ids, entries }: &mut Merge) -> Attempt<Option<Js>> {
-        let Selector::Newest(limit) = question.selector else { unreachable!("a merge reads entries") };
-        let Some(newest) = self.newest_of_each(question, ids, entries)? else { return Ok(None) };
-        entries.keep_greatest(limit as usize);
-        let cut = entries.all.last().filter(|_| entries.all.len() == limit as usize).cloned();
-        let makes_cut = |entries: &Entries, entry: &Entry| {
-            cut.as_ref().is_none_or(|cut| entries.compare(entry, cut).is_ge())
-        };
-
-        let (mut has_missed, kept) = (false, entries.all.len());
-        for (at, newest) in &newest {
-            if !makes_cut(entries, newest) {
-                continue;
+    fn try_merge(&self, Merge { question, ids, entries, cut, open }: &mut Merge) -> Attempt<Option<Js>> {
+        let open = match open {
+            Some(open) => open,
+            None => {
+                let Some(newest) = self.newest_of_each(question, ids, entries)? else { return Ok(None) };
+                entries.keep_greatest();
+                *cut = entries.all.last().filter(|_| entries.all.len() == entries.limit).cloned();
+                let good = newest.iter().filter(|(_, entry)| entries.makes_cut(entry, cut.as_ref()));
+                open.insert(good.map(|(at, _)| *at).collect())
             }
-            has_missed |= !self.read_entries(question, &ids[*at], |older| {
-                for json in older.skip(1) {
-                    let entry = entries.push(self, json)?;
-                    if !makes_cut(entries, &entry) {
-                        entries.all.pop();
-                        break;
-                    }
-                }
-                Ok(())
-            })?;
+        };
+        while !open.is_empty() {
+            let Selector::Newest(depth) = question.selector else { unreachable!("a merge reads entries") };
+            let (mut has_missed, mut deeper) = (false, Vec::new());
+            for &at in open.iter() {
+                has_missed |= !self.read_entries(question, &ids[at], |all| {
+                    let needs_older = entries.push_older(self, all, depth as usize, cut.as_ref())?;
+                    deeper.extend(needs_older.then_some(at));
+                    Ok(())
+                })?;
+            }
+            if has_missed {
+                // What was read of the other feeds counts once when it is read again.
+                return Ok(None);
+            } else if !deeper.is_empty() && depth == MAX_ELEMENTS {
+                return Err(self.break_limit(format!(
+                    "a merge may read at most {MAX_ELEMENTS} entries of a feed, repeats included"
+                )));
+            }
+            question.selector = Selector::Newest(MAX_ELEMENTS.min(depth * DEEPENING));
+            *open = deeper;
         }
-        if has_missed {
-            // The same entries will make the same cut next time. What was read of the feeds again counts once.
-            entries.all.truncate(kept);
-            return Ok(None);
-        }
-        if entries.all.len() > kept {
-            entries.keep_greatest(limit as usize);
-        }
+        entries.keep_greatest();
         self.vm.refund(entries.charged);
         let decode = |entry: &Entry| match entry.string {
             Some(place) => Ok(entries.strings[place as usize].clone()),
@@ -270,7 +316,7 @@ impl Engine {
         })
     }
 
-    /// Begins again each merge that is waiting.
+    /// Goes on with each merge that is waiting.
     pub(super) fn retry_merges(&self) -> Attempt<()> {
         let all = std::mem::take(&mut self.waits.borrow_mut().merges);
         for mut waiting in all {

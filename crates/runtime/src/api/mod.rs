@@ -30,6 +30,10 @@ enum Native {
         is_many: bool,
     },
     Declare(Kind),
+    /// Each method of a family that the deploy did not see.
+    Refuse {
+        complaint: usize,
+    },
     Merge(Family),
     Read(Family, read::Method),
     Write(Family, write::Method),
@@ -98,6 +102,7 @@ impl Engine {
             Native::Mutation => self.declare_function(true, argument(0), argument(1)),
             Native::Memo => self.declare_memo(argument(0)),
             Native::Declare(kind) => self.declare_family(kind, argument(0), argument(1)),
+            Native::Refuse { complaint } => Err(self.throw(self.declarations.borrow().complaint(complaint))),
             Native::Call => self.call(this, argument(0), argument(1), argument(2)),
             Native::Uuid => self.uuid(this),
             Native::Now => self.now(this).map(|now| Js::number(now as f64)),

@@ -13,7 +13,7 @@ const BYTES_A_MISS: usize = 128;
 
 /// The most members, fields or entries that one read may give. Far more could not be fetched before
 /// storage is given up on, and that would look like a fault that is worth a retry.
-const MAX_ELEMENTS: u32 = 250_000;
+pub const MAX_ELEMENTS: u32 = 250_000;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -72,9 +72,10 @@ impl Engine {
         let mut answers = self.vm.array();
         let plain = ids.elements().and_then(|ids| {
             let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= lattice::MAX_NAME_BYTES));
-            plain.collect::<Option<SmallVec<[&str; BATCH]>>>()
+            let checked = plain.map(|id| id.map(|id| self.vm.check_time().map(|()| id)));
+            checked.collect::<Option<Attempt<SmallVec<[&str; BATCH]>>>>()
         });
-        let Some(plain) = plain else {
+        let Some(plain) = plain.transpose()? else {
             self.for_each_id(ids, |id| {
                 self.depend_on(question.family, id)?;
                 let answer = self.ask_or_note(question, (answers.len(), id), missing);
@@ -179,6 +180,7 @@ impl Engine {
 
     #[inline]
     fn answer(&self, part: Part, slot: Option<&DecodedSlot>) -> Attempt<Js> {
+        self.vm.check_time()?;
         let elements = match &part {
             Part::List(entries) => entries.len(),
             Part::Members(pairs) | Part::Entries(pairs) => pairs.len() / 2,

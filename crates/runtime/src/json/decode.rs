@@ -102,6 +102,7 @@ impl<'a> Parser<'a> {
     }
 
     fn value(&mut self, depth: usize) -> Attempt<Js> {
+        self.vm.check_time()?;
         match self.peek() {
             Some(b'"') => self.string(),
             Some(b'{' | b'[') if depth == MAX_JSON_DEPTH => Err(self

@@ -92,13 +92,14 @@ struct Walk<'a> {
     shapes: &'a mut Shapes,
     out: Vec<u8>,
     most_bytes: usize,
-    /// The bytes of the keys of undefined fields. They take time but no room, and a walk cannot be stopped.
+    /// The bytes of the keys of undefined fields. They take time but no room.
     skipped: usize,
 }
 
 impl Walk<'_> {
     #[inline]
     fn reserve(&self, bytes: usize) -> Result<(), Stop> {
+        self.vm.check_time()?;
         if self.out.len() + bytes > self.most_bytes { Err(Stop::TooLarge) } else { Ok(()) }
     }
 

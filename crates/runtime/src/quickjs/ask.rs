@@ -73,6 +73,7 @@ impl Vm {
 
     #[inline]
     pub fn element(&self, array: Ref, index: u32) -> Attempt<Js> {
+        self.check_time()?;
         match array.elements().and_then(|elements| elements.get(index as usize)) {
             Some(element) => Ok(self.keep(*element)),
             None => {
@@ -89,7 +90,10 @@ impl Vm {
             check(in_engine(|| {
                 sys::JS_GetOwnPropertyNames(self.context, &raw mut table, &raw mut count, object.raw(), flags)
             }))?;
-            let key = |index| self.display(self.key_value((*table.add(index)).atom)?.get());
+            let key = |index| {
+                self.check_time()?;
+                self.display(self.key_value((*table.add(index)).atom)?.get())
+            };
             let keys = (0..count as usize).map(key).collect();
             sys::JS_FreePropertyEnum(self.context, table, count);
             keys
@@ -135,6 +139,7 @@ impl Vm {
     /// A string's text, borrowed if it is ASCII. `None` if it is not a string, or has a lone surrogate.
     #[inline]
     pub fn text<'a>(&self, value: Ref<'a>) -> Attempt<Option<Cow<'a, str>>> {
+        self.check_time()?;
         match value.as_ascii() {
             Some(text) => Ok(Some(Cow::Borrowed(text))),
             _ if value.type_of() == Type::String => {

@@ -283,8 +283,10 @@ impl Vm {
     /// As `Promise.all(promises)`, unless that could run JavaScript or is bound to fail.
     #[inline]
     pub fn promise_all(&self, promises: &[Ref]) -> Attempt<Option<Js>> {
-        let all = self
-            .own(unsafe { hence_promise_all(self.context, promises.len() as _, promises.as_ptr().cast()) })?;
+        // It looks for `then` along each value's chain of prototypes, and both may be long.
+        let all = self.own(in_engine(|| unsafe {
+            hence_promise_all(self.context, promises.len() as _, promises.as_ptr().cast())
+        }))?;
         Ok((all.get().type_of() == super::Type::Object).then_some(all))
     }
 

@@ -137,6 +137,12 @@ pub fn read() -> Burned {
     })
 }
 
+/// Whether the run under way may have used up its time. It is cheap enough to ask in any loop.
+#[inline]
+pub fn is_overdue() -> bool {
+    METER.with(|meter| meter.burned.load(Relaxed) > meter.allowance.load(Relaxed))
+}
+
 /// One run of JavaScript on this thread.
 pub struct Metering(());
 
@@ -159,6 +165,9 @@ impl Metering {
 
 impl Drop for Metering {
     fn drop(&mut self) {
-        METER.with(|meter| meter.alarm.store(ptr::null_mut(), Relaxed));
+        METER.with(|meter| {
+            meter.alarm.store(ptr::null_mut(), Relaxed);
+            meter.allowance.store(u64::MAX, Relaxed);
+        });
     }
 }

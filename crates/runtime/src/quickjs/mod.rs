@@ -196,6 +196,28 @@ impl Vm {
         self.is_stopping() || self.shared.heap.has_refused()
     }
 
+    /// Throws what no `catch` can stop, if the run is out of time.
+    ///
+    /// QuickJS does not poll while a native runs, and a native cannot be left by force. So each native loop
+    /// whose length a function chooses must come here. Most do by way of [`Vm::element`], [`Vm::text`], the
+    /// JSON codec or the host.
+    #[inline]
+    pub fn check_time(&self) -> Attempt<()> {
+        if meter::is_overdue() { self.interrupt() } else { Ok(()) }
+    }
+
+    #[cold]
+    fn interrupt(&self) -> Attempt<()> {
+        // SAFETY: the context is alive.
+        if !unsafe { self.shared.judge(self.context, self.shared.heap.has_refused()) } {
+            return Ok(());
+        }
+        let error = self.catch(self.throw_new(ErrorKind::Range, "interrupted"));
+        // SAFETY: so is the error.
+        unsafe { sys::JS_SetUncatchableError(self.context, error.get().raw()) };
+        Err(self.throw(error))
+    }
+
     /// How often JavaScript on this thread has looked at the wall clock.
     pub fn clock_reads(&self) -> u64 {
         hence_clock_reads()
@@ -299,24 +321,34 @@ unsafe extern "C" fn poll(context: *mut sys::JSContext, shared: *mut c_void) -> 
     // SAFETY: `Vm::new` registered this address.
     let shared = unsafe { &*shared.cast::<Shared>() };
     let exhausted = shared.breach.get().is_none() && out_of_engine(|| shared.heap.is_exhausted());
-    let burned = meter::read();
-    let breach = shared.breach.get().or_else(|| match () {
-        () if exhausted => Some(Breach::Memory),
-        () if burned.estimate > shared.cpu.get() => Some(Breach::Cpu),
-        () if shared.slice.get().is_some_and(|slice| burned.at_least > slice) => Some(Breach::Slice),
-        () => None,
-    });
-    if breach.is_some() {
-        escape::disarm();
-        shared.breach.set(breach);
-        // The interruption is an error object, and is uncatchable only if there is room to make it.
-        shared.heap.spare_a_little();
-        // Some built-ins, such as `new Promise`, swallow it all the same. With no stack left, no
-        // function can be entered or resumed, so the run ends anyway.
-        // SAFETY: the context is alive.
-        unsafe { sys::JS_SetMaxStackSize(sys::JS_GetRuntime(context), 1) };
+    // SAFETY: the context is alive.
+    unsafe { shared.judge(context, exhausted) }.into()
+}
+
+impl Shared {
+    /// Whether the run has broken a limit. If so, it can do nothing more but unwind.
+    ///
+    /// # Safety
+    /// The context is alive.
+    unsafe fn judge(&self, context: *mut sys::JSContext, is_exhausted: bool) -> bool {
+        let burned = meter::read();
+        let breach = self.breach.get().or_else(|| match () {
+            () if is_exhausted => Some(Breach::Memory),
+            () if burned.estimate > self.cpu.get() => Some(Breach::Cpu),
+            () if self.slice.get().is_some_and(|slice| burned.at_least > slice) => Some(Breach::Slice),
+            () => None,
+        });
+        if breach.is_some() {
+            escape::disarm();
+            self.breach.set(breach);
+            // The interruption is an error object, and is uncatchable only if there is room to make it.
+            self.heap.spare_a_little();
+            // Some built-ins, such as `new Promise`, swallow it all the same. With no stack left, no
+            // function can be entered or resumed, so the run ends anyway.
+            unsafe { sys::JS_SetMaxStackSize(sys::JS_GetRuntime(context), 1) };
+        }
+        breach.is_some()
     }
-    breach.is_some().into()
 }
 
 /// # Safety

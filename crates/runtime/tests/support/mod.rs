@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test uses a part of this")]
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cache::{Cache, Reader, Region};
 use causal::{Stamp, Time, View};
@@ -21,6 +22,11 @@ pub struct Memory {
     pub missed: Vec<(Family, Text)>,
     /// How many times a call has had to wait for misses.
     pub rounds: usize,
+    /// How many keys have been asked for, and how many memos' results.
+    pub reads: usize,
+    pub recalls: usize,
+    /// The CPU time that each of those takes.
+    pub delay: Duration,
     pub callees: Vec<(CallId, String, Json)>,
     pub calls: CallId,
     pub logs: Vec<String>,
@@ -86,6 +92,8 @@ impl Host for Memory {
         &Question { family, ref selector, .. }: &Question,
         id: &str,
     ) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
+        self.reads += 1;
+        spin(self.delay);
         let key = (family, Text::from(id));
         if self.cached.as_ref().is_some_and(|cached| !cached.contains(&key)) {
             self.missed.push(key);
@@ -97,6 +105,8 @@ impl Host for Memory {
     }
 
     fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
+        self.recalls += arguments.len();
+        spin(self.delay * arguments.len() as u32);
         self.memoizer.iter_mut().for_each(|memoizer| memoizer.recall(question, arguments, found));
     }
 
@@ -151,6 +161,21 @@ impl Host for Memory {
     fn log(&mut self, _: CallId, level: &str, line: &str) {
         self.logs.push(format!("{level}: {line}"));
     }
+}
+
+/// Computes until this thread has used that much more CPU time.
+fn spin(time: Duration) {
+    if !time.is_zero() {
+        let end = cpu_time() + time;
+        while cpu_time() < end {}
+    }
+}
+
+fn cpu_time() -> Duration {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `now` is a valid place for the answer.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut now) };
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
 fn empty(family: Family) -> Value {

@@ -46,7 +46,7 @@ impl Schema {
     pub fn of(import: &Import) -> Schema {
         let families = import.families.iter().map(|(name, declaration)| {
             let family = Family::new(&import.app, name, declaration.kind);
-            (name.clone(), Declared { family, keep: declaration.keeps.last().copied().unwrap_or(u64::MAX) })
+            (name.clone(), Declared { family, keep: declaration.keep })
         });
         Schema(families.collect())
     }

@@ -3,7 +3,6 @@
 //! A crash during a job must leave what was there before it or after it, and one after the job must leave
 //! the latter. What a store finds when it opens its disk is reported as durable, so that must last too.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -125,7 +124,7 @@ impl Io for Clock {
 fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
     const BATCHES: u32 = 12;
     let position = |batches| Position { batches, hash: batches.into() };
-    let declaration = Declaration { kind: Kind::Register, keeps: BTreeSet::new() };
+    let declaration = Declaration { kind: Kind::Register, keep: u64::MAX };
     let import = Import {
         id: world::GENESIS,
         app: "test".into(),

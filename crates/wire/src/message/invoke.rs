@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::span::Span;
 use crate::Address;
 use crate::flow::{Overloaded, Wait};
-use crate::map::CodeId;
+use crate::map::{CodeId, Manifest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Invoke {
@@ -194,6 +194,11 @@ pub struct Returned {
 pub struct Bundle {
     /// The first is the one whose exports are the app's functions.
     pub modules: Vec<Module>,
+    /// What the top level declared when it was bundled. Deploys are checked against that, so every later run is
+    /// held to it. Without one, each executor goes by its own first run.
+    pub manifest: Option<Manifest>,
+    /// Whether each memo whose result is recalled is run again, and any difference logged.
+    pub checks_memos: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -217,7 +222,8 @@ pub struct Mapping {
 impl Bundle {
     /// An app that is one file of plain JavaScript.
     pub fn of(code: impl Into<String>) -> Bundle {
-        Bundle { modules: vec![Module { name: "index.js".into(), code: code.into(), mappings: Vec::new() }] }
+        let module = Module { name: "index.js".into(), code: code.into(), mappings: Vec::new() };
+        Bundle { modules: vec![module], manifest: None, checks_memos: false }
     }
 }
 
