@@ -3,24 +3,30 @@
 #![allow(clippy::disallowed_methods)]
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use causal::View;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use follow::Identity;
 use hence_ledger::{Chore, Disk, FolderDisk, LedgerNode, Tuning};
 use lattice::{Family, Kind, Op, Write};
-use wire::map::{Epoch, Map, Node, Role};
+use wire::map::{Epoch, Map, Node, NodeId, Role};
 use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use wire::message::control::{Amendment, Control, Pulse};
+use wire::message::control::{Amendment, Control, Detail, Pulse};
 use wire::message::invoke::Outcome;
-use wire::{Io, Machine, Message, Moment, Peer, Settings};
+use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODES: u32 = 6;
 const WARM_UP: Duration = Duration::from_secs(3);
+/// How many writes are in flight while the ledger is being aged, and the id that they all have.
+const AGEING_WINDOW: u64 = 8192;
+const AGEING_ID: u64 = 0;
 
 #[derive(Parser, Debug)]
 struct Options {
@@ -42,13 +48,53 @@ struct Options {
     /// Only one sync in this many is slowed.
     #[arg(long, default_value_t = 1)]
     slow_every: u64,
+    /// The kinds of idempotency key to measure, one after another.
+    #[arg(long, value_delimiter = ',', default_value = "dated")]
+    keys: Vec<Keys>,
+    /// Measures once the ledger holds each of these numbers of receipts. An hour at 10,000 a second is 36000000.
+    #[arg(long, value_delimiter = ',', default_value = "0")]
+    receipts: Vec<u64>,
+    /// Freezes a backup after each of those, twice at most, and measures while its successor copies.
+    #[arg(long)]
+    replace: bool,
     /// Cargo passes this.
     #[arg(long, hide = true)]
     bench: bool,
 }
 
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Keys {
+    /// UUIDv7.
+    Dated,
+    Random,
+}
+
+/// What the load and the main thread share.
+struct Shared {
+    map: Map,
+    /// `None` while there is to be no measured load.
+    keys: Option<Keys>,
+    receipts: u64,
+    /// Until there are this many receipts, writes are sent as fast as the ledger takes them.
+    wanted_receipts: u64,
+    unanswered: usize,
+    /// When each write was due, and how long it took.
+    latencies: Vec<(Instant, Duration)>,
+    /// The epoch in which each node last said that its copy was whole.
+    whole_in: BTreeMap<NodeId, u64>,
+    frozen: Vec<NodeId>,
+}
+
+impl Shared {
+    fn is_whole(&self) -> bool {
+        let epoch = &self.map.ledgers[0];
+        epoch.members.iter().all(|member| self.whole_in.get(&member.node) == Some(&epoch.number))
+    }
+}
+
 #[derive(Default)]
 struct Meter {
+    is_frozen: AtomicBool,
     syncs: AtomicU64,
     slow_ms: AtomicU64,
 }
@@ -69,6 +115,9 @@ impl Disk for MeteredDisk {
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        while self.meter.is_frozen.load(Relaxed) {
+            thread::park();
+        }
         if self.meter.syncs.fetch_add(1, Relaxed).is_multiple_of(self.slow_every) {
             thread::sleep(Duration::from_millis(self.meter.slow_ms.load(Relaxed)));
         }
@@ -94,25 +143,32 @@ impl Disk for MeteredDisk {
 
 /// The registry and the writer in one.
 struct Load {
-    map: Arc<Mutex<Map>>,
+    shared: Arc<Mutex<Shared>>,
     nodes: BTreeSet<Peer>,
     rate: u64,
     write: Write,
-    next: Option<Moment>,
+    next: Moment,
     /// By key: when it was due, and when to send it again.
     pending: BTreeMap<u64, (Moment, Moment)>,
-    latencies: Arc<Mutex<Vec<Duration>>>,
+    ageing_in_flight: u64,
+}
+
+fn submit(id: u64, claim: Claim, writes: Vec<Write>, leader: Address, io: &mut dyn Io) {
+    let outcome = Outcome::Returned("null".into());
+    let attempt = Attempt { claim, guard: None, view: View::default(), writes, outcome, barrier: false };
+    io.send(Peer::At(leader), Append::Submit { id, ledger: 0, attempt: Arc::new(attempt) }.into());
 }
 
 impl Machine for Load {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let mut map = self.map.lock().unwrap();
+        let Shared { map, receipts, latencies, whole_in, frozen, .. } = &mut *self.shared.lock().unwrap();
         match message {
-            Message::Control(Control::Heartbeat(_)) => {
-                io.send(
-                    from,
-                    Control::Pulse(Pulse { wall: io.wall(), trim: io.wall(), ..Pulse::default() }).into(),
-                );
+            Message::Control(Control::Heartbeat(heartbeat)) => {
+                if let Detail::Ledger(ledgers) = heartbeat.report.detail {
+                    whole_in.extend(ledgers.iter().filter(|it| it.whole).map(|it| (heartbeat.node, it.epoch)));
+                }
+                let (wall, asked, down) = (io.wall(), heartbeat.sent, frozen.clone());
+                io.send(from, Control::Pulse(Pulse { wall, asked, down, trim: wall, ..Pulse::default() }).into());
                 if self.nodes.insert(from) {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());
                 }
@@ -124,13 +180,19 @@ impl Machine for Load {
                 (map.ledgers[0], map.version) = (epoch, map.version + 1);
                 self.nodes.iter().for_each(|&node| io.send(node, Control::Map(Arc::new(map.clone())).into()));
                 self.pending.values_mut().for_each(|(_, again)| *again = io.now());
+                self.ageing_in_flight = 0;
+            }
+            Message::Append(Append::Verdict { id: AGEING_ID, verdict }) => {
+                self.ageing_in_flight = self.ageing_in_flight.saturating_sub(1);
+                *receipts += u64::from(matches!(verdict, Verdict::Saved(_)));
             }
             Message::Append(Append::Verdict { id, verdict: Verdict::NotNow }) => {
                 self.pending.entry(id).and_modify(|(_, again)| *again = io.now() + Duration::from_millis(10));
             }
             Message::Append(Append::Verdict { id, .. }) => {
                 let took = self.pending.remove(&id).map(|(due, _)| io.now().since(due));
-                self.latencies.lock().unwrap().extend(took);
+                latencies.extend(took.map(|took| (Instant::now() - took, took)));
+                *receipts += 1;
             }
             _ => {}
         }
@@ -139,25 +201,38 @@ impl Machine for Load {
     fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let Some(leader) = self.map.lock().unwrap().leader(0) else { return Moment::NEVER };
-        let now = io.now();
-        let next = self.next.get_or_insert(now);
-        while *next <= now {
-            self.pending.insert(io.random(), (*next, now));
+        let mut shared = self.shared.lock().unwrap();
+        let Some(leader) = shared.map.leader(0) else { return Moment::NEVER };
+        let (now, wall) = (io.now(), io.wall());
+        while self.ageing_in_flight < AGEING_WINDOW.min(shared.wanted_receipts.saturating_sub(shared.receipts)) {
+            self.ageing_in_flight += 1;
+            let claim = Claim { key: random_key(io.random()), fingerprint: 0, issued: Issued::After(wall) };
+            submit(AGEING_ID, claim, Vec::new(), leader, io);
+        }
+        if shared.keys.is_none() || self.next == Moment(0) {
+            self.next = now + Duration::from_millis(10);
+        }
+        while self.next <= now {
+            self.pending.insert(io.random(), (self.next, now));
             let gap = -(1.0 - io.random() as f64 / 2f64.powi(64)).ln() / self.rate as f64;
-            *next = *next + Duration::from_secs_f64(gap.min(1.0));
+            self.next = self.next + Duration::from_secs_f64(gap.min(1.0));
         }
         for (&id, (due, again)) in self.pending.iter_mut().filter(|(_, (_, again))| *again <= now) {
             *again = Moment::NEVER;
-            let claim =
-                Claim { key: id.into(), fingerprint: 0, issued: Issued::Dated(io.wall() - now.since(*due)) };
-            let (writes, outcome) = (vec![self.write.clone()], Outcome::Returned("null".into()));
-            let attempt =
-                Attempt { claim, guard: None, view: View::default(), writes, outcome, barrier: false };
-            io.send(Peer::At(leader), Append::Submit { id, ledger: 0, attempt: Arc::new(attempt) }.into());
+            let issued = match shared.keys {
+                Some(Keys::Random) => Issued::Unknown,
+                Some(Keys::Dated) | None => Issued::Dated(wall - now.since(*due)),
+            };
+            submit(id, Claim { key: random_key(id), fingerprint: 0, issued }, vec![self.write.clone()], leader, io);
         }
-        self.pending.values().map(|(_, again)| *again).fold(*next, Moment::min)
+        shared.unanswered = self.pending.len();
+        self.pending.values().map(|(_, again)| *again).fold(self.next, Moment::min)
     }
+}
+
+/// Real keys are hashes, and take all of their 16 bytes.
+fn random_key(draw: u64) -> u128 {
+    u128::from(draw) << 64 | u128::from(draw)
 }
 
 fn spawn(name: &str, listener: net::Listener, mut machine: impl Machine + Send + 'static) -> io::Result<()> {
@@ -177,6 +252,73 @@ fn ledger_cpu() -> io::Result<Duration> {
         }
     }
     Ok(total)
+}
+
+/// The resident memory of the whole process, in MB.
+fn memory() -> io::Result<u64> {
+    let figures = fs::read_to_string("/proc/self/statm")?;
+    Ok(figures.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0u64) * 4096 / 1_000_000)
+}
+
+/// What the main thread drives and watches.
+struct Bench {
+    shared: Arc<Mutex<Shared>>,
+    meters: Vec<Arc<Meter>>,
+}
+
+impl Bench {
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().unwrap()
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.shared().map.ledgers[0].clone()
+    }
+
+    fn wait_until(&self, is_so: impl Fn(&Shared) -> bool) {
+        while !is_so(&self.shared()) {
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    /// Prints the figures of the writes that are due while `wait` runs, and then stops the load.
+    fn measure(&self, what: &str, wait: impl FnOnce()) -> io::Result<()> {
+        let syncs = || self.meters.iter().map(|meter| meter.syncs.load(Relaxed)).sum::<u64>();
+        let (began, cpu_before, syncs_before) = (Instant::now(), ledger_cpu()?, syncs());
+        let epoch = self.epoch().number;
+        wait();
+        self.shared().keys = None;
+        self.wait_until(|shared| shared.unanswered == 0);
+
+        let seconds = began.elapsed().as_secs_f64();
+        let all = std::mem::take(&mut self.shared().latencies);
+        let mut latencies = Vec::from_iter(all.into_iter().filter(|(due, _)| *due >= began).map(|(_, took)| took));
+        latencies.sort();
+        let at = |share: f64| latencies[((latencies.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
+        println!(
+            "  {what}, {seconds:.1} s: {:.0} writes/s, {:.0} syncs/s, {:.1} us of CPU a write, {} new epochs; \
+             ms: p50 {:.1}, p99 {:.1}, max {:.1}",
+            latencies.len() as f64 / seconds,
+            (syncs() - syncs_before) as f64 / seconds,
+            (ledger_cpu()? - cpu_before).as_secs_f64() * 1e6 / latencies.len() as f64,
+            self.epoch().number - epoch,
+            at(0.5),
+            at(0.99),
+            at(1.0),
+        );
+        Ok(())
+    }
+
+    /// Freezes a backup, and measures from the failover until the newcomer is whole.
+    fn replace(&self, keys: Keys) -> io::Result<()> {
+        let epoch = self.epoch();
+        let victim = epoch.members[1].node;
+        self.shared().keys = Some(keys);
+        self.shared().frozen.push(victim);
+        self.meters[victim as usize].is_frozen.store(true, Relaxed);
+        self.wait_until(|shared| shared.map.ledgers[0].number > epoch.number);
+        self.measure(&format!("{keys:?} keys, while a newcomer copies"), || self.wait_until(Shared::is_whole))
+    }
 }
 
 fn main() -> io::Result<()> {
@@ -214,39 +356,44 @@ fn main() -> io::Result<()> {
         apps,
         import: None,
     };
-    let (map, latencies) = (Arc::new(Mutex::new(map)), Arc::<Mutex<Vec<_>>>::default());
+    let shared = Arc::new(Mutex::new(Shared {
+        map,
+        keys: None,
+        receipts: 0,
+        wanted_receipts: 0,
+        unanswered: 0,
+        latencies: Vec::new(),
+        whole_in: BTreeMap::new(),
+        frozen: Vec::new(),
+    }));
     let op = Op::Assign(Some("7".repeat(options.bytes).as_str().into()));
     let load = Load {
-        map: map.clone(),
+        shared: shared.clone(),
         nodes: BTreeSet::new(),
         rate: options.rate,
         write: Write { family: Family::new("app", "values", Kind::Register), op, ids: ["id".into()].into() },
-        next: None,
+        next: Moment(0),
         pending: BTreeMap::new(),
-        latencies: latencies.clone(),
+        ageing_in_flight: 0,
     };
     spawn("load", controller, load)?;
 
-    thread::sleep(WARM_UP);
-    let epoch = map.lock().unwrap().ledgers[0].clone();
-    meters[epoch.members[options.slow_member].node as usize].slow_ms.store(options.slow_ms, Relaxed);
-    let syncs = || meters.iter().map(|meter| meter.syncs.load(Relaxed)).sum::<u64>();
-    let (cpu_before, syncs_before) = (ledger_cpu()?, syncs());
-    latencies.lock().unwrap().clear();
-    thread::sleep(Duration::from_secs(options.seconds));
-
-    let mut latencies = latencies.lock().unwrap().clone();
-    latencies.sort();
-    let at = |share: f64| latencies[((latencies.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
-    println!(
-        "{} writes/s, {} syncs/s, {:.1} us of CPU a write, {} new epochs; ms: p50 {:.1}, p99 {:.1}, max {:.1}",
-        latencies.len() as u64 / options.seconds,
-        (syncs() - syncs_before) / options.seconds,
-        (ledger_cpu()? - cpu_before).as_secs_f64() * 1e6 / latencies.len() as f64,
-        map.lock().unwrap().ledgers[0].number - epoch.number,
-        at(0.5),
-        at(0.99),
-        at(1.0),
-    );
+    let bench = Bench { shared, meters };
+    for &receipts in &options.receipts {
+        bench.shared().wanted_receipts = receipts;
+        bench.wait_until(|shared| shared.receipts >= receipts && shared.is_whole());
+        bench.shared().keys = Some(options.keys[0]);
+        thread::sleep(WARM_UP);
+        println!("{receipts} receipts, {} MB of memory in all, epoch {}", memory()?, bench.epoch().number);
+        let slow_node = bench.epoch().members[options.slow_member].node;
+        bench.meters[slow_node as usize].slow_ms.store(options.slow_ms, Relaxed);
+        for &keys in &options.keys {
+            bench.shared().keys = Some(keys);
+            bench.measure(&format!("{keys:?} keys"), || thread::sleep(Duration::from_secs(options.seconds)))?;
+        }
+        if options.replace {
+            bench.replace(options.keys[0])?;
+        }
+    }
     Ok(())
 }
