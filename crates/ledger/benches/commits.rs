@@ -165,10 +165,14 @@ impl Machine for Load {
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 if let Detail::Ledger(ledgers) = heartbeat.report.detail {
-                    whole_in.extend(ledgers.iter().filter(|it| it.whole).map(|it| (heartbeat.node, it.epoch)));
+                    whole_in
+                        .extend(ledgers.iter().filter(|it| it.whole).map(|it| (heartbeat.node, it.epoch)));
                 }
                 let (wall, asked, down) = (io.wall(), heartbeat.sent, frozen.clone());
-                io.send(from, Control::Pulse(Pulse { wall, asked, down, trim: wall, ..Pulse::default() }).into());
+                io.send(
+                    from,
+                    Control::Pulse(Pulse { wall, asked, down, trim: wall, ..Pulse::default() }).into(),
+                );
                 if self.nodes.insert(from) {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());
                 }
@@ -204,7 +208,9 @@ impl Machine for Load {
         let mut shared = self.shared.lock().unwrap();
         let Some(leader) = shared.map.leader(0) else { return Moment::NEVER };
         let (now, wall) = (io.now(), io.wall());
-        while self.ageing_in_flight < AGEING_WINDOW.min(shared.wanted_receipts.saturating_sub(shared.receipts)) {
+        while self.ageing_in_flight
+            < AGEING_WINDOW.min(shared.wanted_receipts.saturating_sub(shared.receipts))
+        {
             self.ageing_in_flight += 1;
             let claim = Claim { key: random_key(io.random()), fingerprint: 0, issued: Issued::After(wall) };
             submit(AGEING_ID, claim, Vec::new(), leader, io);
@@ -223,7 +229,13 @@ impl Machine for Load {
                 Some(Keys::Random) => Issued::Unknown,
                 Some(Keys::Dated) | None => Issued::Dated(wall - now.since(*due)),
             };
-            submit(id, Claim { key: random_key(id), fingerprint: 0, issued }, vec![self.write.clone()], leader, io);
+            submit(
+                id,
+                Claim { key: random_key(id), fingerprint: 0, issued },
+                vec![self.write.clone()],
+                leader,
+                io,
+            );
         }
         shared.unanswered = self.pending.len();
         self.pending.values().map(|(_, again)| *again).fold(self.next, Moment::min)
@@ -292,7 +304,8 @@ impl Bench {
 
         let seconds = began.elapsed().as_secs_f64();
         let all = std::mem::take(&mut self.shared().latencies);
-        let mut latencies = Vec::from_iter(all.into_iter().filter(|(due, _)| *due >= began).map(|(_, took)| took));
+        let mut latencies =
+            Vec::from_iter(all.into_iter().filter(|(due, _)| *due >= began).map(|(_, took)| took));
         latencies.sort();
         let at = |share: f64| latencies[((latencies.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
         println!(
@@ -389,7 +402,8 @@ fn main() -> io::Result<()> {
         bench.meters[slow_node as usize].slow_ms.store(options.slow_ms, Relaxed);
         for &keys in &options.keys {
             bench.shared().keys = Some(keys);
-            bench.measure(&format!("{keys:?} keys"), || thread::sleep(Duration::from_secs(options.seconds)))?;
+            bench
+                .measure(&format!("{keys:?} keys"), || thread::sleep(Duration::from_secs(options.seconds)))?;
         }
         if options.replace {
             bench.replace(options.keys[0])?;

@@ -46,7 +46,7 @@ mod slow_disks;
 mod tuning;
 
 pub use audit::Auditor;
-pub use disk::{Chore, Damage, Disk, FolderDisk, FreeSpace, Image, Inspection, MemoryDisk};
+pub use disk::{Chore, Counts, Damage, Disk, FolderDisk, FreeSpace, Image, Inspection, MemoryDisk};
 pub use node::LedgerNode;
 pub use replica::folder_format;
 #[doc(hidden)]

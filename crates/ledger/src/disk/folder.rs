@@ -166,6 +166,7 @@ fn perform(folder: &Path, ballast: &Ballast, chore: Chore) -> io::Result<()> {
         Chore::Remove { name } => fs::remove_file(folder.join(name))?,
         Chore::Rename { name, to } => ballast.insist(|| fs::rename(folder.join(&name), folder.join(&to)))?,
         Chore::Inspect(inspections) => return inspections.into_iter().try_for_each(|it| inspect(folder, it)),
+        Chore::Release(_) => return Ok(()),
     }
     ballast.insist(|| sync(folder))
 }

@@ -31,7 +31,16 @@ struct State {
     turns: u64,
     unsynced: BTreeSet<String>,
     failing: Option<u64>,
-    commits: u64,
+    counts: Counts,
+}
+
+/// What a disk has been asked to do, over all its life.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub commits: u64,
+    /// A scrub's reads are left out.
+    pub reads: u64,
+    pub bytes_written: u64,
 }
 
 impl MemoryDisk {
@@ -54,8 +63,7 @@ impl MemoryDisk {
                 state.files.0.entry(name).and_modify(|bytes| *bytes = torn(bytes, draw).to_vec());
             }
         }
-        *state =
-            State { files: std::mem::take(&mut state.files), commits: state.commits, ..State::default() };
+        *state = State { files: std::mem::take(&mut state.files), counts: state.counts, ..State::default() };
     }
 
     /// From now until `crash`, a commit writes some or all of its bytes and then fails. This is
@@ -110,7 +118,17 @@ impl MemoryDisk {
 
     /// How many commits there have been. A simulation can make each one cost time.
     pub fn commits(&self) -> u64 {
-        self.state().commits
+        self.counts().commits
+    }
+
+    /// Returns what it has been asked to do so far.
+    pub fn counts(&self) -> Counts {
+        self.state().counts
+    }
+
+    /// Returns how many files it holds.
+    pub fn files(&self) -> usize {
+        self.state().files.0.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -151,6 +169,7 @@ impl Image {
                 let bytes = self.take(&name)?;
                 self.0.insert(to, bytes);
             }
+            Chore::Release(_) => {}
             Chore::Inspect(inspections) => {
                 for inspection in inspections {
                     let bytes = self.0.get(&inspection.name).ok_or_else(|| missing(&inspection.name))?;
@@ -172,7 +191,8 @@ impl Disk for MemoryDisk {
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let state = self.state();
+        let mut state = self.state();
+        state.counts.reads += 1;
         let file = state.files.0.get(name).ok_or_else(|| missing(name))?;
         let rest = file.get(offset as usize..).unwrap_or_default();
         Ok(rest[..length.min(rest.len())].to_vec())
@@ -180,7 +200,8 @@ impl Disk for MemoryDisk {
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state();
-        state.commits += 1;
+        state.counts.commits += 1;
+        state.counts.bytes_written += bytes.len() as u64;
         let failing = state.failing;
         state.files.write(name, offset, failing.map_or(bytes, |draw| torn(bytes, draw)));
         failing.map_or(Ok(()), |_| Err(io::Error::other("simulated input/output error")))
@@ -188,13 +209,18 @@ impl Disk for MemoryDisk {
 
     fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state();
+        state.counts.bytes_written += bytes.len() as u64;
         state.files.write(name, 0, bytes);
         state.unsynced.insert(name.into());
         Ok(())
     }
 
     fn queue(&mut self, chore: Chore) {
-        self.state().chores.push_back(chore);
+        let mut state = self.state();
+        if let Chore::Put { bytes, .. } = &chore {
+            state.counts.bytes_written += bytes.len() as u64;
+        }
+        state.chores.push_back(chore);
     }
 
     fn chores_done(&mut self) -> io::Result<u64> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 pub use damage::Damage;
 pub use folder::FolderDisk;
-pub use memory::{Image, MemoryDisk};
+pub use memory::{Counts, Image, MemoryDisk};
 use wire::Room;
 
 /// Running out of space is not one of a disk's errors. It keeps a ballast to write into, and when
@@ -85,6 +85,8 @@ pub enum Chore {
         to: String,
     },
     Inspect(Vec<Inspection>),
+    /// Frees memory, and touches no file.
+    Release(Box<dyn Send>),
 }
 
 /// Shows the start of a file to a judge. The bytes come from the disk itself, and from no cache.

@@ -71,6 +71,7 @@ impl Participant {
                     |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
                 gauge("commit_seconds", leader.typical_round().as_secs_f64());
                 gauge("followers", leader.publisher.followers() as f64);
+                gauge("receipt_steps", self.replica.receipts.steps() as f64);
                 report.waiting_for.extend(self.backfill.is_stuck(cx).then(|| {
                     format!(
                         "ledger {ledger} needs records or receipts that no running node has; start its \

@@ -23,7 +23,7 @@ use crate::disk::{Chore, Disk, Inspection};
 use crate::slow_disks::Slowest;
 
 /// The version of the files and their frames. A change to the types inside them needs no new one.
-const LAYOUT: u32 = 2;
+const LAYOUT: u32 = 3;
 const LABEL: &str = "label";
 const SET_ASIDE: &str = ".damaged";
 
@@ -281,6 +281,11 @@ impl Files {
         } else {
             self.queue(Chore::Remove { name: name.to_string() });
         }
+    }
+
+    /// Frees something large on the chores' thread, where that holds up no commit.
+    pub fn release(&mut self, memory: impl Send + 'static) {
+        self.queue(Chore::Release(Box::new(memory)));
     }
 
     pub fn inspect(&mut self, inspections: Vec<Inspection>) -> Ticket {

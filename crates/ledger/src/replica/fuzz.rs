@@ -20,9 +20,9 @@ pub fn file(bodies: &[&[u8]], bit: usize) {
     for (_, batch) in batches(name, &bytes) {
         batch.entries.iter().for_each(|entry| _ = (entry.weight(), entry.record.origin.token()));
     }
-    if let Some(table) = Table::decode(name, &bytes, Moment(0)) {
+    if let Some((table, _)) = Table::decode(name, &bytes, Moment(0)) {
         let key = Hashed::new(bit as u128);
-        let (_, bounds) = (table.may_hold(key), table.bounds(key));
+        let (_, bounds) = (table.may_hold_guard(key), table.bounds(key));
         assert!(bounds[0] <= bounds[1] && bounds[1] <= bytes.len() as u64);
     }
 

@@ -5,6 +5,7 @@
 mod files;
 mod frames;
 pub mod fuzz;
+mod index;
 mod log;
 mod receipts;
 mod scrub;

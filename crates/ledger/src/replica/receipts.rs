@@ -2,31 +2,34 @@
 //!
 //! New receipts gather in memory, and go to disk a [`Table`] at a time. Until then the log is their
 //! only copy, so it is not trimmed past them (rule 4). Tables are never merged: they are in time
-//! order, and the oldest is simply removed when its life is over.
+//! order, and the oldest is simply removed when its life is over. One [`Index`] says which
+//! table holds a key, so the cost of a look-up does not depend on how many there are.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use causal::Time;
-use wire::message::append::{Claim, Issued};
+use wire::message::append::Claim;
 use wire::message::replicate::{Entry, Receipt, Stretch};
 use wire::{Dates, Moment};
 
+use super::above;
 use super::files::Files;
 use super::frames::{Kind, Name};
+use super::index::{Index, Number};
 use super::log::Log;
-use super::table::{Hashed, Summary, Table};
-use super::{above, gaps};
+use super::table::{Hashed, Table};
 use crate::context::Context;
 
 #[derive(Default)]
 pub struct Receipts {
     /// By the end of their stretch. They never overlap.
-    tables: BTreeMap<Time, Table>,
+    tables: BTreeMap<Time, (Table, Number)>,
+    index: Index,
     open: Open,
-    /// Known to have no gap above the horizon.
-    complete: bool,
+    /// It is known to hold every receipt after this time.
+    complete_after: Option<Time>,
 }
 
 /// The receipts that are not in a table yet.
@@ -49,8 +52,8 @@ impl Receipts {
         let mut receipts = Receipts::default();
         for &name in names.iter().filter(|name| name.kind == Kind::Receipts) {
             match Table::load(name, cx)? {
-                Some(table) if receipts.fits(table.summary.stretch, log.marks.saved) => {
-                    receipts.insert(table);
+                Some((table, fingerprints)) if receipts.fits(table.summary.stretch, log.marks.saved) => {
+                    receipts.insert(table, &fingerprints);
                     continue;
                 }
                 // What lies beyond the end that is left may be the last copy of it.
@@ -63,8 +66,21 @@ impl Receipts {
         Ok(receipts)
     }
 
-    fn insert(&mut self, table: Table) {
-        self.tables.insert(table.summary.stretch.through, table);
+    fn insert(&mut self, table: Table, fingerprints: &[u64]) {
+        let end = table.summary.stretch.through;
+        self.tables.insert(end, (table, self.index.insert(end, fingerprints)));
+    }
+
+    /// Takes out the table that ends at `end`, and returns the name of its file.
+    fn remove(&mut self, end: Time) -> Option<Name> {
+        let (table, number) = self.tables.remove(&end)?;
+        self.index.remove(number);
+        Some(table.name)
+    }
+
+    /// The tables that end after `time`, oldest first.
+    fn after(&self, time: Time) -> impl DoubleEndedIterator<Item = &Table> {
+        self.tables.range(above(time)).map(|(_, (table, _))| table)
     }
 
     fn fits(&self, stretch: Stretch, limit: Time) -> bool {
@@ -73,8 +89,9 @@ impl Receipts {
 
     /// The parts of `stretch` that it holds, oldest first.
     pub fn held(&self, stretch: Stretch) -> impl Iterator<Item = Stretch> {
-        let tables = self.tables.range(above(stretch.after)).map(|(_, table)| table.summary.stretch);
+        let tables = self.after(stretch.after).map(|table| table.summary.stretch);
         tables
+            .take_while(move |held| held.after < stretch.through)
             .chain([self.open.stretch])
             .map(move |held| held.within(stretch))
             .filter(|part| !part.is_empty())
@@ -87,13 +104,17 @@ impl Receipts {
 
     /// The newest stretch that it ought to hold and does not.
     pub fn gap(&mut self, forgotten: Time) -> Option<Stretch> {
-        if self.complete {
-            return None;
+        let through = self.complete_after.get_or_insert(self.open.stretch.after);
+        while *through > forgotten {
+            match self.tables.range(..=*through).next_back().map(|(_, (table, _))| table.summary.stretch) {
+                Some(held) if held.through == *through => *through = held.after,
+                older => {
+                    let after = older.map_or(forgotten, |held| held.through.max(forgotten));
+                    return Some(Stretch { after, through: *through });
+                }
+            }
         }
-        let needed = Stretch { after: forgotten, through: self.open.stretch.through };
-        let gap = gaps(needed, self.held(needed)).pop();
-        self.complete = gap.is_none();
-        gap
+        None
     }
 
     /// Takes the receipts of all the entries that were saved in a stretch.
@@ -119,7 +140,8 @@ impl Receipts {
     pub fn skip_to(&mut self, time: Time, cx: &mut Context) {
         if time != self.open.stretch.through {
             self.close(cx);
-            (self.open.stretch, self.complete) = (Stretch { after: time, through: time }, false);
+            self.open.stretch = Stretch { after: time, through: time };
+            self.complete_after = None;
         }
     }
 
@@ -132,7 +154,8 @@ impl Receipts {
     /// Makes a table of the receipts of a stretch, if that fits a gap.
     pub fn fill(&mut self, stretch: Stretch, receipts: &[Receipt], cx: &mut Context) {
         if !stretch.is_empty() && self.fits(stretch, self.open.stretch.after) {
-            self.insert(Table::write(stretch, receipts, cx));
+            let (table, fingerprints) = Table::write(stretch, receipts, cx);
+            self.insert(table, &fingerprints);
         }
     }
 
@@ -141,12 +164,9 @@ impl Receipts {
         if let Some(&index) = self.open.claims.get(&claim.key) {
             return Ok(Some(self.open.receipts[index].clone()));
         }
-        let could_hold = |table: &Summary| match claim.issued {
-            Issued::Dated(date) => table.dates.contains(date),
-            Issued::Unknown | Issued::After(_) => true,
-        };
-        let after = if let Issued::After(floor) = claim.issued { floor } else { Time::ZERO };
-        self.search(claim.key, after, could_hold, |receipt| receipt.claim.key == claim.key, files)
+        let key = Hashed::new(claim.key);
+        let ends = self.index.find(key.fingerprint());
+        self.search(key, ends, |receipt| receipt.claim.key == claim.key, files)
     }
 
     /// The last write under a guard. It may be left out if it is not after `after`.
@@ -154,23 +174,23 @@ impl Receipts {
         if let Some(&index) = self.open.guards.get(&guard) {
             return Ok(Some(self.open.receipts[index].clone()));
         }
-        self.search(guard, after, |_| true, |receipt| receipt.guard == Some(guard), files)
+        // A snapshot is recent, so few tables end after it.
+        let key = Hashed::new(guard);
+        let tables = self.after(after).rev().filter(|table| table.may_hold_guard(key));
+        let ends = tables.map(|table| table.summary.stretch.through).collect();
+        self.search(key, ends, |receipt| receipt.guard == Some(guard), files)
     }
 
+    /// Reads the tables with these ends, in turn, until one has the receipt.
     fn search(
         &mut self,
-        key: u128,
-        after: Time,
-        could_hold: impl Fn(&Summary) -> bool,
+        key: Hashed,
+        ends: Vec<Time>,
         is_it: impl Fn(&Receipt) -> bool,
         files: &mut Files,
     ) -> io::Result<Option<Receipt>> {
-        let key = Hashed::new(key);
-        let newest_first = self.tables.range(above(after)).rev();
-        for (&end, table) in
-            newest_first.filter(|(_, table)| could_hold(&table.summary) && table.may_hold(key))
-        {
-            let Some(block) = table.block(key, files)? else {
+        for end in ends {
+            let Some(block) = self.tables[&end].0.block(key, files)? else {
                 self.drop_damaged(end, files);
                 return Ok(None);
             };
@@ -181,19 +201,24 @@ impl Receipts {
         Ok(None)
     }
 
+    /// How many of the index's entries have been gone over so far, which is most of the work on receipts.
+    pub fn steps(&self) -> u64 {
+        self.index.steps
+    }
+
     /// The end of each table's stretch, and its file.
     pub fn tables(&self) -> impl Iterator<Item = (Time, Name)> {
-        self.tables.iter().map(|(&end, table)| (end, table.name))
+        self.tables.iter().map(|(&end, (table, _))| (end, table.name))
     }
 
     /// `None` if that table has gone.
     pub fn size_of(&self, end: Time, name: Name) -> Option<u64> {
-        self.tables.get(&end).filter(|table| table.name == name).map(Table::size)
+        self.tables.get(&end).filter(|(table, _)| table.name == name).map(|(table, _)| table.size())
     }
 
     /// A restart could not load this table. It is written again, or else becomes a gap.
     pub fn rescue(&mut self, end: Time, cx: &mut Context) -> io::Result<()> {
-        let table = &self.tables[&end];
+        let (table, _) = &self.tables[&end];
         let (stretch, receipts) = (table.summary.stretch, table.all(cx.files)?);
         self.drop_damaged(end, cx.files);
         receipts.into_iter().for_each(|receipts| self.fill(stretch, &receipts, cx));
@@ -201,10 +226,10 @@ impl Receipts {
     }
 
     fn drop_damaged(&mut self, end: Time, files: &mut Files) {
-        if let Some(table) = self.tables.remove(&end) {
-            files.note_damage(table.name, "its receipts are unreadable");
-            files.remove(table.name);
-            self.complete = false;
+        if let Some(name) = self.remove(end) {
+            files.note_damage(name, "its receipts are unreadable");
+            files.remove(name);
+            self.complete_after = None;
         }
     }
 
@@ -218,7 +243,7 @@ impl Receipts {
             _ if self.open.stretch.contains(stretch.through) => {
                 (self.open.stretch, self.open.receipts.clone())
             }
-            Some((&end, table)) if table.summary.stretch.contains(stretch.through) => {
+            Some((&end, (table, _))) if table.summary.stretch.contains(stretch.through) => {
                 match table.all(files)? {
                     Some(receipts) => (table.summary.stretch, receipts),
                     None => {
@@ -236,13 +261,14 @@ impl Receipts {
     /// Of each table that ends after `time`, oldest first: since when this process has held it, where
     /// it ends, and the dates of its keys.
     pub fn tables_after(&self, time: Time) -> impl Iterator<Item = (Moment, Time, &Dates)> {
-        self.tables.range(above(time)).map(|(&end, table)| (table.held_since, end, &table.summary.dates))
+        self.after(time).map(|table| (table.held_since, table.summary.stretch.through, &table.summary.dates))
     }
 
     pub fn forget(&mut self, through: Time, cx: &mut Context) {
-        while let Some(oldest) = self.tables.first_entry().filter(|oldest| *oldest.key() <= through) {
-            cx.files.remove(oldest.remove().name);
+        while let Some((&end, _)) = self.tables.range(..=through).next() {
+            self.remove(end).into_iter().for_each(|name| cx.files.remove(name));
         }
+        self.index.sweep();
         // On a quiet ledger too, receipts must reach a table if they are to expire and their records to go.
         let longest = cx.map.settings.receipt_life.min(cx.map.settings.purge_after) / 8;
         if self.open.since.is_some_and(|since| cx.now().since(since) > longest) {
@@ -251,6 +277,7 @@ impl Receipts {
     }
 
     pub fn discard(self, files: &mut Files) {
-        self.tables.into_values().for_each(|table| files.remove(table.name));
+        self.tables().for_each(|(_, name)| files.remove(name));
+        files.release(self);
     }
 }

@@ -1,11 +1,12 @@
 //! The receipts of one stretch, in a file that never changes.
 //!
-//! It is a hash table of small blocks, followed by a summary. Only the summary stays in memory:
-//! where the blocks start, and a Bloom filter of two bytes a key.
+//! It is a hash table of small blocks, then its keys' fingerprints, which go into the replica's
+//! [index](super::index), and then a summary. Only the summary stays in memory.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
 use wire::message::append::Issued;
 use wire::message::replicate::{Receipt, Stretch};
 use wire::{Dates, Moment};
@@ -13,12 +14,12 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::files::Files;
 use super::frames::{Kind, Name, decode};
+use super::index::FINGERPRINT_BITS;
 use crate::context::Context;
 use crate::expiry;
 
 const BLOCK_BYTES: usize = 4096;
-/// Large writes leave many tables with few receipts each, and every one of them is probed.
-const LEAST_FILTER_WORDS: usize = 64;
+const FINGERPRINT_BYTES: usize = FINGERPRINT_BITS.div_ceil(8) as usize;
 
 pub struct Table {
     pub name: Name,
@@ -30,11 +31,12 @@ pub struct Table {
 #[derive(Serialize, Deserialize)]
 pub struct Summary {
     pub stretch: Stretch,
-    /// Covers the dates of the UUIDv7 keys here. Fresh keys are newer, and skip the table.
+    /// Covers the dates of the UUIDv7 keys here.
     pub dates: Dates,
     /// Where each block starts, and the last one ends.
     offsets: Vec<u64>,
-    filter: Vec<u64>,
+    /// A short hash of each guard that was written under, in order.
+    guards: Vec<u32>,
 }
 
 /// A claim's key or a guard, mixed: a receipt is filed under both.
@@ -50,31 +52,36 @@ impl Hashed {
         (self.0 % blocks as u128) as usize
     }
 
-    /// Five bits in each of two words: one false hit in about a thousand, and mostly one cache miss.
-    fn filter_bits(self, words: usize) -> [(usize, u64); 2] {
-        [self.0 as u64, (self.0 >> 64) as u64].map(|half| {
-            let word = ((half >> 32) * words as u64) >> 32;
-            (word as usize, (0..5).fold(0, |bits, draw| bits | 1 << (half >> (6 * draw) & 63)))
-        })
+    /// What the index knows a claim's key by.
+    pub fn fingerprint(self) -> u64 {
+        (self.0 >> (128 - FINGERPRINT_BITS)) as u64
+    }
+
+    fn short(self) -> u32 {
+        (self.0 >> 96) as u32
     }
 }
 
 impl Table {
-    /// `receipts` come oldest first.
-    pub fn write(stretch: Stretch, receipts: &[Receipt], cx: &mut Context) -> Table {
+    /// `receipts` come oldest first. Returns the table, and the fingerprints of its keys.
+    pub fn write(stretch: Stretch, receipts: &[Receipt], cx: &mut Context) -> (Table, Vec<u64>) {
         let weight: usize = receipts.iter().map(Receipt::weight).sum();
         let mut blocks = vec![Vec::<&Receipt>::new(); (weight / BLOCK_BYTES).min(receipts.len()) + 1];
-        let keys = receipts.iter().map(|receipt| 1 + usize::from(receipt.guard.is_some())).sum::<usize>();
-        let mut filter = vec![0; (keys / 4).max(LEAST_FILTER_WORDS)];
+        let (mut fingerprints, mut guards) = (Vec::with_capacity(receipts.len()), Vec::new());
         for receipt in receipts {
-            for key in [receipt.claim.key].into_iter().chain(receipt.guard).map(Hashed::new) {
-                key.filter_bits(filter.len()).into_iter().for_each(|(word, bits)| filter[word] |= bits);
+            let (claim, guard) = (Hashed::new(receipt.claim.key), receipt.guard.map(Hashed::new));
+            fingerprints.push(claim.fingerprint());
+            guards.extend(guard.map(Hashed::short));
+            for key in [claim].into_iter().chain(guard) {
                 let place = key.block(blocks.len());
                 if blocks[place].last().is_none_or(|last| last.time != receipt.time) {
                     blocks[place].push(receipt);
                 }
             }
         }
+        guards.sort_unstable();
+        guards.dedup();
+        guards.shrink_to_fit();
 
         let name = cx.files.new_name(cx.ledger, Kind::Receipts);
         let (mut bytes, mut offsets) = (Vec::with_capacity(weight), vec![0]);
@@ -86,32 +93,38 @@ impl Table {
             Issued::Dated(date) => Some(Dates::point(date)),
             Issued::Unknown | Issued::After(_) => None,
         });
-        let summary = Summary { stretch, dates: expiry::cover(dates, cx), offsets, filter };
+        let summary = Summary { stretch, dates: expiry::cover(dates, cx), offsets, guards };
+        let packed = fingerprints.iter().flat_map(|it| it.to_le_bytes().into_iter().take(FINGERPRINT_BYTES));
+        name.framing().append(&ByteBuf::from(Vec::from_iter(packed)), &mut bytes);
         name.framing().append(&summary, &mut bytes);
         // A last, empty frame: a file that ends with it was written to the end.
         name.framing().append(&(), &mut bytes);
         cx.files.put(name, bytes);
-        Table { name, held_since: cx.now(), summary }
+        (Table { name, held_since: cx.now(), summary }, fingerprints)
     }
 
     /// `None` if any of the file is damaged.
-    pub fn load(name: Name, cx: &mut Context) -> io::Result<Option<Table>> {
+    pub fn load(name: Name, cx: &mut Context) -> io::Result<Option<(Table, Vec<u64>)>> {
         let bytes = cx.files.read_whole(name)?;
         Ok(Table::decode(name, &bytes, cx.now()))
     }
 
-    pub(super) fn decode(name: Name, bytes: &[u8], now: Moment) -> Option<Table> {
+    pub(super) fn decode(name: Name, bytes: &[u8], now: Moment) -> Option<(Table, Vec<u64>)> {
         let frames: Vec<&[u8]> = name.framing().frames(bytes).map(|(_, body)| body).collect();
-        let [.., summary, []] = frames[..] else { return None };
+        let [.., fingerprints, summary, []] = frames[..] else { return None };
+        let packed: &Bytes = postcard::from_bytes(fingerprints).ok()?;
+        let fingerprints = packed.as_chunks::<FINGERPRINT_BYTES>().0.iter().map(|bytes| {
+            bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte)) % (1 << FINGERPRINT_BITS)
+        });
         let summary: Summary = decode(summary)?;
         let in_file = matches!(summary.offsets[..], [0, .., end] if end <= bytes.len() as u64);
-        let sound = in_file && summary.offsets.is_sorted() && !summary.filter.is_empty();
-        sound.then_some(Table { name, held_since: now, summary })
+        let sound = in_file && summary.offsets.is_sorted() && summary.guards.is_sorted();
+        sound.then(|| (Table { name, held_since: now, summary }, fingerprints.collect()))
     }
 
     /// Tells whether a file would load, and every receipt in it could then be read.
     pub fn is_readable(name: Name, bytes: &[u8]) -> bool {
-        let Some(table) = Table::decode(name, bytes, Moment(0)) else { return false };
+        let Some((table, _)) = Table::decode(name, bytes, Moment(0)) else { return false };
         blocks(name, &bytes[..table.size() as usize]).count() == table.summary.offsets.len() - 1
     }
 
@@ -120,9 +133,9 @@ impl Table {
         self.summary.offsets[self.summary.offsets.len() - 1]
     }
 
-    pub fn may_hold(&self, key: Hashed) -> bool {
-        let filter = &self.summary.filter;
-        key.filter_bits(filter.len()).into_iter().all(|(word, bits)| filter[word] & bits == bits)
+    /// Whether one of its receipts may be of a write under `guard`.
+    pub fn may_hold_guard(&self, guard: Hashed) -> bool {
+        self.summary.guards.binary_search(&guard.short()).is_ok()
     }
 
     /// The receipts filed under `key` and some others, oldest first. `None` if they are damaged.

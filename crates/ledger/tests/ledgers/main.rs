@@ -1,5 +1,6 @@
 //! Ledger nodes in a simulated world, with a controller that does no more than a registry would.
 
+mod ageing;
 mod audits;
 mod client;
 mod clocks;
