@@ -8,6 +8,7 @@
 //! wide as its round trip, and it moves the date no further than it must to bring that within the interval.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use causal::Time;
@@ -31,8 +32,8 @@ impl Reading {
 pub(crate) struct Date {
     votes: BTreeMap<Peer, Reading>,
     median: Option<Reading>,
-    /// Until when the newest vote counts, timed from when it was asked for.
-    current_until: Moment,
+    /// The last span of time throughout which some vote has confirmed the median.
+    confirmed: Range<Moment>,
 }
 
 impl Date {
@@ -41,9 +42,20 @@ impl Date {
         self.median.map(|median| median.at(now))
     }
 
-    /// Whether some controller has given the date lately. If not, the clocks may have been set since.
-    pub fn is_current(&self, now: Moment) -> bool {
-        now < self.current_until
+    /// For how long, without a break, controllers that hear most nodes have been giving this date.
+    pub fn confirmed_for(&self, now: Moment) -> Duration {
+        if now < self.confirmed.end { now.since(self.confirmed.start) } else { Duration::ZERO }
+    }
+
+    /// Takes a pulse, which [`Date::hear`] has had, from a controller that hears most nodes. If it agrees with
+    /// the median it confirms that for `life`, timed from when it was asked for.
+    pub fn confirm(&mut self, pulse: &Pulse, life: Duration, now: Moment) {
+        let agrees =
+            self.at(now).is_some_and(|date| (pulse.wall - life..pulse.wall + 2 * life).contains(&date));
+        if pulse.wall > Time::ZERO && agrees && now < pulse.asked + life {
+            let start = if now < self.confirmed.end { self.confirmed.start } else { now };
+            self.confirmed = start..self.confirmed.end.max(pulse.asked + life);
+        }
     }
 
     /// Takes the date in one controller's pulse, if it has one. Its vote counts for `life`.
@@ -52,7 +64,6 @@ impl Date {
         if pulse.wall == Time::ZERO {
             return;
         }
-        self.current_until = self.current_until.max(pulse.asked + life);
         let latest = pulse.wall + now.since(pulse.asked);
         let date = self.at(now).unwrap_or(pulse.wall).clamp(pulse.wall, latest);
         self.votes.insert(from, Reading { date, heard: now });
@@ -108,6 +119,17 @@ mod tests {
         let (mut date, thawed) = (after(&[(1, NEW), (2, NEW), (3, NEW)]), Moment(0) + 3 * LIFE);
         (1..=3).for_each(|from| date.hear(Peer::Caller(from), &pulse(NEW, Moment(0)), LIFE, thawed));
         assert_eq!(date.at(thawed), Some(NEW + 3 * LIFE));
-        assert!(!date.is_current(thawed));
+        date.confirm(&pulse(NEW, Moment(0)), LIFE, thawed);
+        assert_eq!(date.confirmed_for(thawed + LIFE / 2), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_fresh_vote_that_is_outvoted_confirms_nothing() {
+        let mut date = after(&[(1, OLD), (2, OLD), (3, NEW)]);
+        date.confirm(&pulse(NEW, Moment(0)), LIFE, Moment(0));
+        assert_eq!(date.confirmed_for(Moment(0) + LIFE / 2), Duration::ZERO);
+        date.confirm(&pulse(OLD, Moment(0)), LIFE, Moment(0));
+        assert_eq!(date.confirmed_for(Moment(0) + LIFE / 2), LIFE / 2);
+        assert_eq!(date.confirmed_for(Moment(0) + LIFE), Duration::ZERO);
     }
 }

@@ -78,9 +78,10 @@ impl Uplink {
         self.date.at(now)
     }
 
-    /// Whether [`Uplink::date`] rests on a recent answer, and not on one from before a freeze or a cut.
-    pub fn is_date_current(&self, now: Moment) -> bool {
-        self.date.is_current(now)
+    /// For how long [`Uplink::date`] has rested on recent answers from controllers that hear most nodes. It is
+    /// zero after a freeze or a cut, during which the clocks may have been set.
+    pub fn date_confirmed_for(&self, now: Moment) -> Duration {
+        self.date.confirmed_for(now)
     }
 
     /// The time between heartbeats.
@@ -108,6 +109,9 @@ impl Uplink {
             Control::Pulse(pulse) => {
                 let (now, stands) = (io.now(), self.period.max(HEARTBEAT) * PULSE_STANDS / 10);
                 self.date.hear(from, &pulse, stands, now);
+                if self.map.as_ref().is_some_and(|map| 2 * pulse.down.len() < map.nodes.len()) {
+                    self.date.confirm(&pulse, stands, now);
+                }
                 if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > stands) {
                     if self.pulse_from.is_none_or(|(peer, _)| peer != from) {
                         // The new guide should learn that it is one without delay.

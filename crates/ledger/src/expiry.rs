@@ -8,11 +8,16 @@
 //! refused to everyone, so the ledger takes no key from far ahead, and forgets no date that new keys
 //! may still have. It has two opinions of what those are: the median of the wall clocks, and cluster
 //! time, which does not jump with them. A client that agrees with either is served.
+//!
+//! The median is always a little old, and the clocks may have jumped since. So a key that agrees with
+//! neither opinion is refused only after a round in which every member has read its own wall clock.
+//! If the key agrees with one of those, it is told to retry until the median has had time to follow.
 
 use std::time::Duration;
 
 use causal::{Time, rules};
 use wire::Dates;
+use wire::map::{Member, NodeId, Role};
 use wire::message::append::{Issued, Verdict};
 use wire::message::replicate::{Horizon, Stretch};
 
@@ -20,26 +25,49 @@ use crate::clock::MAX_DATE_ERROR;
 use crate::context::Context;
 use crate::replica::Replica;
 
-/// Why a key that has no receipt may not be applied, if it may not.
-pub fn objection(issued: Issued, horizon: &Horizon, cx: &mut Context) -> Option<Verdict> {
-    let date = match issued {
-        Issued::Unknown => return None,
-        Issued::After(floor) => {
-            return (rules::holds(23) && floor < horizon.forgotten).then_some(Verdict::KeyExpired);
+/// The median follows a jump within this many of the slowest heartbeats. That allows for four that are missed
+/// before a node counts as down, and for the old votes of controllers to lapse.
+const HEARTBEATS_TO_FOLLOW: u32 = 12;
+
+/// Whether a key that has no receipt may have had one.
+pub fn may_be_forgotten(issued: Issued, horizon: &Horizon) -> bool {
+    rules::holds(23)
+        && match issued {
+            Issued::Unknown => false,
+            Issued::After(floor) => floor < horizon.forgotten,
+            Issued::Dated(date) => horizon.dates.contains(date),
         }
-        Issued::Dated(date) => date,
-    };
-    if rules::holds(23) && horizon.dates.contains(date) {
-        return Some(Verdict::KeyExpired);
-    }
-    // Nothing below is needed for safety, so writes do not wait until the date is known.
+}
+
+/// Why a new key with this date is not to be taken, if it is not. The client is told through [`refusal`].
+pub fn objection(date: Time, cx: &mut Context) -> Option<Verdict> {
+    // Nothing here is needed for safety, so writes do not wait until the date is known.
     let earliest = cx.clock.earliest_date(cx.now())?;
     if date + cx.map.settings.receipt_life < earliest {
         return Some(Verdict::KeyExpired);
     }
     let is_early = date > current(cx.date(), cx).through && !current(cx.time(), cx).contains(date);
-    // A leader that has just thawed may have slept through a correction of the clocks.
-    (is_early && cx.uplink.is_date_current(cx.now())).then_some(Verdict::KeyFromFuture)
+    is_early.then_some(Verdict::KeyFromFuture)
+}
+
+/// Takes a member's wall clock.
+pub fn hear_wall_clock(node: NodeId, wall: Time, cx: &mut Context) {
+    let tolerance = MAX_DATE_ERROR.min(cx.map.settings.receipt_life / 2);
+    cx.clock.members.hear(node, wall, tolerance, cx.io.now());
+}
+
+/// What to tell a key that met an [`objection`], once every backup has given its wall clock since then.
+pub fn refusal(date: Time, members: &[Member], cx: &mut Context) -> Verdict {
+    let now = cx.now();
+    let clocks = members.iter().filter_map(|member| cx.clock.members.read(member.node, now));
+    let mut agreeing = clocks.filter(|&(wall, _)| {
+        wall <= date + cx.map.settings.receipt_life && date <= current(wall, cx).through
+    });
+    let is_in_doubt = agreeing.any(|(_, steady_for)| {
+        steady_for.min(cx.uplink.date_confirmed_for(now))
+            < HEARTBEATS_TO_FOLLOW * cx.map.heartbeat(Role::Agent)
+    });
+    objection(date, cx).filter(|_| !is_in_doubt).unwrap_or(Verdict::NotNow)
 }
 
 /// Moves `horizon` past the oldest receipts, as far as they have had their life.

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use causal::{Stamp, View, assert_rule, rules};
+use causal::{Stamp, Time, View, assert_rule, rules};
 use lattice::{Op, Origin, Record};
 use wire::Table;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
@@ -23,6 +23,8 @@ pub enum Ruling {
     Now(Verdict),
     /// It rests on an entry of this batch, and means nothing unless that is saved (rule 3).
     OnceSaved(Verdict),
+    /// Its key has this date, which is far from the one last heard. The members' wall clocks are to be asked.
+    Misdated(Time),
 }
 
 /// A batch in the making.
@@ -58,8 +60,13 @@ impl PendingBatch {
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if let Some(verdict) = expiry::objection(claim.issued, &horizon, cx) {
-            return Ok(Ruling::Now(verdict));
+        if expiry::may_be_forgotten(claim.issued, &horizon) {
+            return Ok(Ruling::Now(Verdict::KeyExpired));
+        }
+        if let Issued::Dated(date) = claim.issued
+            && expiry::objection(date, cx).is_some()
+        {
+            return Ok(Ruling::Misdated(date));
         }
 
         // Rule 8: stores keep one of a member's concurrent inserts once they are older than their

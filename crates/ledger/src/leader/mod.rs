@@ -55,6 +55,8 @@ pub struct Leader {
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     round: Option<Round>,
+    /// Those whose keys' dates are to be judged when the round has brought the backups' wall clocks.
+    misdated: Vec<(Asker, Time)>,
     handover: Option<Handover>,
     /// Newcomers that have been or will be proposed. Nothing is saved without them.
     joint_members: Vec<Member>,
@@ -143,6 +145,7 @@ impl Leader {
             queue: VecDeque::new(),
             queued_bytes: 0,
             round,
+            misdated: Vec::new(),
             // Only a new epoch lets the joint members go.
             handover: reprieved.then(|| Handover::new(epoch.members.clone())),
             joint_members,
@@ -218,6 +221,10 @@ impl Leader {
         }
         replica.mark_saved(replica.log.last, cx)?;
         round.verdicts.into_iter().for_each(|(asker, verdict)| tell_saved(asker, verdict, replica, cx));
+        expiry::hear_wall_clock(cx.me.node, cx.io.wall(), cx);
+        for (asker, date) in self.misdated.drain(..) {
+            asker.tell(expiry::refusal(date, &self.epoch.members, cx), cx.io);
+        }
         Ok(())
     }
 
@@ -381,7 +388,7 @@ impl Leader {
 
     fn commit(&mut self, detector: &Detector, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
         let (pending, verdicts) = self.gather(replica, cx)?;
-        if pending.entries.is_empty() && cx.now() < self.next_renewal(cx) {
+        if pending.entries.is_empty() && self.misdated.is_empty() && cx.now() < self.next_renewal(cx) {
             return Ok(());
         }
         self.last_began = cx.now();
@@ -433,6 +440,7 @@ impl Leader {
             match pending.judge(&attempt, replica, cx)? {
                 Ruling::Now(verdict) => tell_saved(asker, verdict, replica, cx),
                 Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
+                Ruling::Misdated(date) => self.misdated.push((asker, date)),
                 // Rule 26. This comes after judging, so that a retry is still told its first outcome.
                 Ruling::Accept if rules::holds(26) && !room.admits(&attempt.writes) => {
                     asker.tell(Verdict::StorageFull, cx.io);
@@ -473,7 +481,8 @@ impl Leader {
         pledges.closed = self.closed;
         let in_flight = self.round.into_iter().flat_map(|round| round.verdicts).map(|(asker, _)| asker);
         let waiting = self.queue.into_iter().map(|submission| submission.asker);
-        in_flight.chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));
+        let misdated = self.misdated.into_iter().map(|(asker, _)| asker);
+        in_flight.chain(misdated).chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));
         self.publisher.resign(cx);
     }
 }

@@ -5,7 +5,7 @@ use wire::map::NodeId;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::control::Detail;
 
-use crate::cluster::seconds;
+use crate::cluster::{millis, seconds};
 use crate::script::{Script, small, stamp_of};
 
 const DAY: i64 = 86_400;
@@ -169,4 +169,71 @@ fn a_leader_says_when_the_clocks_repeat_forgotten_dates() {
     assert!(refusal(&script).is_some_and(|why| why.contains("410")));
     set_clocks(&mut script, 0);
     assert_eq!(refusal(&script), None);
+}
+
+/// Sets the clocks of some of the ledger's members, which the stand-in controller knows nothing of.
+fn set_members_clocks(script: &mut Script, places: &[usize], error: i64) {
+    for &place in places {
+        let host = script.host(script.members()[place]);
+        script.world.set_wall_error(host, error);
+    }
+}
+
+/// Sends a dated key once, and returns what it is told.
+fn first_verdict(script: &mut Script, key: u64, date: Time) -> Verdict {
+    let attempt = script.attempt(key);
+    let leader = script.members()[0];
+    script
+        .submit(leader, Attempt { claim: Claim { issued: Issued::Dated(date), ..attempt.claim }, ..attempt });
+    script.wait(millis(20));
+    script.verdicts().pop().expect("it is answered within a round")
+}
+
+#[test]
+fn a_key_with_the_new_date_is_told_to_retry_until_the_ledger_has_heard_of_a_jump() {
+    for error in [DAY, -DAY] {
+        // Two of the three members may be among the few whose clocks stay behind.
+        for places in [&[0, 1, 2][..], &[0], &[2]] {
+            let mut script = script();
+            script.wait(seconds(5));
+            set_members_clocks(&mut script, places, error);
+            let date = date(&script, error);
+            assert!(matches!(first_verdict(&mut script, 0, date), Verdict::NotNow));
+            set_clocks(&mut script, error);
+            stamp_of(first_verdict(&mut script, 0, date));
+        }
+    }
+}
+
+#[test]
+fn a_key_that_agrees_with_no_clock_is_refused_at_once_even_with_no_controller() {
+    let mut script = script();
+    let controller = script.controller;
+    script.world.pause(controller);
+    script.wait(seconds(2));
+    let (tomorrow, yesterday) = (date(&script, DAY), date(&script, -DAY));
+    assert!(matches!(first_verdict(&mut script, 0, tomorrow), Verdict::KeyFromFuture));
+    assert!(matches!(first_verdict(&mut script, 1, yesterday), Verdict::KeyExpired));
+}
+
+#[test]
+fn a_key_that_agrees_only_with_a_wrong_member_is_refused_once_the_controllers_have_had_their_say() {
+    for (error, is_early) in [(DAY, true), (-DAY, false)] {
+        let mut script = script();
+        let controller = script.controller;
+        script.world.pause(controller);
+        set_members_clocks(&mut script, &[1], error);
+        let date = date(&script, error);
+        script.wait(seconds(5));
+        assert!(matches!(first_verdict(&mut script, 0, date), Verdict::NotNow));
+        script.world.resume(controller);
+        script.wait(seconds(1));
+        assert!(matches!(first_verdict(&mut script, 0, date), Verdict::NotNow));
+        script.wait(seconds(3));
+        match first_verdict(&mut script, 0, date) {
+            Verdict::KeyFromFuture if is_early => {}
+            Verdict::KeyExpired if !is_early => {}
+            other => panic!("{other:?}"),
+        }
+    }
 }

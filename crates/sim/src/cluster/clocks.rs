@@ -7,9 +7,6 @@ use world::GENESIS;
 
 use super::Cluster;
 
-/// By then every node has heard what the wall clocks now say.
-const TO_HEAR: Duration = Duration::from_secs(3);
-
 /// What the simulation knows of the wall clocks. Errors are in seconds ahead of true time.
 #[derive(Clone, Copy, Debug)]
 pub struct Clocks {
@@ -17,13 +14,12 @@ pub struct Clocks {
     pub common_error: Option<i64>,
     /// The error of the clock by which clients date their keys.
     pub client_error: i64,
-    /// Until when some node may go by a date that the clocks have since left.
-    pub in_doubt_until: Duration,
+    /// When either of those last changed.
+    pub changed: Duration,
 }
 
 impl Clocks {
-    pub const RIGHT: Clocks =
-        Clocks { common_error: Some(0), client_error: 0, in_doubt_until: Duration::ZERO };
+    pub const RIGHT: Clocks = Clocks { common_error: Some(0), client_error: 0, changed: Duration::ZERO };
 
     /// The date on the clients' clock.
     pub fn client_date(&self, now: Duration) -> Time {
@@ -35,14 +31,10 @@ impl Clocks {
         self.common_error.map(|error| date(error, now))
     }
 
-    /// Whether the cluster may rightly refuse, for its date, a key that a client made at `made`.
+    /// Whether the cluster may rightly refuse, for its date, a key that a client made at `made`. It may
+    /// only if the key has at some time disagreed with most clocks.
     pub fn excuse_a_refusal(&self, made: Duration) -> bool {
-        made < self.in_doubt_until || self.common_error != Some(self.client_error)
-    }
-
-    /// The faults are over, so the news of the last change will now get round.
-    pub(super) fn heal(&mut self, now: Duration) {
-        self.in_doubt_until = self.in_doubt_until.min(now + TO_HEAR);
+        made <= self.changed || self.common_error != Some(self.client_error)
     }
 }
 
@@ -61,13 +53,13 @@ impl Cluster {
         self.computers().into_iter().for_each(|computer| self.set_clock(computer, error));
         let client_error = if clients_too { error } else { self.clocks.client_error };
         if (Some(error), client_error) != (self.clocks.common_error, self.clocks.client_error) {
-            self.clocks = Clocks { common_error: Some(error), client_error, in_doubt_until: Duration::MAX };
+            self.clocks = Clocks { common_error: Some(error), client_error, changed: self.world.now() };
         }
     }
 
     /// Gives every computer's wall clock an error of its own.
     pub fn scatter_clocks(&mut self, mut error: impl FnMut() -> i64) {
         self.computers().into_iter().for_each(|computer| self.set_clock(computer, error()));
-        self.clocks = Clocks { common_error: None, in_doubt_until: Duration::MAX, ..self.clocks };
+        self.clocks = Clocks { common_error: None, changed: self.world.now(), ..self.clocks };
     }
 }

@@ -226,7 +226,6 @@ impl Cluster {
     /// Ends every fault but destruction and wrong wall clocks.
     pub fn heal(&mut self) {
         self.world.heal();
-        self.clocks.heal(self.world.now());
         self.restore_registry();
         self.disks().for_each(Disks::add_room);
         self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));

@@ -165,8 +165,6 @@ impl Workload {
                 return self.plan(now + backoff, Action::Resend { send });
             }
             Err(409) if history.requests[request].reuses_key => {}
-            // `check_probes` judges these.
-            Err(400 | 410) if self.probes.contains(&request) => {}
             Err(410) if is_dated && self.habits.keys_expire => {}
             Err(400 | 410)
                 if is_dated
