@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
-use wire::Moment;
 use wire::map::{Epoch, Member, NodeId};
 use wire::message::replicate::{Batch, Health, Standing, Step};
+use wire::{Moment, Room};
 
 use crate::context::Context;
 use crate::detector::Detector;
@@ -104,7 +104,7 @@ impl Balancer {
 
         if self.learner.is_none() && may_act {
             self.shunned.retain(|_, until| now < *until);
-            let usable = |node| !self.shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node);
+            let usable = |node| is_usable(&self.shunned, node, cx);
             let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
             let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
             cx.send(node, Step::Epoch(epoch.clone()));
@@ -116,7 +116,22 @@ impl Balancer {
         // A newcomer's speed always counts, or a ledger could go back to the disk that it has just left.
         let measured = health.iter().map(|(&node, &health)| (node, health));
         let is_slow = |it: Standing| unfit(measured.chain([(node, it.health)])).contains(&node);
-        if standing.is_some_and(is_slow) || now.since(heard) > cx.map.settings.suspect_after + LOOK {
+        // A slow disk is still better than one that is full or is to be taken away, if there is no other.
+        let must_leave = |member: &&NodeId| {
+            health[*member].room != Room::Ample || cx.map.nodes.get(*member).is_none_or(|it| it.draining)
+        };
+        let would_relieve = |usable: &dyn Fn(NodeId) -> bool| {
+            let trio = placement::improve(cx.map, cx.ledger, members, &slow, false, usable);
+            trio.is_some_and(|trio| members.iter().filter(must_leave).any(|it| !trio.contains(it)))
+        };
+        let is_last_resort = |it: Standing| {
+            it.health.room == Room::Ample
+                && would_relieve(&|other| other == node)
+                && !would_relieve(&|other| other != node && is_usable(&self.shunned, other, cx))
+        };
+        if standing.is_some_and(|it| is_slow(it) && !is_last_resort(it))
+            || now.since(heard) > cx.map.settings.suspect_after + LOOK
+        {
             self.shunned.insert(node, now + SHUN);
             self.learner = None;
             return None;
@@ -132,6 +147,11 @@ impl Balancer {
         cx.send(node, Step::CatchUp { saved, log_bytes: replica.log.bytes() });
         None
     }
+}
+
+/// Whether a node may be asked to be a learner.
+fn is_usable(shunned: &BTreeMap<NodeId, Moment>, node: NodeId, cx: &Context) -> bool {
+    !shunned.contains_key(&node) && !cx.uplink.pulse().down.contains(&node)
 }
 
 fn unfit(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use hence_ledger::Tuning;
+use causal::Time;
+use hence_ledger::{LedgerNode, Tuning};
 use wire::map::{End, Map, NodeId};
-use wire::message::replicate::Step;
+use wire::message::replicate::{Health, Replicate, Standing, Step};
 
 use crate::cluster::{Cluster, millis, seconds};
 use crate::script::{Script, stamp_of};
@@ -139,5 +140,51 @@ fn idle_ledgers_spread_over_new_nodes_while_others_come_and_go() {
         if is_even(&cluster.map()) {
             break;
         }
+    }
+}
+
+fn set_draining(script: &mut Script, node: NodeId, draining: bool) {
+    script.edit(|map| map.nodes.get_mut(&node).expect("it is in the map").draining = draining);
+}
+
+/// Simulated syncs take no time, so for eight seconds the leader is told that a learner's are slow.
+fn pass_with_slow_newcomer(script: &mut Script, node: NodeId) {
+    let member = script.world.inspect::<LedgerNode>(script.address(node)).and_then(|it| it.member(0));
+    let standing = Standing {
+        epoch: script.epoch().number,
+        member: member.expect("it is running"),
+        sealed: false,
+        last: Time::MAX,
+        reserved: Time::ZERO,
+        health: Health { whole: true, sync: millis(40), ..Health::default() },
+        all_whole: false,
+    };
+    for _ in 0..1600 {
+        let leader = script.members()[0];
+        script.tell(leader, Replicate { ledger: 0, from: node, step: Step::Standing(standing) });
+        script.wait(millis(5));
+    }
+}
+
+#[test]
+fn a_ledger_whose_moves_back_off_does_not_return_to_a_slow_disk() {
+    // Node 2 is alone in its zone, so the ledger goes back to it whenever it may.
+    let mut script = Script::new(4, Tuning::default());
+    for draining in [true, false, true] {
+        set_draining(&mut script, 2, draining);
+        script.await_next_epoch();
+    }
+    set_draining(&mut script, 2, false);
+    pass_with_slow_newcomer(&mut script, 2);
+    assert!(!script.members().contains(&2));
+}
+
+#[test]
+fn a_member_that_must_leave_gives_way_to_a_slow_disk_only_if_there_is_no_other() {
+    for (nodes, successor) in [(4, 3), (5, 4)] {
+        let mut script = Script::new(nodes, Tuning::default());
+        set_draining(&mut script, 0, true);
+        pass_with_slow_newcomer(&mut script, 3);
+        assert_eq!(BTreeSet::from(script.members()), [1, 2, successor].into());
     }
 }
