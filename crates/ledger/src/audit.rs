@@ -69,7 +69,7 @@ impl Digest {
         (left.after, self.sum) = match replica.oldest_piece(*part, *left, cx)? {
             Some(Piece::Records(read, entries)) => (read.through, add_hashes(self.sum, &entries)),
             Some(Piece::Receipts(read, receipts)) => (read.through, add_hashes(self.sum, &receipts)),
-            None => return answer(None),
+            Some(Piece::Table(_)) | None => return answer(None),
         };
         Ok(None)
     }

@@ -101,6 +101,14 @@ impl Framing {
         self.write_header(&mut bytes[start..]);
     }
 
+    /// Appends a frame whose value is already encoded.
+    pub fn append_encoded(self, body: &[u8], bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.extend_from_slice(&[0; FRAME_HEADER]);
+        bytes.extend_from_slice(body);
+        self.write_header(&mut bytes[start..]);
+    }
+
     /// Makes a frame's header match the bytes that follow it.
     pub fn write_header(self, frame: &mut [u8]) {
         let (header, body) = frame.split_at_mut(FRAME_HEADER);

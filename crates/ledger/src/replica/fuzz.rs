@@ -15,7 +15,7 @@ pub fn file(bodies: &[&[u8]], bit: usize) {
     for body in bodies {
         _ = str::from_utf8(body).map(Name::parse);
         _ = postcard::from_bytes::<Vec<Receipt>>(body);
-        name.framing().append(&Verbatim(body), &mut bytes);
+        name.framing().append_encoded(body, &mut bytes);
     }
     for (_, batch) in batches(name, &bytes) {
         batch.entries.iter().for_each(|entry| _ = (entry.weight(), entry.record.origin.token()));
@@ -30,16 +30,4 @@ pub fn file(bodies: &[&[u8]], bit: usize) {
     let sound = name.framing().frames(&bytes).filter(|(range, _)| range.end <= damaged as u64).count();
     bytes[damaged] ^= 1 << (bit % 8);
     assert!(name.framing().frames(&bytes).map(|(_, body)| body).eq(bodies[..sound].iter().copied()));
-}
-
-/// Bytes that serialize as themselves, with no length before them.
-struct Verbatim<'a>(&'a [u8]);
-
-impl serde::Serialize for Verbatim<'_> {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        use serde::ser::SerializeTuple;
-        let mut tuple = serializer.serialize_tuple(self.0.len())?;
-        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
-        tuple.end()
-    }
 }

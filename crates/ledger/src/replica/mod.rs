@@ -194,15 +194,14 @@ impl Replica {
             return Ok(None);
         }
         if part == Part::Receipts {
-            let found = self.receipts.newest_of(stretch, cx.files)?;
-            return Ok(found.map(|(stretch, receipts)| Piece::Receipts(stretch, receipts)));
+            return self.receipts.piece(stretch, cx.files);
         }
         let newest = self.log.newest_of(stretch, cx.tuning.batch_bytes);
         let (entries, reached) = self.log.read(newest, usize::MAX, cx.files)?;
         Ok((!newest.is_empty() && reached == newest.through).then_some(Piece::Records(newest, entries)))
     }
 
-    /// The oldest piece of a stretch, likewise.
+    /// The oldest piece of a stretch, likewise. It is never a [`Piece::Table`], as members cut their tables differently.
     pub fn oldest_piece(
         &mut self,
         part: Part,
@@ -214,7 +213,8 @@ impl Replica {
         }
         if part == Part::Receipts {
             let oldest = self.receipts.held(stretch).next().filter(|held| held.after == stretch.after);
-            return oldest.map_or(Ok(None), |oldest| self.piece(part, oldest, cx));
+            let found = oldest.map_or(Ok(None), |oldest| self.receipts.newest_of(oldest, cx.files))?;
+            return Ok(found.map(|(stretch, receipts)| Piece::Receipts(stretch, receipts)));
         }
         let (entries, through) = self.log.read(stretch, cx.tuning.batch_bytes, cx.files)?;
         Ok((through > stretch.after).then_some(Piece::Records(Stretch { through, ..stretch }, entries)))
@@ -224,6 +224,7 @@ impl Replica {
         match piece {
             Piece::Records(stretch, entries) => self.log.fill(stretch, entries, cx),
             Piece::Receipts(stretch, receipts) => self.receipts.fill(stretch, &receipts, cx),
+            Piece::Table(frames) => self.receipts.fill_with_table(&frames, cx),
         }
         self.last_copy = cx.files.last_ticket();
         cx.files.measure_room(cx.map.settings.disk_reserve_bytes);

@@ -10,8 +10,9 @@ use std::io;
 use std::sync::Arc;
 
 use causal::Time;
+use serde_bytes::ByteBuf;
 use wire::message::append::Claim;
-use wire::message::replicate::{Entry, Receipt, Stretch};
+use wire::message::replicate::{Entry, Piece, Receipt, Stretch};
 use wire::{Dates, Moment};
 
 use super::above;
@@ -153,10 +154,21 @@ impl Receipts {
 
     /// Makes a table of the receipts of a stretch, if that fits a gap.
     pub fn fill(&mut self, stretch: Stretch, receipts: &[Receipt], cx: &mut Context) {
-        if !stretch.is_empty() && self.fits(stretch, self.open.stretch.after) {
+        if self.fits_a_gap(stretch) {
             let (table, fingerprints) = Table::write(stretch, receipts, cx);
             self.insert(table, &fingerprints);
         }
+    }
+
+    /// Makes a copy of another node's table, if that fits a gap.
+    pub fn fill_with_table(&mut self, frames: &[ByteBuf], cx: &mut Context) {
+        if let Some((table, fingerprints)) = Table::copy(frames, |stretch| self.fits_a_gap(stretch), cx) {
+            self.insert(table, &fingerprints);
+        }
+    }
+
+    fn fits_a_gap(&self, stretch: Stretch) -> bool {
+        !stretch.is_empty() && self.fits(stretch, self.open.stretch.after)
     }
 
     /// A search may find a table damaged and drop it: ask for the `gap` before believing this.
@@ -233,7 +245,23 @@ impl Receipts {
         }
     }
 
-    /// The end of `stretch`, as far back as one table goes.
+    /// The end of `stretch`, for another node to fill a gap with. It is a whole table wherever it can be.
+    pub fn piece(&mut self, stretch: Stretch, files: &mut Files) -> io::Result<Option<Piece>> {
+        let Some((table, _)) =
+            self.tables.get(&stretch.through).filter(|(it, _)| it.summary.stretch.after >= stretch.after)
+        else {
+            return Ok(self
+                .newest_of(stretch, files)?
+                .map(|(part, receipts)| Piece::Receipts(part, receipts)));
+        };
+        let frames = table.frames(files)?;
+        if frames.is_none() {
+            self.drop_damaged(stretch.through, files);
+        }
+        Ok(frames.map(Piece::Table))
+    }
+
+    /// The receipts at the end of `stretch`, as far back as one table goes.
     pub fn newest_of(
         &mut self,
         stretch: Stretch,

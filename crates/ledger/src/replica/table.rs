@@ -13,7 +13,7 @@ use wire::{Dates, Moment};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::files::Files;
-use super::frames::{Kind, Name, decode};
+use super::frames::{FRAME_HEADER, Kind, Name, decode};
 use super::index::FINGERPRINT_BITS;
 use crate::context::Context;
 use crate::expiry;
@@ -103,6 +103,27 @@ impl Table {
         (Table { name, held_since: cx.now(), summary }, fingerprints)
     }
 
+    /// Its file, for another node to make a [copy](Table::copy) of. `None` if any of it is damaged.
+    pub fn frames(&self, files: &mut Files) -> io::Result<Option<Vec<ByteBuf>>> {
+        let bytes = files.read_whole(self.name)?;
+        let frames = Vec::from_iter(self.name.framing().frames(&bytes).map(|(_, body)| ByteBuf::from(body)));
+        Ok(frames.last().is_some_and(|last| last.is_empty()).then_some(frames))
+    }
+
+    /// Like [`Table::write`], from another node's frames. `None` unless they are a table whose stretch `fits`.
+    pub fn copy(
+        frames: &[ByteBuf],
+        fits: impl FnOnce(Stretch) -> bool,
+        cx: &mut Context,
+    ) -> Option<(Table, Vec<u64>)> {
+        let name = cx.files.new_name(cx.ledger, Kind::Receipts);
+        let mut bytes = Vec::with_capacity(frames.iter().map(|body| FRAME_HEADER + body.len()).sum());
+        frames.iter().for_each(|body| name.framing().append_encoded(body, &mut bytes));
+        let copy = Table::decode(name, &bytes, cx.now()).filter(|(table, _)| fits(table.summary.stretch))?;
+        cx.files.put(name, bytes);
+        Some(copy)
+    }
+
     /// `None` if any of the file is damaged.
     pub fn load(name: Name, cx: &mut Context) -> io::Result<Option<(Table, Vec<u64>)>> {
         let bytes = cx.files.read_whole(name)?;
@@ -125,7 +146,7 @@ impl Table {
     /// Tells whether a file would load, and every receipt in it could then be read.
     pub fn is_readable(name: Name, bytes: &[u8]) -> bool {
         let Some((table, _)) = Table::decode(name, bytes, Moment(0)) else { return false };
-        blocks(name, &bytes[..table.size() as usize]).count() == table.summary.offsets.len() - 1
+        table.blocks(&bytes[..table.size() as usize]).count() == table.summary.offsets.len() - 1
     }
 
     /// That of its blocks.
@@ -161,11 +182,13 @@ impl Table {
     fn read(&self, offsets: &[u64], files: &mut Files) -> io::Result<Option<Vec<Receipt>>> {
         let count = offsets.len() - 1;
         let bytes = files.read(self.name, offsets[0]..offsets[count])?;
-        let blocks: Vec<_> = blocks(self.name, &bytes).collect();
+        let blocks: Vec<_> = self.blocks(&bytes).collect();
         Ok((blocks.len() == count).then(|| blocks.into_iter().flatten().collect()))
     }
-}
 
-fn blocks(name: Name, bytes: &[u8]) -> impl Iterator<Item = Vec<Receipt>> {
-    name.framing().frames(bytes).map_while(|(_, body)| decode(body))
+    /// Decodes blocks, as far as the first that is not sound.
+    fn blocks(&self, bytes: &[u8]) -> impl Iterator<Item = Vec<Receipt>> {
+        let belongs = |block: &Vec<Receipt>| block.iter().all(|it| self.summary.stretch.contains(it.time));
+        self.name.framing().frames(bytes).map_while(move |(_, body)| decode(body).filter(belongs))
+    }
 }

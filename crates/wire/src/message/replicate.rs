@@ -8,6 +8,7 @@ use std::time::Duration;
 use causal::{LedgerId, Time, View};
 use lattice::Record;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::append::Claim;
 use super::invoke::Outcome;
@@ -284,4 +285,6 @@ impl Stretch {
 pub enum Piece {
     Records(Stretch, Vec<Arc<Entry>>),
     Receipts(Stretch, Vec<Receipt>),
+    /// A whole table of receipts, as the frames of its file. Neither end decodes the receipts.
+    Table(Vec<ByteBuf>),
 }
