@@ -43,6 +43,10 @@ same in `getMany`, `mergeNewest`, the retry of misses, the encoding of memos' ar
 | **Look at the timer's count in what loops call** | The host, `element`, `text` and the JSON codec compare two words of the thread's. The engine survives, unlike after a jump |
 
 `Promise.all` loops in C, and is now left by the jump like any built-in. One visit to the host is still not interrupted.
+The longest that we could make, 32 memos that each read 60,000 ids of 1 KB, held up a bystander for 0.33 s in a debug build on a busy machine.
+
+One loop lay outside any step. The executor joined the parts of a key that a read had fetched one at a time, in quadratic time. It now
+joins them in pairs, and a test with 40,000 members went from 4.9 s to 0.3 s.
 
 ## Memory
 

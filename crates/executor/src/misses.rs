@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use causal::View;
-use lattice::Value;
+use lattice::{Key, Value};
 use wire::flow::{Resource, Wait};
 use wire::message::invoke::{Outcome, Refusal};
 use wire::message::miss::Miss;
@@ -98,9 +98,10 @@ impl Executor {
             Err(Unable::Overloaded(cause)) => return self.refuse(job, Refusal::Overloaded(cause), io),
             Err(_) => return self.refuse(job, Refusal::Unavailable, io),
         };
-        for (Want { key, .. }, value) in wants.iter().zip(values) {
-            let Some(mut value) = value else { continue };
-            run.fetched_bytes += value.weight();
+        let copies: Vec<_> =
+            wants.iter().zip(values).filter_map(|(want, value)| Some((&want.key, value?))).collect();
+        run.fetched_bytes += copies.iter().map(|(_, value)| value.weight()).sum::<usize>();
+        for (key, mut value) in join_parts(copies) {
             let name = (key.tag(), key.family, key.id.as_str());
             if let Some(mut earlier) = run.fetched.take(name) {
                 earlier.absorb(value);
@@ -132,4 +133,20 @@ impl Executor {
         );
         self.fail_run(job, outcome, io);
     }
+}
+
+/// Makes one value of each key's parts, by joining them in pairs. To add them one at a time would take quadratic
+/// time, and no limit on a function's CPU time applies here.
+fn join_parts(mut parts: Vec<(&Key, Value)>) -> Vec<(&Key, Value)> {
+    parts.sort_by_key(|&(key, _)| (key.family.0, &key.id));
+    while parts.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+        let mut rest = std::mem::take(&mut parts).into_iter().peekable();
+        while let Some((key, mut value)) = rest.next() {
+            if let Some((_, next)) = rest.next_if(|(other, _)| *other == key) {
+                value.absorb(next);
+            }
+            parts.push((key, value));
+        }
+    }
+    parts
 }

@@ -1,5 +1,6 @@
 //! Tests of one executor by itself.
 
 mod cancelling;
+mod misses;
 mod refusals;
 mod rig;

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use causal::{Time, View};
 use hence_executor::Executor;
 use runtime::Limits;
 use wire::Machine;
 use wire::flow::Resource;
-use wire::message::invoke::{Invoke, Refusal, Request};
+use wire::message::invoke::{Invoke, Refusal};
 
-use crate::rig::{CALLER, CODE, FRONTIER, Outbox, connect_cache, start};
+use crate::rig::{Outbox, connect_cache, request, start};
 
 const APP: &str = "import { query } from 'hence';
     export const spin = query(() => { for (;;); });
@@ -22,21 +21,7 @@ const APP: &str = "import { query } from 'hence';
 /// Sends that many requests, and returns what each of those that were answered was refused for.
 fn flood(executor: &mut Executor, function: &str, count: u64, io: &mut Outbox) -> Vec<Resource> {
     for id in 0..count {
-        let request = Request {
-            id,
-            app: "app".into(),
-            code: CODE,
-            function: function.into(),
-            arguments: "{}".into(),
-            token: View::at(FRONTIER),
-            seen: View::default(),
-            key: None,
-            date: Time::ZERO,
-            roster: 1,
-            time_left: Duration::from_secs(30),
-            traced: false,
-        };
-        executor.receive(CALLER, Invoke::Request(request).into(), io);
+        request(executor, id, function, io);
     }
     connect_cache(executor, io);
     for _ in 0..50 {

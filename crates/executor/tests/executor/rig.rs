@@ -1,12 +1,13 @@
 //! One executor, whose messages go nowhere.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use causal::Time;
+use causal::{Time, View};
 use hence_executor::{Config, Executor};
 use runtime::Limits;
 use wire::map::CodeId;
-use wire::message::invoke::{Bundle, Invoke, Roster};
+use wire::message::invoke::{Bundle, Invoke, Request, Roster};
 use wire::message::miss::Miss;
 use wire::message::watch::Directory;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
@@ -24,6 +25,8 @@ fn address(port: u16) -> Address {
 pub struct Outbox {
     pub now: Moment,
     pub sent: Vec<(Peer, Invoke)>,
+    /// What was sent to the cache server.
+    pub misses: Vec<(Peer, Miss)>,
 }
 
 impl Io for Outbox {
@@ -37,8 +40,10 @@ impl Io for Outbox {
         0
     }
     fn send(&mut self, to: Peer, message: Message) {
-        if let Message::Invoke(message) = message {
-            self.sent.push((to, message));
+        match message {
+            Message::Invoke(message) => self.sent.push((to, message)),
+            Message::Miss(message) => self.misses.push((to, message)),
+            _ => {}
         }
     }
     fn flush(&mut self) {}
@@ -79,4 +84,23 @@ pub fn connect_cache(executor: &mut Executor, io: &mut Outbox) {
     executor.poll(io);
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(Directory::default())).into(), io);
     executor.poll(io);
+}
+
+/// Hands the executor a request for a query.
+pub fn request(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
+    let request = Request {
+        id,
+        app: "app".into(),
+        code: CODE,
+        function: function.into(),
+        arguments: "{}".into(),
+        token: View::at(FRONTIER),
+        seen: View::default(),
+        key: None,
+        date: Time::ZERO,
+        roster: 1,
+        time_left: Duration::from_secs(30),
+        traced: false,
+    };
+    executor.receive(CALLER, Invoke::Request(request).into(), io);
 }

@@ -1,0 +1,65 @@
+//! What an executor makes of its cache server's answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lattice::{Adds, Elements, Selector, Value};
+use runtime::Limits;
+use wire::Machine;
+use wire::message::invoke::{Invoke, Outcome, Refusal};
+use wire::message::miss::Miss;
+use wire::message::read::{Unable, Want};
+
+use crate::rig::{Outbox, connect_cache, request, start};
+
+const APP: &str = "import { query, set } from 'hence';
+    const sets = set('sets');
+    const count = async (ctx, length) => {
+      const all = Array.from({ length }, (_, n) => sets.has(ctx, `${n % 2}`, `${n}`));
+      return (await Promise.all(all)).filter((has, n) => has === (n % 5 === 0)).length;
+    };
+    export const few = query((ctx) => count(ctx, 3));
+    export const many = query((ctx) => count(ctx, 40_001));";
+
+/// A copy of one member. Each set has the multiples of five.
+fn member(want: &Want) -> Option<Value> {
+    let Selector::Element(name) = &want.selector else { panic!("it asked for {want:?}") };
+    let adds = name.ends_with(['0', '5']).then(|| Adds::only(causal::Stamp::UNSAVED));
+    Some(Value::Set(Arc::new(Elements::one(name, adds))))
+}
+
+/// Starts the functions together, answers the read of each, and returns their replies.
+fn run(
+    functions: &[&str],
+    mut answer: impl FnMut(&[Want]) -> Result<Vec<Option<Value>>, Unable>,
+) -> Vec<Result<Outcome, Refusal>> {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    (0..).zip(functions).for_each(|(id, function)| request(&mut executor, id, function, io));
+    connect_cache(&mut executor, io);
+    for (server, message) in std::mem::take(&mut io.misses) {
+        if let Miss::Read { id, wants, .. } = message {
+            executor.receive(server, Miss::Filled { id, values: answer(&wants) }.into(), io);
+        }
+    }
+    executor.poll(io);
+    let replies = io.sent.drain(..).filter_map(|(_, message)| match message {
+        Invoke::Reply { reply, .. } => Some(reply.map(|answer| answer.outcome)),
+        _ => None,
+    });
+    replies.collect()
+}
+
+#[test]
+fn many_parts_of_a_few_keys_are_all_taken() {
+    let replies = run(&["many"], |wants| Ok(wants.iter().map(member).collect()));
+    assert_eq!(replies, [Ok(Outcome::Returned("40001".into()))]);
+}
+
+#[test]
+fn a_read_that_is_refused_fails_only_its_own_request() {
+    let mut refusal = Some(Err(Unable::NotHere));
+    let replies =
+        run(&["few", "few"], |wants| refusal.take().unwrap_or(Ok(wants.iter().map(member).collect())));
+    assert_eq!(replies, [Err(Refusal::Unavailable), Ok(Outcome::Returned("3".into()))]);
+}
