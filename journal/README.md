@@ -21,6 +21,7 @@ Begin with the first two.
 | [a-late-member](a-late-member.md) | One timeout for frozen members and slow disks, and the write that waited 2.7 s |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
+| [damage-and-lost-keys](damage-and-lost-keys.md) | Read errors that pass, bad sectors, and giving up what has no good copy |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
 | [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |

@@ -25,9 +25,9 @@ pub struct Advance {
 }
 
 impl Advance {
-    /// Whether one of the records is an import's, which may have changed any key (rule 62).
-    pub fn has_import(&self) -> bool {
-        self.records.iter().any(|record| record.import().is_some())
+    /// Whether one of the records may have changed keys that it does not name (rule 62).
+    pub fn has_bulk_record(&self) -> bool {
+        self.records.iter().any(|record| record.is_bulk())
     }
 }
 
@@ -47,6 +47,7 @@ pub struct Follower {
     /// What has been handed out so far; for a follower that starts from now, the latest start.
     taken: Time,
     from_now: bool,
+    is_replay: bool,
     waiting: Deltas,
     unacknowledged_bytes: usize,
     next_acknowledgement: Moment,
@@ -63,10 +64,26 @@ impl Follower {
             streams: Vec::new(),
             taken,
             from_now: after.is_none(),
+            is_replay: false,
             waiting: Deltas::above(taken),
             unacknowledged_bytes: 0,
             next_acknowledgement: Moment(0),
             trimmed: false,
+        }
+    }
+
+    /// Follows `spans` from `after`, beside the machine's other follower. It must be [stopped](Follower::stop).
+    pub fn replay(after: Time, spans: Vec<Span>) -> Follower {
+        Follower { is_replay: true, ..Follower::new(Some(after), spans) }
+    }
+
+    /// Ends the streams of a replay.
+    pub fn stop(self, io: &mut dyn Io) {
+        for (ledger, stream) in (0..).zip(self.streams) {
+            if let Some((leader, _, stream)) = stream.open {
+                let end = Publish::Replay { ledger, stream, after: self.taken, spans: Vec::new() };
+                io.send(Peer::At(leader), end.into());
+            }
         }
     }
 
@@ -160,8 +177,11 @@ impl Follower {
             if now >= stream.due || stream.open.is_some_and(|(_, number, _)| number != epoch.number) {
                 let Some(leader) = map.leader(ledger) else { continue };
                 let id = io.random();
-                let follow =
-                    Publish::Follow { ledger, stream: id, after: stream.closed, spans: self.spans.clone() };
+                let spans = self.spans.clone();
+                let follow = match stream.closed {
+                    Some(after) if self.is_replay => Publish::Replay { ledger, stream: id, after, spans },
+                    after => Publish::Follow { ledger, stream: id, after, spans },
+                };
                 io.send(Peer::At(leader), follow.into());
                 (stream.open, stream.due) = (Some((leader, epoch.number, id)), now + SILENCE);
             } else if let (true, Some((leader, _, id))) = (acknowledge, stream.open) {

@@ -2,7 +2,7 @@ use causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Count, Family, Json, Text};
+use crate::{Count, Family, Json, Span, Text};
 
 /// One change to one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,8 +27,10 @@ pub enum Op {
     ReviseSeen(Json, Box<View>),
     /// Set: cancels only the inserts in this part of the writer's view, which its client had seen.
     RemoveSeen(Text, Box<View>),
-    /// The import with this id takes effect. It names no key, and may change any: see [`Record::import`].
+    /// The import with this id takes effect. It names no key, and may change any: see [`Record::is_bulk`].
     Import(Time),
+    /// An operator gives up every key in these spans, which are in order. They are as if never written.
+    Discard(Box<[Span]>),
 }
 
 impl Op {
@@ -79,6 +81,7 @@ impl Op {
             | Op::ReviseSeen(json, _)
             | Op::AssignField(_, Some(json)) => json.len(),
             Op::Append { entry, .. } => entry.len(),
+            Op::Discard(spans) => size_of_val(&**spans),
             _ => 0,
         };
         let seen = self.seen().map_or(0, |seen| 8 + 8 * seen.references().len());
@@ -98,6 +101,11 @@ impl Write {
     /// The one write of an import's record.
     pub fn import(id: Time) -> Write {
         Write { family: Family(0), op: Op::Import(id), ids: SmallVec::new() }
+    }
+
+    /// The one write of a record that gives up all the keys in some spans.
+    pub fn discard(spans: Box<[Span]>) -> Write {
+        Write { family: Family(0), op: Op::Discard(spans), ids: SmallVec::new() }
     }
 
     /// Roughly its size in bytes.
@@ -144,13 +152,26 @@ impl Record {
         24 + self.writes.iter().map(Write::weight).sum::<usize>()
     }
 
-    /// The id of the import that this record commits, if it is such a record. Every follower of any span
-    /// is sent it. Stores have its writes already, and to all others it is a gap in the changes.
+    /// The id of the import that this record commits, if it is such a record. Stores have its writes already.
     pub fn import(&self) -> Option<Time> {
         match self.writes[..] {
             [Write { op: Op::Import(id), .. }] => Some(id),
             _ => None,
         }
+    }
+
+    /// The spans that this record gives up, if it is such a record.
+    pub fn discarded(&self) -> Option<&[Span]> {
+        match &self.writes[..] {
+            [Write { op: Op::Discard(spans), .. }] => Some(spans),
+            _ => None,
+        }
+    }
+
+    /// Whether it changes keys that it does not name, as an import and a discard do. Every follower of any span
+    /// is sent such a record, and to all but stores it is a gap in the changes.
+    pub fn is_bulk(&self) -> bool {
+        self.import().is_some() || self.discarded().is_some()
     }
 
     /// The part that touches the wanted keys, if there is any.

@@ -187,6 +187,14 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
+            Publish::Replay { ledger, stream, after, spans } => {
+                let taken = self.with_participant(ledger, io, |participant, _| {
+                    Ok(participant.leader().map(|it| it.publisher.replay(from, stream, after, spans)))
+                });
+                if taken.flatten().is_none() {
+                    io.send(from, Publish::NotLeader { ledger, stream }.into());
+                }
+            }
             Publish::Taken { ledger, stream, through, clock } => {
                 self.clock.hear(io.now(), clock);
                 self.with_participant(ledger, io, |participant, _| {

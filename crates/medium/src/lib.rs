@@ -22,7 +22,7 @@ use std::path::Path;
 pub use cache::{Residency, advise_needed, advise_random, open_file_limit, write_behind};
 pub use direct::{Extent, open_direct, read_directly, read_from_device};
 pub use format::Format;
-pub use salvage::read_salvaging;
+pub use salvage::{is_read_error, read_salvaging};
 pub use space::{Ballast, Volume, folder_bytes, is_full, wait_for_room};
 
 /// Direct reads must be aligned to this, in memory and in the file.

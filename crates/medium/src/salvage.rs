@@ -4,8 +4,8 @@ use std::io;
 
 use crate::BLOCK_BYTES;
 
-/// Whether a read failed because the disk or its file system has lost those bytes.
-fn is_lost(error: &io::Error) -> bool {
+/// Whether a read failed because the disk or its file system cannot give those bytes, for now or for good.
+pub fn is_read_error(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EIO | libc::ENODATA | libc::EILSEQ | libc::EBADMSG))
 }
 
@@ -17,7 +17,7 @@ pub fn read_salvaging(
     mut read: impl FnMut(&mut [u8], u64) -> io::Result<()>,
 ) -> io::Result<()> {
     match read(buffer, offset) {
-        Err(error) if is_lost(&error) => {
+        Err(error) if is_read_error(&error) => {
             tracing::warn!(%error, offset, "the disk fails a read; what it fails again counts as damage");
         }
         outcome => return outcome,
@@ -27,7 +27,7 @@ pub fn read_salvaging(
         && !block.is_empty()
     {
         match read(block, at) {
-            Err(error) if is_lost(&error) => block.fill(0),
+            Err(error) if is_read_error(&error) => block.fill(0),
             outcome => outcome?,
         }
         at += block.len() as u64;

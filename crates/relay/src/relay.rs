@@ -236,7 +236,7 @@ impl Relay {
         self.source.frontier = self.source.frontier.max(advance.as_ref().map(|advance| advance.frontier));
         let Some(recent) = &self.source.recent else { return Moment::NEVER };
         match advance {
-            Some(advance) if advance.has_import() && rules::holds(62) => {
+            Some(advance) if advance.has_bulk_record() && rules::holds(62) => {
                 // It must not rest, or it would look back on waking and meet the record again.
                 self.drop_watchers(advance.frontier, io);
                 self.source.recent = Some(Recent::new(advance.frontier));

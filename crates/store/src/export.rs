@@ -30,6 +30,11 @@ impl Export {
         let mut runs = rows.within(&spans);
         fold(rows, &[backlog], Time::ZERO, &mut |key, cell| recent.push(key, cell))?;
         runs.insert(0, recent.finish(&spans)?);
+        Export::of_runs(runs)
+    }
+
+    /// Goes through the slices of some runs, newest first.
+    pub fn of_runs(runs: Vec<Vec<Slice>>) -> Result<Export> {
         Ok(Export { merger: Merger::new(runs, true)?, reader: Reader::new(Rows::default(), Mode::Scan) })
     }
 

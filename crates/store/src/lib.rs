@@ -37,11 +37,11 @@ mod survey;
 mod tests;
 mod workers;
 
-pub use client::{Findings, List, Lookup, Verify};
+pub use client::{Findings, List, Lookup, Lost, Verify};
 pub use engine::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use export::value_lengths;
 pub use machine::Store;
 
 /// The version of everything in a store's folder. A node refuses a folder of any other, so raise
 /// this with each change that an earlier or later build would misread.
-pub const FOLDER_FORMAT: u32 = 4;
+pub const FOLDER_FORMAT: u32 = 5;

@@ -14,7 +14,7 @@ use crate::compaction::{Compactor, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes};
 use crate::history::History;
 use crate::import::{Situation, Stager};
-use crate::replica::{Pressure, Replica};
+use crate::replica::{Pressure, REREAD_PAUSE, Replica};
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
@@ -41,8 +41,10 @@ pub struct Store {
     space: DiskSpace,
     meter: busy::Meter,
     effort: Option<Effort>,
-    /// When to try again, if the disk was too full to be opened.
+    /// When to try again, if the disk was too full to be opened or failed the reads.
     reopen: Moment,
+    /// When it first failed the reads.
+    unavailable_since: Option<Moment>,
     /// How often it has found damage.
     damages: u32,
     /// The first frontier that it had. A folder that was set aside goes once every range is whole beyond it.
@@ -79,6 +81,7 @@ impl Store {
             meter: busy::Meter::default(),
             effort: None,
             reopen: Moment::NEVER,
+            unavailable_since: None,
             damages: 0,
             first_frontier: None,
             has_removed_set_aside: false,
@@ -93,13 +96,11 @@ impl Store {
         let (id, outcome) = match (message, &mut self.replica) {
             (Survey::Begin { id, spans, snapshot, purpose }, replica) => {
                 let begin = |replica: &mut Replica| {
-                    let (copy_bytes, engine) = (replica.copy_bytes(), replica.engine().clone());
-                    let (history, _) = replica.serving()?;
+                    let question = Question { spans, snapshot, purpose };
                     Some(self.surveys.begin(
                         (from, id),
-                        Question { spans, snapshot, purpose },
-                        (&engine, history),
-                        copy_bytes,
+                        question,
+                        replica.source()?,
                         &mut self.workers,
                         io.now(),
                     ))
@@ -160,6 +161,11 @@ impl Store {
                 Done::Ingested(ingested) => {
                     if let Some(replica) = &mut self.replica {
                         replica.ingested(ingested, now);
+                    }
+                }
+                Done::Reread(reread) => {
+                    if let Some(replica) = &mut self.replica {
+                        replica.reread(reread);
                     }
                 }
                 Done::Measured(capacity) => self.space.measured(capacity, now),
@@ -284,6 +290,14 @@ impl Machine for Store {
                 self.space.cannot_open();
                 self.may_open = false;
                 self.reopen = io.now() + RETRY_WHEN_FULL;
+                return self.reopen;
+            }
+            // A disk that goes on failing stops its node, untouched, so that the node is replaced.
+            if let (Fault::Unavailable(_), Some(map)) = (&fault, self.uplink.map())
+                && io.now().since(*self.unavailable_since.get_or_insert(io.now())) < map.settings.repair_after
+            {
+                tracing::warn!("{fault}; it tries again");
+                self.reopen = io.now() + REREAD_PAUSE;
                 return self.reopen;
             }
             io.halt(fault.to_string());

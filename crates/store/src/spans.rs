@@ -52,6 +52,11 @@ impl Spans {
         self.0.get(at).is_some_and(|own| own.first <= span.first)
     }
 
+    /// Whether any of it lies in `span`.
+    pub fn overlaps(&self, span: Span) -> bool {
+        self.within(span).next().is_some()
+    }
+
     /// The parts of it that lie in `span`.
     pub fn within(&self, span: Span) -> impl Iterator<Item = Span> + Clone {
         let onward = &self.0[self.0.partition_point(|own| own.last < span.first)..];

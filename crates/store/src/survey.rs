@@ -44,6 +44,15 @@ pub struct Question {
     pub purpose: Purpose,
 }
 
+/// What a store answers surveys from.
+pub struct Source<'a> {
+    pub engine: &'a Arc<Engine>,
+    pub history: &'a mut History,
+    pub damaged: &'a Spans,
+    /// How much of a survey is held at a time.
+    pub copy_bytes: usize,
+}
+
 /// How far a survey has come. It goes to a worker and back for each page.
 struct Walk {
     purpose: Purpose,
@@ -52,6 +61,9 @@ struct Walk {
     /// The spans as they were asked for, and the indexes of those that a comparison leaves out.
     asked: Vec<Span>,
     lacking: Vec<u32>,
+    /// What a copy leaves out, and the part of that which is damaged here.
+    omitted: Spans,
+    damaged: Spans,
     /// What the export is to be made of, until the first page.
     start: Option<(Rows, Backlog)>,
     export: Option<Export>,
@@ -87,8 +99,7 @@ impl Surveys {
         &mut self,
         asker: Asker,
         question: Question,
-        (engine, history): (&Arc<Engine>, &mut History),
-        copy_bytes: usize,
+        Source { engine, history, damaged, copy_bytes }: Source,
         workers: &mut Workers,
         now: Moment,
     ) -> Result<(), Unable> {
@@ -104,12 +115,15 @@ impl Surveys {
             workers.discard(self.open.remove(&idle));
         }
         let records = generation.records(generation.base, snapshot).to_vec();
+        let omitted = Spans::from_iter(asked.iter().copied()).difference(&spans);
         let walk = Walk {
             purpose,
             page_bytes: copy_bytes.min(if purpose == Purpose::Copy { COPIED_PAGE_BYTES } else { PAGE_BYTES }),
             engine: engine.clone(),
             asked,
             lacking,
+            damaged: omitted.intersection(damaged),
+            omitted,
             start: Some((generation.rows.clone(), Backlog { spans, records })),
             export: None,
             bytes_left: TABLES_A_COPY * engine.sizes.table,
@@ -162,12 +176,19 @@ impl Open {
 }
 
 impl Question {
-    /// The spans to go through, and the indexes of those that the store lacks. Only a comparison may lack any.
+    /// The spans to go through, and the indexes of those that a comparison lacks. A copy gets whatever parts
+    /// the store has, since other replicas may have only the rest.
     fn answerable(&self, history: &mut History) -> Result<(Spans, Vec<u32>), Unable> {
         let is_sound = self.spans.iter().all(|span| span.first <= span.last)
             && self.spans.is_sorted_by(|a, b| a.last < b.first);
         let (mut spans, mut lacking) = (Vec::new(), Vec::new());
-        for (index, &span) in (0..).zip(&self.spans).filter(|_| is_sound) {
+        let mut asked = if is_sound { self.spans.clone() } else { Vec::new() };
+        if self.purpose == Purpose::Copy {
+            let whole = Spans::from_iter(asked).intersection(&history.newest.whole);
+            let then = history.covering(self.snapshot).map(|it| it.whole.intersection(&whole));
+            asked = then.filter(|spans| !spans.is_empty()).unwrap_or(whole).iter().collect();
+        }
+        for (index, span) in (0..).zip(asked) {
             match (history.at(self.snapshot, span), self.purpose) {
                 (Ok(_), Purpose::Compare(sample)) => spans.push(sample.of(span)),
                 (Ok(_), _) => spans.push(span),
@@ -214,7 +235,12 @@ impl Walk {
         self.bytes_left = self.bytes_left.saturating_sub(frame.len() as u64);
         let last = has_ended || stops_before.is_some();
         let imports = if last { self.engine.version().imports.to_vec() } else { Vec::new() };
-        Ok((Content::Rows { format: FORMAT, frame: frame.into(), stops_before, imports }, last))
+        let [lacking, damaged] =
+            [&mut self.omitted, &mut self.damaged].map(|spans| std::mem::take(spans).iter().collect());
+        Ok((
+            Content::Rows { format: FORMAT, frame: frame.into(), lacking, damaged, stops_before, imports },
+            last,
+        ))
     }
 
     fn digests(&mut self, export: &mut Export) -> Result<(Content, bool)> {

@@ -16,7 +16,7 @@ use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
 use crate::import::Staged;
 use crate::leisure;
-use crate::replica::{Ingested, Written};
+use crate::replica::{Ingested, Reread, Written};
 use crate::serve::Rest;
 use crate::survey::Paged;
 
@@ -60,6 +60,7 @@ pub enum Done {
     Written(Written),
     Compacted(Compacted),
     Ingested(Ingested),
+    Reread(Reread),
     Paged(Paged),
     Staged(Staged),
     /// What the engine's files could grow to.

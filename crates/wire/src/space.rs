@@ -65,6 +65,8 @@ impl Room {
             Room::Ample => true,
             // Its data is on the stores' disks already, and ranges cannot move until it is saved.
             _ if matches!(writes, [Write { op: Op::Import(_), .. }]) => true,
+            // Ledgers do not trim until what is lost has been given up.
+            _ if matches!(writes, [Write { op: Op::Discard(_), .. }]) => true,
             Room::ForDeletes => {
                 writes.is_empty() || (ops().any(Op::deletes) && ops().all(|op| op.deletes() || is_number(op)))
             }

@@ -243,14 +243,17 @@ impl<'a> Planner<'a> {
 
     /// The whole copy to take the range from, if one has fewer than `limit` others to send. With nothing
     /// to copy from, a move would only put the last copies at risk. The store that is being relieved
-    /// comes last among equals.
+    /// comes last among equals. If no copy is whole a damaged one will do, as its sound rows need three copies too.
     fn source(&self, range: &Range, from: NodeId, limit: f64) -> Option<NodeId> {
         let sends = |node: NodeId| self.sends.get(&node).copied().unwrap_or(0.0);
         let holders = range.replicas.iter().chain(&range.leaving).copied();
-        let whole = holders.filter(|&node| self.seen.durable(node, range).is_some());
+        let is_whole = |node: NodeId| self.seen.durable(node, range).is_some();
+        let has_whole = holders.clone().any(is_whole);
+        let usable =
+            holders.filter(|&node| if has_whole { is_whole(node) } else { self.seen.has_part(node, range) });
         // One that cannot fold soon falls too far behind to give a copy.
         let is_blocked = |node: NodeId| self.seen.space(node).is_some_and(|space| space.is_blocked);
-        let best = whole.min_by_key(|&node| (is_blocked(node), sends(node).to_bits(), node == from));
+        let best = usable.min_by_key(|&node| (is_blocked(node), sends(node).to_bits(), node == from));
         best.filter(|&node| sends(node) < limit)
     }
 

@@ -74,6 +74,11 @@ impl<'a> Sightings<'a> {
         self.report(node, range)?.durable
     }
 
+    /// Whether `node` is up and has rows of the range, if not all of them.
+    pub fn has_part(&self, node: NodeId, range: &Range) -> bool {
+        self.report(node, range).is_some_and(|report| report.durable.is_some() || report.bytes > 0)
+    }
+
     /// `None` unless `node` is up and knows which of the range's records it still needs.
     pub fn released(&self, node: NodeId, range: &Range) -> Option<Time> {
         self.report(node, range)?.released

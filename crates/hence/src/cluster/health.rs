@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::Time;
+use store::Lost;
 use wire::import::{Import, Phase};
 use wire::map::Role;
 use wire::message::admin::Status;
@@ -55,6 +56,20 @@ pub fn warnings(status: &Status) -> Vec<String> {
     }
     warnings.extend(unfinished_import(&status.map));
     warnings
+        .extend(lost_keys(status, &Lost::of(status)).map(|lost| format!("{lost}; see `hence storage lost`")));
+    warnings
+}
+
+/// Says how much has no good copy, if anything, and which stores may yet have one.
+pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
+    let (count, percent) = (lost.spans().len(), 100.0 * lost.fraction());
+    let share = if percent < 0.001 { "under 0.001".into() } else { format!("{percent:.3}") };
+    let mut text = format!("{count} spans of ids ({share}% of all possible ids) have no good copy");
+    if !lost.unheard.is_empty() {
+        let names = Vec::from_iter(lost.unheard.iter().map(|node| status.map.nodes[node].name.as_str()));
+        text += &format!(" on the stores that are up, but there may be one on {}", names.join(", "));
+    }
+    (!lost.is_empty()).then_some(text)
 }
 
 fn unfinished_import(map: &wire::map::Map) -> Option<String> {
@@ -77,7 +92,8 @@ pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
         |role| status.roles.iter().filter(move |its| its.role == role && its.up && its.map_version > 0);
     let copies: Vec<_> = (ready(Role::Store).map(|store| &store.report.detail))
         .flat_map(|detail| if let Detail::Store(ranges) = detail { &ranges[..] } else { &[] })
-        .filter(|copy| copy.durable.is_some())
+        // A damaged copy serves the rest of its range, and what is lost has a warning of its own.
+        .filter(|copy| copy.durable.is_some() || copy.bytes > 0)
         .collect();
     let held = |range: &wire::map::Range| copies.iter().any(|copy| copy.span.contains(range.span.first));
 

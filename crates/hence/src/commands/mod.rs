@@ -8,6 +8,7 @@ mod import;
 mod keys;
 mod ledger;
 mod logs;
+mod lost;
 mod machines;
 mod state;
 mod status;

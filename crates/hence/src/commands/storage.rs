@@ -27,6 +27,22 @@ pub enum Storage {
     },
     /// Lets a drained node hold data again
     Fill { id: String },
+    /// Lists the spans of ids that no store can read, and changes nothing
+    Lost {
+        /// List those of these ids that are lost instead; `-` reads them from standard input, one a line
+        #[arg(value_name = "KEY_ID")]
+        ids: Vec<String>,
+    },
+    /// Gives up the ids that no store can read, so that the cluster can go on without them
+    ///
+    /// Every key with such an id becomes empty, in every app and family, and loses the writes that were made since
+    /// the damage too. This cannot be undone. If a disk is failing its reads, mend it first: its rows then come
+    /// back by themselves.
+    Recover {
+        /// Go on although stores are down, and so give up whatever only they can read
+        #[arg(long)]
+        without_down_stores: bool,
+    },
 }
 
 impl Storage {
@@ -38,6 +54,8 @@ impl Storage {
                 drain(&cluster, &nodes)?;
                 if keep { Ok(()) } else { nodes.iter().try_for_each(|name| super::up::remove(dir, name)) }
             }
+            Storage::Lost { ids } => super::lost::list(&cluster, ids),
+            Storage::Recover { without_down_stores } => super::lost::give_up(&cluster, without_down_stores),
             Storage::Fill { id } => {
                 let node = node_named(&cluster.status()?.map, &id)?;
                 cluster.edit(Edit::Drain { node, draining: false }).map(drop)

@@ -1,11 +1,12 @@
 //! What lies in the storage nodes' files: deleted data, and flipped bits.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Client, Cluster, eventually};
 
 /// Short, so that folds and trims come within seconds.
 const BRISK: &str = "--storage 3 --request-limit-s 2 --history-s 3";
@@ -25,6 +26,76 @@ fn find(folder: &Path, text: &str) -> Vec<(PathBuf, usize)> {
 
 fn store_folders(cluster: &Cluster) -> Vec<PathBuf> {
     cluster.nodes("store").iter().map(|node| node.dir.as_ref().unwrap().join("store")).collect()
+}
+
+/// Flips a bit at the start of `text` in a store's files, and returns how often it is there.
+fn flip(folder: &Path, text: &str) -> usize {
+    let flip = |(path, at): &(PathBuf, usize)| {
+        let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+        file.write_all_at(&[text.as_bytes()[0] ^ 1], *at as u64).unwrap();
+    };
+    find(folder, text).iter().inspect(|found| flip(found)).count()
+}
+
+/// A cluster whose stores have the register `victim` in their files, in a block of its own.
+fn with_victim() -> (Cluster, Client, Vec<PathBuf>) {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
+    let put = |id: &str| json!(["register.put", id, format!("value of {id}{}", ".".repeat(1500))]);
+    client.write(json!([put("victim"), put("sound")]));
+    let folders = store_folders(&cluster);
+    let is_folded = |folder: &PathBuf| !find(folder, "value of victim").is_empty();
+    eventually("the stores have it", || folders.iter().all(is_folded).then_some(()));
+    (cluster, client, folders)
+}
+
+#[test]
+fn rows_that_no_store_could_read_for_a_while_come_back_with_the_writes_since() {
+    let (cluster, mut client, folders) = with_victim();
+    cluster.run("down");
+    folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
+    cluster.up("");
+    eventually("it is missed", || (cluster.run("storage lost victim sound") == "victim").then_some(()));
+    client.write(json!([["counter.add", "victim", 7], ["register.put", "later", "a later value"]]));
+    let is_folded = |folder: &PathBuf| !find(folder, "a later value").is_empty();
+    eventually("the stores fold past that", || folders.iter().all(is_folded).then_some(()));
+
+    assert!(flip(&folders[0], "walue of victim") > 0);
+    cluster.wait_until_whole();
+    let read = client.read(json!([["counter.get", "victim"], ["register.get", "victim"]]));
+    assert!(read[0] == 7 && read[1].as_str().unwrap().starts_with("value of victim"));
+}
+
+#[test]
+fn an_operator_sees_what_is_lost_gives_it_up_and_goes_on() {
+    let (cluster, mut client, folders) = with_victim();
+    assert!(cluster.run("storage recover").contains("nothing was given up"));
+    let read = json!([["register.get", "victim"], ["register.get", "sound"]]);
+    let before = client.read(read.clone());
+    assert!(before[0] != "undefined" && before[1] != "undefined");
+    (0..10).for_each(|_| assert!(client.read(read.clone()) == before));
+    folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
+    eventually("it is missed", || (cluster.run("storage lost victim sound") == "victim").then_some(()));
+    assert!(cluster.run("status").contains("have no good copy"));
+    assert!(client.read(read.clone()) == before, "a cache still has it");
+
+    let down = cluster.nodes("store").remove(0);
+    down.kill();
+    eventually("it is down", || cluster.run("status").contains("there may be one on").then_some(()));
+    assert!(cluster.refuses("storage recover").contains(&down.id));
+    cluster.run(&format!("node start {}", down.id));
+    eventually("it is up", || (!cluster.run("status").contains("there may be one on")).then_some(()));
+
+    let listed = cluster.run("storage lost");
+    assert_eq!(cluster.run("storage recover"), listed);
+    for _ in 0..10 {
+        let values = client.stranger().read(read.clone());
+        assert!(values[0] == "undefined" && values[1] == before[1], "{values}");
+    }
+    cluster.wait_until_whole();
+    let line = json!({"family": "counter", "id": "victim", "value": 3});
+    fs::write(cluster.scratch.path().join("lines"), line.to_string()).unwrap();
+    cluster.run("import contract lines");
+    assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([3]));
 }
 
 #[test]

@@ -30,13 +30,20 @@ use crate::replica::Replica;
 /// batches for them on a busy core would be silent for long enough to be suspected.
 const STRAGGLER_PARTS: usize = 32;
 
+/// A connection has at most one stream of each kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Follow,
+    Replay,
+}
+
 #[derive(Default)]
 pub struct Publisher {
-    streams: BTreeMap<Peer, Stream>,
+    streams: BTreeMap<(Peer, Kind), Stream>,
     /// Whether any stream may be owed a message.
     owing: bool,
     /// Stragglers take turns, and this one had the last.
-    last_straggler: Option<Peer>,
+    last_straggler: Option<(Peer, Kind)>,
     closed: Time,
     /// Most streams that could be sent the records up to here have been.
     published: Time,
@@ -64,12 +71,25 @@ impl Publisher {
     /// With no `after`, the stream starts from now.
     pub fn follow(&mut self, peer: Peer, id: u64, after: Option<Time>, spans: Vec<Span>) {
         let sent = after.unwrap_or(self.published);
-        self.streams.insert(peer, Stream { id, spans, sent, owed: true, ..Stream::default() });
+        self.open((peer, Kind::Follow), id, sent, spans);
+    }
+
+    /// Begins a peer's second stream, or ends it if there are no `spans`.
+    pub fn replay(&mut self, peer: Peer, id: u64, after: Time, spans: Vec<Span>) {
+        self.streams.remove(&(peer, Kind::Replay));
+        if !spans.is_empty() {
+            self.open((peer, Kind::Replay), id, after, spans);
+        }
+    }
+
+    fn open(&mut self, key: (Peer, Kind), id: u64, sent: Time, spans: Vec<Span>) {
+        self.streams.insert(key, Stream { id, spans, sent, owed: true, ..Stream::default() });
         self.owing = true;
     }
 
     pub fn taken(&mut self, peer: Peer, id: u64, through: Time) {
-        let Some(stream) = self.streams.get_mut(&peer).filter(|stream| stream.id == id) else { return };
+        let mut own = self.streams.range_mut((peer, Kind::Follow)..=(peer, Kind::Replay));
+        let Some((_, stream)) = own.find(|(_, stream)| stream.id == id) else { return };
         while let Some((_, bytes)) = stream.untaken.pop_front_if(|(sent, _)| *sent <= through) {
             stream.untaken_bytes -= bytes;
         }
@@ -86,7 +106,7 @@ impl Publisher {
     }
 
     pub fn lost(&mut self, peer: Peer) {
-        self.streams.remove(&peer);
+        self.streams.retain(|(own, _), _| *own != peer);
     }
 
     pub fn followers(&self) -> usize {
@@ -106,7 +126,7 @@ impl Publisher {
         } else if !self.owing {
             return Ok(self.next_reassurance);
         }
-        for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| stream.owed) {
+        for (&(peer, _), stream) in self.streams.iter_mut().filter(|(_, stream)| stream.owed) {
             if cx.io.backlog(peer) > WINDOW_BYTES {
                 stream.owed = false;
             } else if stream.wants_records() && !stream.can_take(closed) {
@@ -139,8 +159,8 @@ impl Publisher {
 
     fn next_straggler(&mut self) -> Option<Time> {
         let later = self.streams.range((self.last_straggler.map_or(Unbounded, Excluded), Unbounded));
-        let (&peer, stream) = later.chain(&self.streams).find(|(_, stream)| stream.is_waiting())?;
-        self.last_straggler = Some(peer);
+        let (&key, stream) = later.chain(&self.streams).find(|(_, stream)| stream.is_waiting())?;
+        self.last_straggler = Some(key);
         Some(stream.sent)
     }
 
@@ -168,13 +188,13 @@ impl Publisher {
         };
         // A gap above the horizon is still being copied, and is worth waiting for.
         if through == after && after < replica.marks().horizon.trimmed {
-            for (peer, stream) in self.streams.extract_if(.., |_, stream| stands_here(stream)) {
+            for ((peer, _), stream) in self.streams.extract_if(.., |_, stream| stands_here(stream)) {
                 cx.io.send(peer, Publish::Trimmed { ledger: cx.ledger, stream: stream.id }.into());
             }
             return Ok(weight);
         }
         let mut reading = Reading::of(&entries);
-        for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| stands_here(stream)) {
+        for (&(peer, _), stream) in self.streams.iter_mut().filter(|(_, stream)| stands_here(stream)) {
             stream.send(peer, through, reading.share(stream.sent, &stream.spans), cx);
             stream.owed = through > after && stream.can_take(self.closed);
         }
@@ -182,11 +202,12 @@ impl Publisher {
     }
 
     fn publish_time(&mut self, cx: &mut Context) {
-        let streams = self.streams.values().filter(|stream| stream.wants_records());
+        let streams = self.streams.iter().filter(|((_, kind), _)| *kind == Kind::Follow);
+        let streams = streams.map(|(_, stream)| stream).filter(|stream| stream.wants_records());
         let mut reached: Vec<Time> = streams.map(|it| if it.owed { it.sent } else { self.closed }).collect();
         reached.sort_unstable();
         self.published = self.published.max(reached.get(reached.len() / 2).copied().unwrap_or(self.closed));
-        for (&peer, stream) in self.streams.iter_mut().filter(|(_, stream)| !stream.wants_records()) {
+        for (&(peer, _), stream) in self.streams.iter_mut().filter(|(_, stream)| !stream.wants_records()) {
             if stream.owed || (stream.sent < self.published && cx.io.backlog(peer) <= WINDOW_BYTES) {
                 stream.send(peer, stream.sent.max(self.published), Share::default(), cx);
             }
@@ -194,7 +215,7 @@ impl Publisher {
     }
 
     pub fn resign(self, cx: &mut Context) {
-        for (peer, stream) in self.streams {
+        for ((peer, _), stream) in self.streams {
             cx.io.send(peer, Publish::NotLeader { ledger: cx.ledger, stream: stream.id }.into());
         }
     }

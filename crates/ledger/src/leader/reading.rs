@@ -69,7 +69,7 @@ impl<'a> Reading<'a> {
         });
         // Most records touch one id, and are wanted whole or not at all: those need no copy.
         match wanted.clone().filter(|&wanted| wanted).count() {
-            0 if self.entries[index].record.import().is_none() => None,
+            0 if !self.entries[index].record.is_bulk() => None,
             count if count == places.len() => Some(self.entries[index].record.clone()),
             _ => self.entries[index].record.filtered(|_, _| wanted.next() == Some(true)).map(Arc::new),
         }

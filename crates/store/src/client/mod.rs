@@ -3,8 +3,10 @@
 mod errand;
 mod list;
 mod lookup;
+mod lost;
 mod verify;
 
 pub use list::List;
 pub use lookup::Lookup;
+pub use lost::Lost;
 pub use verify::{Findings, Verify};

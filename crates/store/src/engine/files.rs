@@ -46,7 +46,10 @@ pub trait Folder: Send + Sync {
     /// Frees a little of the space that is kept back for the manifest. Returns whether there was any.
     fn shrink_ballast(&self) -> bool;
 
-    /// Reads what the device holds, whatever is cached. A file that is gone reads as empty.
+    /// Reads all of a file, or returns [`Fault::Unavailable`] if the disk fails any part of that.
+    fn read_whole(&self, name: &str) -> Result<Bytes>;
+
+    /// Reads what the device holds, whatever is cached. A file that is gone, or does not open, reads as empty.
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes>;
 
     /// The bytes that are free on its file system.

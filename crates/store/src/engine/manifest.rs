@@ -1,6 +1,7 @@
 //! The manifest: one file that holds a [`Version`] twice, and is replaced whole by each commit.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use causal::Time;
@@ -9,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
+use super::set_aside::{ClosedRun, SetAside, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
-use super::version::{Checkpoint, Merge, Purge, Run, SetAside, Slice, Version};
+use super::version::{Checkpoint, Merge, Purge, Run, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared};
 use crate::import::Progress;
 use crate::spans::Spans;
@@ -26,14 +28,21 @@ struct Manifest {
     next_number: u64,
     checkpoint: Option<Checkpoint>,
     folds: u64,
-    /// Each table's number, where its footers begin, and its length.
-    tables: Vec<(u64, u64, u64)>,
+    tables: Vec<TableAddress>,
     runs: Vec<ListedRun>,
     merges: Vec<Merge>,
     purge: Purge,
-    set_aside: Vec<(Spans, Vec<u64>)>,
+    set_aside: Vec<ListedSetAside>,
     staging: Option<ListedStaging>,
     imports: Imports,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListedSetAside {
+    spans: Spans,
+    base: Option<Time>,
+    runs: Vec<ClosedRun>,
+    files: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,14 +77,17 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         prepared: run(&staging.prepared),
         prepared_spans: staging.prepared_spans.clone(),
     };
-    let table = |table: &Arc<Table>| (table.file.number(), table.footer_offset(), table.file.handle.length());
-    let set_aside =
-        |kept: &SetAside| (kept.spans.clone(), kept.files.iter().map(|file| file.number).collect());
+    let set_aside = |kept: &SetAside| ListedSetAside {
+        spans: kept.spans.clone(),
+        base: kept.base,
+        runs: kept.runs.clone(),
+        files: kept.files.iter().map(|file| file.number).collect(),
+    };
     let manifest = Manifest {
         next_number: shared.next_number(),
         checkpoint: version.checkpoint.clone(),
         folds: version.folds,
-        tables: version.all_tables().map(table).collect(),
+        tables: version.all_tables().map(|table| TableAddress::of(table)).collect(),
         runs: version.runs.iter().map(run).collect(),
         merges: version.merges.clone(),
         purge: version.purge.clone(),
@@ -84,7 +96,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         imports: version.imports.clone(),
     };
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest));
+    put_twice(&mut bytes, &(FORMAT, manifest), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -106,12 +118,15 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         }
         return save(&Version::default(), shared).map(|()| (Version::default(), None));
     };
-    let (bytes, length) = (file.read(0..file.length())?, file.length() as usize);
-    if take_either::<Format>(bytes.clone(), length).is_some_and(|(format, _)| format != FORMAT) {
+    // One copy is enough. But if the disk fails the reads of both, they may be sound all the same.
+    let (bytes, failure) = match folder.read_whole(NAME) {
+        Err(fault @ Fault::Unavailable(_)) => (file.read(0..file.length())?, fault),
+        bytes => (bytes?, Fault::Unreadable("both copies of its manifest are damaged".into())),
+    };
+    if take_either::<Format>(bytes.clone()).is_some_and(|(format, _)| format != FORMAT) {
         return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
     }
-    let ((_, manifest), is_sound) = take_either::<(Format, Manifest)>(bytes, length)
-        .ok_or_else(|| Fault::Unreadable("both copies of its manifest are damaged".into()))?;
+    let ((_, manifest), is_sound) = take_either::<(Format, Manifest)>(bytes).ok_or(failure)?;
     if !is_sound {
         tracing::warn!("one copy of the store's manifest is damaged, so the other is used");
     }
@@ -119,8 +134,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
 
     let mut opener = Opener { shared, claims: BTreeMap::new(), blob_files: BTreeMap::new() };
     let mut tables = BTreeMap::new();
-    for (number, offset, length) in manifest.tables {
-        tables.extend(opener.table(number, offset, length)?.map(|table| (number, Arc::new(table))));
+    for &address in &manifest.tables {
+        tables.extend(opener.table(address)?.map(|table| (address.number, Arc::new(table))));
     }
     let mut version = Version {
         checkpoint: manifest.checkpoint,
@@ -130,11 +145,15 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         imports: manifest.imports,
         ..Version::default()
     };
-    for (spans, numbers) in manifest.set_aside {
-        version
-            .set_aside
-            .push(SetAside { spans, files: numbers.into_iter().map(|it| opener.claim(it)).collect() });
+    for ListedSetAside { spans, base, runs, files } in manifest.set_aside {
+        let files = files.into_iter().map(|number| opener.claim(number)).collect();
+        version.set_aside.push(SetAside { spans, base, runs, files });
     }
+    let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
+    let close = |run: &ListedRun| -> ClosedRun {
+        run.slices.iter().filter_map(|(number, span, ..)| Some((*addresses.get(number)?, *span))).collect()
+    };
+    let runs = Vec::from_iter(manifest.runs.iter().map(close));
     let mut lost = Vec::new();
     version.runs = manifest.runs.into_iter().map(|run| run.open(&tables, &mut lost)).collect();
     version.staging = manifest.staging.map(|staging| staging.open(&tables));
@@ -144,7 +163,12 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         let spans: Spans = lost.iter().map(|(_, span)| *span).collect();
         // Without a table's footer it is not known which files are its blobs, so all are kept.
         let files = numbers.iter().map(|&number| opener.claim(number)).collect();
-        version.set_aside.push(SetAside { spans: spans.clone(), files });
+        let mut kept = SetAside { spans: spans.clone(), base: None, runs, files };
+        if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
+            kept.base = Some(*base);
+            kept.remove(&whole.complement());
+        }
+        version.set_aside.push(kept);
         version.cut(&spans);
         damage = Some(Damage {
             spans,
@@ -158,6 +182,28 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         .filter(|number| !needed.contains_key(number))
         .for_each(|&number| folder.remove(&file_name(number)));
     Ok((version, damage))
+}
+
+/// Opens the runs that were set aside, and returns them with the spans of the tables that do not open.
+pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Spans)> {
+    let claims = kept.files.iter().map(|claim| (claim.number, claim.clone())).collect();
+    let mut opener = Opener { shared, claims, blob_files: BTreeMap::new() };
+    let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for closed in &kept.runs {
+        let mut slices = Vec::new();
+        for &(address, span) in closed {
+            let table = match tables.entry(address.number) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(opener.table(address)?.map(Arc::new)),
+            };
+            match table {
+                Some(table) => slices.push(Slice { table: table.clone(), span, share: 1.0, table_width: 0 }),
+                None => lost.push(span),
+            }
+        }
+        runs.push(Run::new(0, slices));
+    }
+    Ok((runs, lost.into_iter().collect()))
 }
 
 impl ListedRun {
@@ -200,25 +246,26 @@ struct Opener<'a> {
 
 impl Opener<'_> {
     fn claim(&mut self, number: u64) -> Arc<Claim> {
-        let claim = self.claims.entry(number).or_insert_with(|| Claim::new(&self.shared.folder, number));
-        claim.set_listed(true);
-        claim.clone()
-    }
-
-    fn file(&mut self, number: u64) -> Result<Option<DataFile>> {
-        Ok(self
-            .shared
-            .folder
-            .open(&file_name(number))?
-            .map(|handle| DataFile { handle, claim: self.claim(number) }))
-    }
-
-    fn table(&mut self, number: u64, offset: u64, length: u64) -> Result<Option<Table>> {
-        let Some(file) = self.file(number)? else { return Ok(None) };
-        let footers = file.handle.read(offset..length)?;
-        let Some((footer, is_sound)) = take_either::<Footer>(footers, (length - offset) as usize) else {
-            return Ok(None);
+        let listed = || {
+            let claim = Claim::new(&self.shared.folder, number);
+            claim.set_listed(true);
+            claim
         };
+        self.claims.entry(number).or_insert_with(listed).clone()
+    }
+
+    /// `None` if the file is missing, or the disk fails to open it.
+    fn file(&mut self, number: u64) -> Result<Option<DataFile>> {
+        match self.shared.folder.open(&file_name(number)) {
+            Err(Fault::Unavailable(_)) => Ok(None),
+            handle => Ok(handle?.map(|handle| DataFile { handle, claim: self.claim(number) })),
+        }
+    }
+
+    fn table(&mut self, address: TableAddress) -> Result<Option<Table>> {
+        let Some(file) = self.file(address.number)? else { return Ok(None) };
+        let footers = file.handle.read(address.footer_offset..address.length)?;
+        let Some((footer, is_sound)) = take_either::<Footer>(footers) else { return Ok(None) };
         let mut blob_files = Vec::new();
         for &(number, _) in &footer.blobs {
             if !self.blob_files.contains_key(&number) {

@@ -14,7 +14,8 @@ use super::volatile::{Change, Contents, Directory, Draws, Inode, SECTOR_BYTES};
 use super::{Fault, Result, Sizes, lock};
 
 /// Small enough for a few kilobytes of rows to make many of everything.
-const SIZES: Sizes = Sizes { block: 100, id: 600, segment: 60, blob: 2500, table: 6000 };
+const SIZES: Sizes =
+    Sizes { block: 100, id: 600, segment: 60, blob: 2500, table: 6000, sector: SECTOR_BYTES };
 /// One read in this many finds that it is not cached.
 const COLD_ONE_IN: u64 = 16;
 
@@ -366,6 +367,13 @@ impl Folder for MemoryFolder {
 
     fn shrink_ballast(&self) -> bool {
         false
+    }
+
+    fn read_whole(&self, name: &str) -> Result<Bytes> {
+        let fails = lock(&self.device).failing_reads > 0
+            || lock(&self.directory).names().get(name).is_some_and(|file| !lock(file).unreadable.is_empty());
+        let bytes = self.read_from_device(name, 0..u64::MAX)?;
+        if fails { Err(Fault::Unavailable("simulated read error".into())) } else { Ok(bytes) }
     }
 
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {

@@ -29,6 +29,7 @@ mod reader;
 mod real;
 mod row;
 mod scrub;
+mod set_aside;
 mod staging;
 mod table;
 mod version;
@@ -48,6 +49,7 @@ pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::RealDisk;
 pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
+pub use set_aside::SetAside;
 pub use staging::{Imports, Staging};
 use table::IndexCache;
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
@@ -56,12 +58,12 @@ pub use writer::RunWriter;
 use crate::spans::Spans;
 
 /// The version of the engine's files and of the layout. It is in the manifest, and in every page of a copy.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 /// Why rows could not be read or written.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
-    /// The spans are set aside, and copied afresh from other replicas.
+    /// The spans are set aside, until they can be read again or have been copied from another replica.
     #[error("{}", .0.what)]
     Damaged(Box<Damage>),
     /// A row passes its checksum but makes no sense. [`Fault::at`] turns this into damage.
@@ -70,6 +72,9 @@ pub enum Fault {
     /// The whole folder is set aside.
     #[error("the store's folder cannot be read: {0}")]
     Unreadable(Box<str>),
+    /// The disk fails to open or read something, which it may yet do. Nothing is given up for this.
+    #[error("the store cannot read its disk: {0}")]
+    Unavailable(Box<str>),
     /// The read would have had to wait for the disk.
     #[error("the rows are not in memory")]
     Cold,
@@ -118,6 +123,8 @@ pub struct Sizes {
     pub blob: usize,
     /// A table, together with its new blobs. It is also the size of a step of a merge.
     pub table: u64,
+    /// The unit in which the disk loses data.
+    pub sector: usize,
 }
 
 impl Sizes {
@@ -131,6 +138,7 @@ impl Sizes {
 struct Shared {
     folder: Arc<dyn Folder>,
     cache: Arc<IndexCache>,
+    sector: usize,
     /// The last number that was given to a file or a run.
     last_number: AtomicU64,
 }
@@ -174,6 +182,7 @@ impl Engine {
         let shared = Shared {
             folder,
             cache: Arc::new(table::index_cache(cache_bytes)),
+            sector: sizes.sector,
             last_number: AtomicU64::new(0),
         };
         let (version, damage) = manifest::load(&shared)?;
@@ -248,6 +257,12 @@ impl Engine {
     /// Begins some tables in memory. They can be read like any others, but must not be committed.
     pub fn scratch_writer(&self) -> RunWriter {
         RunWriter::new(self.shared.clone(), memory::scratch(), self.sizes)
+    }
+
+    /// Opens afresh the runs of rows that were set aside, newest first. It also returns the spans in which some
+    /// table does not open.
+    pub fn reopen(&self, kept: &SetAside) -> Result<(Vec<Run>, Spans)> {
+        manifest::reopen(kept, &self.shared)
     }
 
     /// An id that no run has had.

@@ -101,19 +101,30 @@ pub fn take_frame(bytes: &mut Bytes, offset: u64) -> Option<Bytes> {
     Some(body)
 }
 
-/// Appends two frames that each hold `value`. This is for what cannot be rebuilt from anything else.
-pub fn put_twice(out: &mut Vec<u8>, value: &impl serde::Serialize) {
-    for _ in 0..2 {
-        let start = begin_frame(out);
-        postcard::to_io(value, &mut *out).expect("a Vec takes every write");
-        end_frame(out, start, 0);
-    }
+/// How many bytes there are from `offset` to the start of a sector.
+pub fn padding(offset: u64, sector: usize) -> usize {
+    (offset.next_multiple_of(sector as u64) - offset) as usize
 }
 
-/// Reads what [`put_twice`] wrote in `length` bytes, and says whether both copies were sound.
-pub fn take_either<T: serde::de::DeserializeOwned>(mut bytes: Bytes, length: usize) -> Option<(T, bool)> {
-    let mut second = bytes.split_off(bytes.len().min(length / 2));
-    let (first, second) = (take_frame(&mut bytes, 0), take_frame(&mut second, 0));
+/// Appends two frames that each hold `value` and share no sector, and then the size of one. This is for what
+/// cannot be rebuilt from anything else. `offset` is where the first frame will lie in its file.
+pub fn put_twice(out: &mut Vec<u8>, value: &impl serde::Serialize, offset: u64, sector: usize) {
+    let start = begin_frame(out);
+    postcard::to_io(value, &mut *out).expect("a Vec takes every write");
+    end_frame(out, start, 0);
+    let frame = start..out.len();
+    out.resize(frame.end + padding(offset + frame.len() as u64, sector), 0);
+    out.extend_from_within(frame.clone());
+    out.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+}
+
+/// Reads what [`put_twice`] wrote, and says whether both copies were sound.
+pub fn take_either<T: serde::de::DeserializeOwned>(bytes: Bytes) -> Option<(T, bool)> {
+    let second = bytes.split_last_chunk().and_then(|(frames, size)| {
+        let start = frames.len().checked_sub(u32::from_le_bytes(*size) as usize)?;
+        take_frame(&mut bytes.slice(start..), 0)
+    });
+    let first = take_frame(&mut bytes.clone(), 0);
     let both = first.is_some() && second.is_some();
     Some((postcard::from_bytes(&first.or(second)?).ok()?, both))
 }

@@ -36,6 +36,11 @@ impl From<io::Error> for Fault {
     }
 }
 
+/// The fault for an error in reading, which may pass.
+fn read_fault(error: io::Error) -> Fault {
+    if medium::is_read_error(&error) { Fault::Unavailable(error.to_string().into()) } else { error.into() }
+}
+
 /// A store's folder. The rows are in the `rows-N` with the highest number. Any before it had no
 /// readable manifest, and is kept until every range is whole, in case no other replica is left.
 pub struct RealDisk(pub PathBuf);
@@ -63,14 +68,14 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn open(&self) -> Result<(Arc<dyn Folder>, Sizes)> {
-        let mut numbers = self.numbers()?;
+        let mut numbers = self.numbers().map_err(read_fault)?;
         let path = self.create(numbers.pop().unwrap_or(1))?;
-        let ballast = Ballast::open(&self.0, BALLAST_BYTES)?;
+        let ballast = Ballast::open(&self.0, BALLAST_BYTES).map_err(read_fault)?;
         let capacity = ballast.free_bytes()? + medium::folder_bytes(&path);
         let table = Sizes::table_for(capacity);
         let remover = Arc::new(Remover::start()?);
         let folder = RealFolder {
-            directory: fs::File::open(&path)?,
+            directory: fs::File::open(&path).map_err(read_fault)?,
             path,
             set_aside: numbers.into_iter().map(|number| self.numbered(number)).collect(),
             ballast,
@@ -78,11 +83,14 @@ impl Disk for RealDisk {
             handles: Arc::new(HandleCache::new(remover.clone())),
             remover,
         };
-        Ok((Arc::new(folder), Sizes { block: 1024, id: 16 << 10, segment: 3 << 10, blob: 8 << 10, table }))
+        Ok((
+            Arc::new(folder),
+            Sizes { block: 1024, id: 16 << 10, segment: 3 << 10, blob: 8 << 10, table, sector: 4096 },
+        ))
     }
 
     fn sync(&self) -> Result<()> {
-        Ok(fs::File::open(&self.0)?.sync_all()?)
+        Ok(fs::File::open(&self.0).map_err(read_fault)?.sync_all()?)
     }
 
     fn set_aside(&self) -> Result<()> {
@@ -154,7 +162,8 @@ fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 
 impl Folder for RealFolder {
     fn list(&self) -> Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
+        fs::read_dir(&self.path).and_then(|entries| entries.map(name).collect()).map_err(read_fault)
     }
 
     fn create(&self, name: &str) -> Result<Box<dyn File>> {
@@ -172,8 +181,8 @@ impl Folder for RealFolder {
 
     fn open(&self, name: &str) -> Result<Option<Box<dyn File>>> {
         let path = self.path.join(name);
-        let Some(file) = if_found(fs::File::open(&path))? else { return Ok(None) };
-        Ok(Some(Box::new(self.wrap(path, file, false)?)))
+        let Some(file) = if_found(fs::File::open(&path)).map_err(read_fault)? else { return Ok(None) };
+        Ok(Some(Box::new(self.wrap(path, file, false).map_err(read_fault)?)))
     }
 
     fn remove(&self, name: &str) {
@@ -197,9 +206,19 @@ impl Folder for RealFolder {
         self.ballast.shrink()
     }
 
+    fn read_whole(&self, name: &str) -> Result<Bytes> {
+        let read = |file: fs::File| {
+            let mut bytes = vec![0; file.metadata()?.len() as usize];
+            file.read_exact_at(&mut bytes, 0).map(|()| bytes.into())
+        };
+        fs::File::open(self.path.join(name)).and_then(read).map_err(read_fault)
+    }
+
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
-        let bytes = if_found(medium::read_from_device(&self.path.join(name), extent))?;
-        Ok(bytes.map_or_else(Bytes::new, Bytes::from))
+        match if_found(medium::read_from_device(&self.path.join(name), extent)) {
+            Err(error) if medium::is_read_error(&error) => Ok(Bytes::new()),
+            bytes => Ok(bytes?.map_or_else(Bytes::new, Bytes::from)),
+        }
     }
 
     fn free_bytes(&self) -> Result<u64> {
@@ -270,6 +289,8 @@ impl File for RealFile {
         let handle = match if_found(self.handle()) {
             Ok(Some(handle)) => handle,
             Ok(None) => return Ok(Bytes::new()),
+            // What cannot be read is set aside, and tried again later.
+            Err(error) if medium::is_read_error(&error) => return Ok(Bytes::new()),
             Err(error) => return Err(error.into()),
         };
         let mut bytes = vec![0; extent.end.min(self.length).saturating_sub(extent.start) as usize];

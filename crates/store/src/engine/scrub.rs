@@ -162,8 +162,8 @@ impl Step<'_> {
 
     fn footers(&mut self) -> Result<()> {
         let extent = self.table.footer_offset()..self.table.file.handle.length();
-        let (length, bytes) = (extent.end - extent.start, self.read(&self.table.file.name(), extent)?);
-        if !take_either::<Footer>(bytes, length as usize).is_some_and(|(_, is_sound)| is_sound) {
+        let bytes = self.read(&self.table.file.name(), extent)?;
+        if !take_either::<Footer>(bytes).is_some_and(|(_, is_sound)| is_sound) {
             self.table.note_damage("a footer");
         }
         Ok(())

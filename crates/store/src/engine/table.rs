@@ -1,11 +1,12 @@
 //! A table is an immutable file of sorted rows.
 //!
 //! ```text
-//! block block … segment   block block … segment   …   footer footer
+//! block block … │segment   block block … │segment   …   footer │footer
 //! ```
 //!
 //! Each of these is a checksummed frame. Only a block's damage loses anything: a segment is rebuilt
-//! from its blocks, and the footer is there twice.
+//! from its blocks, and the footer is there twice. Padding makes a sector begin at each `│`, so no
+//! sector holds both something and what would replace it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -66,8 +67,9 @@ pub struct SegmentHandle {
     pub places: Span,
     /// Its last key, if the next segment begins at the same place.
     pub split: Option<Box<RowKeyBuf>>,
-    /// Its blocks begin where the previous segment ends, and end where this begins.
+    /// Its blocks begin where the previous segment ends, and end `padding` bytes before this begins.
     pub extent: Range<u64>,
+    pub padding: u32,
 }
 
 /// A table that is open.
@@ -177,12 +179,12 @@ impl Table {
 
     /// Decodes a segment from the extents that `read` returns, or rebuilds it.
     pub fn load_segment(&self, number: usize, read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<Segment> {
-        let SegmentHandle { places, extent, .. } = &self.footer.segments[number];
+        let SegmentHandle { places, extent, padding, .. } = &self.footer.segments[number];
         let body = take_frame(&mut read(extent.clone())?, extent.start);
         if let Some(segment) = body.and_then(|body| postcard::from_bytes(&body).ok()) {
             return Ok(segment);
         }
-        let blocks = self.blocks_offset(number)..extent.start;
+        let blocks = self.blocks_offset(number)..extent.start - u64::from(*padding);
         let segment = rebuild(read(blocks.clone())?, blocks)
             .ok_or_else(|| self.damage((*places).into(), "a segment"))?;
         self.note_damage("a segment");

@@ -7,7 +7,7 @@ use causal::Time;
 use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 
-use super::files::Claim;
+use super::set_aside::SetAside;
 use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::spans::Spans;
@@ -133,13 +133,6 @@ pub struct Sweep {
     pub next: Option<Place>,
 }
 
-/// Files that have rows of damaged spans. They are kept until the spans have been copied afresh.
-#[derive(Clone)]
-pub struct SetAside {
-    pub spans: Spans,
-    pub files: Vec<Arc<Claim>>,
-}
-
 /// All that the manifest says.
 #[derive(Clone, Default)]
 pub struct Version {
@@ -240,21 +233,18 @@ impl Version {
 
     /// Drops all that it has in `spans`, which are then not whole.
     pub fn remove(&mut self, spans: &Spans) {
-        self.set_aside.iter_mut().for_each(|kept| kept.spans = kept.spans.difference(spans));
+        self.set_aside.iter_mut().for_each(|kept| kept.remove(spans));
         self.cut(spans);
     }
 
-    /// Stops using the rows in `spans`, but keeps their files.
+    /// Stops using the rows in `spans`, but keeps them on the disk.
     pub fn set_aside(&mut self, spans: &Spans) {
-        let mut files = BTreeMap::new();
-        for table in self.runs.iter().flat_map(|run| run.within(spans)).map(|slice| slice.table) {
-            files.extend(
-                table.blob_files.iter().chain([&table.file]).map(|file| (file.number(), file.claim.clone())),
-            );
+        let mut others = spans.difference(&self.damaged());
+        if let Some(Checkpoint { base, whole, .. }) = &self.checkpoint {
+            self.set_aside.push(SetAside::new(spans.intersection(whole), Some(*base), &self.runs));
+            others = others.difference(whole);
         }
-        if !files.is_empty() {
-            self.set_aside.push(SetAside { spans: spans.clone(), files: files.into_values().collect() });
-        }
+        self.set_aside.push(SetAside::new(others, None, &self.runs));
         self.cut(spans);
     }
 

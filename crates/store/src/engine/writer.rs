@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
 use super::index::SegmentBuilder;
-use super::pack::{begin_frame, end_frame, put_twice};
+use super::pack::{begin_frame, end_frame, padding, put_twice};
 use super::row::{Blob, BlockEncoder, Cell, RowKey};
 use super::table::{Footer, SegmentHandle, Table};
 use super::version::{Slice, width};
@@ -117,8 +117,10 @@ impl RunWriter {
             && table.file.buffer.len() - start >= if is_new_place { self.sizes.block } else { id_limit }
         {
             table.end_block(&mut self.encoder)?;
-            if table.segment.bytes() >= self.sizes.segment {
-                table.end_segment((!is_new_place).then_some(&self.encoder));
+            // A segment that is full waits a few blocks for an end that needs little padding.
+            let is_cheap = padding(table.file.end(), self.sizes.sector) < self.sizes.block;
+            if table.segment.bytes() >= self.sizes.segment * if is_cheap { 1 } else { 2 } {
+                table.end_segment((!is_new_place).then_some(&self.encoder), self.sizes.sector);
             }
             limit = if is_new_place { limit } else { 2 * self.sizes.block };
         }
@@ -160,13 +162,14 @@ impl RunWriter {
     fn end_table(&mut self) -> Result<()> {
         let Some(mut table) = self.current.take() else { return Ok(()) };
         table.end_block(&mut self.encoder)?;
-        table.end_segment(None);
+        table.end_segment(None, self.sizes.sector);
         if let Some(blobs) = table.blobs {
             let file = Arc::new(blobs.finish()?);
             table.referred.insert(file.number(), (file.clone(), file.handle.length()));
         }
         table.footer.blobs = table.referred.iter().map(|(&number, (_, bytes))| (number, *bytes)).collect();
-        put_twice(&mut table.file.buffer, &table.footer);
+        let offset = table.file.end();
+        put_twice(&mut table.file.buffer, &table.footer, offset, self.sizes.sector);
         let blob_files = table.referred.into_values().map(|(file, _)| file).collect();
         let table = Table::new(table.file.finish()?, table.footer, blob_files, self.shared.cache.clone());
         self.tables.push(Arc::new(table));
@@ -207,12 +210,19 @@ impl TableWriter {
     }
 
     /// `split` is given if the next row is at the same place as the last.
-    fn end_segment(&mut self, split: Option<&BlockEncoder>) {
+    fn end_segment(&mut self, split: Option<&BlockEncoder>, sector: usize) {
         let (segment, places) = self.segment.finish().expect("a segment has a block");
+        let padding = padding(self.file.end(), sector);
+        self.file.buffer.resize(self.file.buffer.len() + padding, 0);
         let (offset, start) = (self.file.end(), begin_frame(&mut self.file.buffer));
         postcard::to_io(&segment, &mut self.file.buffer).expect("a Vec takes every write");
         end_frame(&mut self.file.buffer, start, offset);
         let split = split.map(|encoder| Box::new(encoder.last().clone()));
-        self.footer.segments.push(SegmentHandle { places, split, extent: offset..self.file.end() });
+        self.footer.segments.push(SegmentHandle {
+            places,
+            split,
+            extent: offset..self.file.end(),
+            padding: padding as u32,
+        });
     }
 }

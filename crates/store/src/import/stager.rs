@@ -191,6 +191,8 @@ impl Stager {
             self.setback = None;
             self.open = None;
         }
+        // Rows that are set aside may yet be read again, and would then need the import laid over them.
+        let is_kept = matches!(import.phase, Phase::Committed(_)) && !version.set_aside.is_empty();
         match staging {
             Some(staging) if staging.import == import.id && is_wanted => {
                 let (id, unheld) = (import.id, staging.occupied().difference(store.held));
@@ -221,7 +223,7 @@ impl Stager {
                     return self.work(staging, import, store.needed, engine, workers, now);
                 }
             }
-            Some(staging) if is_idle && is_obsolete(staging.import, import, store.frontier) => {
+            Some(staging) if is_idle && is_obsolete(staging.import, import, store.frontier) && !is_kept => {
                 tracing::info!("the store deletes what it had staged for an import that is over");
                 self.run(false, engine, workers, |engine| engine.commit(|version| version.staging = None));
             }

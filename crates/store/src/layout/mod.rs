@@ -49,8 +49,8 @@ pub fn counts(write: &Write) -> bool {
         Op::Raise(_) => Kind::Max,
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
-        // An import's write has no ids.
-        Op::Append { .. } | Op::Import(_) => Kind::Feed,
+        // The write of a bulk record has no ids.
+        Op::Append { .. } | Op::Import(_) | Op::Discard(_) => Kind::Feed,
     };
     // Executors refuse longer names. One that got through must not stop every replica at once.
     kind == write.family.kind() && write.op.element().is_none_or(|name| fits(name))

@@ -6,7 +6,8 @@
 //! Records that are too many for memory go to a [`Spill`], so a copy never holds the store's frontier back.
 //!
 //! The peer stops short after a few tables' worth, and the rest is another copy. So a large range comes in
-//! installments, each of which outlasts a crash of either side.
+//! installments, each of which outlasts a crash of either side. The peer also leaves out what it lacks, so replicas
+//! that are each damaged in other places make a whole copy between them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,6 @@ use bytes::Bytes;
 use causal::Time;
 use lattice::{Place, Record, Span};
 use wire::map::{Map, NodeId, Role};
-use wire::message::read::Unable;
 use wire::message::survey::{Content, Purpose, Survey};
 use wire::{Io, Moment, Peer};
 
@@ -81,8 +81,17 @@ pub struct Copied {
     pub imports: Vec<(Time, Time)>,
 }
 
+impl Copied {
+    /// Makes `spans` whole, with no rows.
+    pub fn empty(spans: Spans) -> Copied {
+        let backlog = Backlog { spans, records: Vec::new() };
+        Copied { runs: vec![Vec::new()], spill: None, backlog, imports: Vec::new() }
+    }
+}
+
 struct Transfer {
-    source: Peer,
+    /// `None` for the store's own disk.
+    source: Option<Peer>,
     id: u64,
     patience: Duration,
     asked: bool,
@@ -97,6 +106,25 @@ struct Transfer {
     /// `None` before the first page, and while a worker has them.
     tables: Option<Tables>,
     is_writing: bool,
+}
+
+impl Transfer {
+    /// One whose first page has just been asked for.
+    fn new(source: Option<Peer>, id: u64, now: Moment) -> Transfer {
+        Transfer {
+            source,
+            id,
+            patience: SILENCE,
+            asked: true,
+            asked_at: now,
+            pause: Duration::ZERO,
+            ended: false,
+            pages: Vec::new(),
+            bytes: 0,
+            tables: None,
+            is_writing: false,
+        }
+    }
 }
 
 /// What a transfer has written.
@@ -134,6 +162,18 @@ impl Copy {
             transfer: None,
             asked: 0,
         }
+    }
+
+    /// A copy that is complete from the start, as its rows were read again from the store's own disk.
+    pub fn of_reread(spans: Spans, snapshot: Time, slices: Vec<Slice>, id: u64, now: Moment) -> Copy {
+        let tables = Some(Tables::Finished(vec![slices]));
+        let transfer = Transfer { asked: false, ended: true, tables, ..Transfer::new(None, id, now) };
+        Copy { transfer: Some(transfer), ..Copy::new(spans, snapshot, now) }
+    }
+
+    /// Whether it came from the store's own disk.
+    pub fn is_reread(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.source.is_none())
     }
 
     /// Keeps those of an advance's records that it will need.
@@ -213,30 +253,23 @@ impl Copy {
     /// Whether a message answers its last question.
     pub fn expects(&self, from: Peer, message: &Survey) -> bool {
         let (Survey::Page { id, .. } | Survey::Refused { id, .. }) = message else { return false };
-        self.transfer.as_ref().is_some_and(|it| it.asked && (it.source, it.id) == (from, *id))
+        self.transfer.as_ref().is_some_and(|it| it.asked && (it.source, it.id) == (Some(from), *id))
     }
 
     /// Takes a message that it [expects](Copy::expects), and returns whether that was a page.
     /// `rate` is the bytes that it may take in a second, or zero for no limit.
     pub fn receive(&mut self, message: Survey, rate: u64, now: Moment) -> bool {
         let Some(transfer) = &mut self.transfer else { return false };
-        let id = transfer.id;
-        let is_lacking = matches!(message, Survey::Refused { why: Unable::NotHere, .. });
         let Survey::Page {
-            content: Content::Rows { format: FORMAT, frame, stops_before, imports },
+            content: Content::Rows { format: FORMAT, frame, lacking, stops_before, imports, .. },
             last,
             ..
         } = message
         else {
             (self.transfer, self.due) = (None, now + RETRY);
-            // Other replicas may be damaged too, each in some of these spans.
-            if is_lacking && self.asked > PLANNED_TRIES {
-                let spans = Vec::from_iter(self.spans.iter());
-                let halves = Vec::from_iter(spans.chunks(spans.len().div_ceil(2)));
-                self.spans = halves[id as usize % halves.len()].iter().copied().collect();
-            }
             return false;
         };
+        self.spans = self.spans.difference(&lacking.into_iter().collect());
         if let Some(first) = stops_before {
             self.spans = self.spans.difference(&Span { first, ..Span::ALL }.into());
         }
@@ -251,7 +284,7 @@ impl Copy {
     }
 
     pub fn lost(&mut self, peer: Peer, now: Moment) {
-        if self.transfer.take_if(|transfer| transfer.source == peer && !transfer.ended).is_some() {
+        if self.transfer.take_if(|transfer| transfer.source == Some(peer) && !transfer.ended).is_some() {
             self.due = now + RETRY;
         }
     }
@@ -322,7 +355,7 @@ impl Copy {
                     return transfer.asked_at + transfer.pause;
                 }
                 transfer.asked_at = now;
-                io.send(transfer.source, Survey::Next { id: transfer.id }.into());
+                transfer.source.inspect(|&source| io.send(source, Survey::Next { id: transfer.id }.into()));
                 (transfer.asked, self.due) = (true, now + transfer.patience);
             }
             _ if now < self.due => {}
@@ -361,19 +394,7 @@ impl Copy {
             }
             .into(),
         );
-        self.transfer = Some(Transfer {
-            source,
-            id,
-            patience: SILENCE,
-            asked: true,
-            asked_at: io.now(),
-            pause: Duration::ZERO,
-            ended: false,
-            pages: Vec::new(),
-            bytes: 0,
-            tables: None,
-            is_writing: false,
-        });
+        self.transfer = Some(Transfer::new(Some(source), id, io.now()));
         self.due = io.now() + SILENCE;
     }
 }

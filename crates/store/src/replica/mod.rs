@@ -6,10 +6,12 @@
 //! copied. An old disk needs no detecting: either the ledgers can bring it up to date, or they say
 //! that they have trimmed what it needs, and then nothing on it is whole.
 //!
-//! Damage makes its spans stop being whole, and they are then copied like any others that are lacking.
+//! Damage makes its spans stop being whole, and they are then copied like any others that are lacking. Meanwhile
+//! the store tries to read its own rows again, as the error may pass and no other copy may be left.
 
 mod copy;
 mod load;
+mod reread;
 mod spill;
 mod write;
 
@@ -22,22 +24,27 @@ pub use copy::Ingested;
 use follow::{Advance, Follower};
 use lattice::{Place, Span};
 use load::Load;
+use reread::Rereader;
+pub use reread::{REREAD_PAUSE, Reread};
 use wire::import::{Import, Phase};
 use wire::map::{Map, NodeId, Range};
-use wire::message::control::{Detail, Pulse, RangeReport, Report};
+use wire::message::control::{Detail, Missing, Pulse, RangeReport, Report};
 use wire::message::publish::Publish;
-use wire::message::survey::Survey;
+use wire::message::survey::{Content, Survey};
 use wire::{Io, Moment, Peer};
 pub use write::Written;
-use write::{ImportRecord, Writer};
+use write::{BulkChange, BulkRecord, Writer};
 
 use crate::engine::{Damage, Engine, Fault, Result, Rows, Version};
 use crate::history::{Generation, History};
 use crate::spans::Spans;
+use crate::survey::Source;
 use crate::workers::Workers;
 
 /// How many ranges a store copies at once, each from whichever peer has it.
 const MAX_COPIES: usize = 8;
+/// This bounds the size of a heartbeat.
+const MAX_MISSING_SPANS: usize = 4096;
 /// A frontier that has stood for this long is worth telling an operator about.
 const STALLED: Duration = Duration::from_secs(2);
 
@@ -65,8 +72,9 @@ pub struct Replica {
     /// `None` while the follower has no time to start from.
     history: Option<History>,
     copies: Vec<Copy>,
-    /// An import's record that the frontier stands just short of, until the rows have taken the import in.
-    import: Option<ImportRecord>,
+    rereader: Rereader,
+    /// A bulk record that the frontier stands just short of, until the rows have taken it in.
+    bulk: Option<BulkRecord>,
     writer: Writer,
     engine: Arc<Engine>,
     /// The spans that were lost to damage, and have not been copied since.
@@ -107,7 +115,8 @@ impl Replica {
             follower: None,
             history: Some(History::new(version.rows(), base, whole)),
             copies: Vec::new(),
-            import: None,
+            rereader: Rereader::default(),
+            bulk: None,
             writer: Writer::new(engine.clone(), cluster),
             engine,
             damaged: version.damaged(),
@@ -144,13 +153,24 @@ impl Replica {
         Some((self.history.as_mut()?, &mut self.load))
     }
 
+    /// What it answers surveys from.
+    pub fn source(&mut self) -> Option<Source<'_>> {
+        let copy_bytes = self.copy_bytes();
+        Some(Source {
+            engine: &self.engine,
+            history: self.history.as_mut()?,
+            damaged: &self.damaged,
+            copy_bytes,
+        })
+    }
+
     /// The bytes that the store may use. A quarter is the engine's index, and half is history.
     fn memory(&self) -> usize {
         self.map.settings.store_memory_bytes as usize
     }
 
     /// How much of a survey or a copy is held at a time.
-    pub fn copy_bytes(&self) -> usize {
+    fn copy_bytes(&self) -> usize {
         (self.memory() / 128).max(self.engine.sizes.table as usize / 32)
     }
 
@@ -180,7 +200,7 @@ impl Replica {
         self.held = held;
         if self.whole().is_empty() && self.copies.is_empty() {
             self.history = None;
-            self.import = None;
+            self.bulk = None;
             self.writer.abandon_fold();
         }
         self.follow();
@@ -192,12 +212,21 @@ impl Replica {
         folded.cloned().unwrap_or_default()
     }
 
+    /// What is held, and is neither whole nor on its way.
+    fn lacking(&self) -> Spans {
+        let coming = self.copies.iter().filter(|copy| copy.has_pages()).flat_map(|copy| copy.spans.iter());
+        self.held.difference(&self.whole().iter().chain(coming).collect())
+    }
+
     fn follow(&mut self) {
         let after = self.history.as_ref().map(History::frontier);
         self.follower = (!self.held.is_empty()).then(|| Follower::new(after, self.held.iter().collect()));
     }
 
     pub fn publish(&mut self, message: Publish, io: &mut dyn Io) {
+        if let Some(replay) = self.rereader.follower() {
+            replay.receive(message.clone(), io);
+        }
         if let Some(follower) = &mut self.follower {
             follower.receive(message, io);
         }
@@ -207,9 +236,17 @@ impl Replica {
         let rate = self.map.settings.copy_rate / self.copies.len().max(1) as u64;
         let Some(copy) = self.copies.iter_mut().find(|copy| copy.expects(from, &message)) else { return };
         let (is_first, asked) = (!copy.has_pages(), copy.spans.clone());
+        let damaged = match &message {
+            Survey::Page { content: Content::Rows { damaged, .. }, .. } => damaged.iter().copied().collect(),
+            _ => Spans::default(),
+        };
         if !copy.receive(message, rate, now) {
             return;
         }
+        // They are noted on the disk, or after a restart the parts between them would pass for strays.
+        let damaged = damaged.intersection(&asked).difference(&copy.spans).difference(&self.damaged);
+        self.writer.set_aside(&damaged);
+        self.damaged = self.damaged.union(&damaged);
         if is_first {
             self.stranded = None;
             self.writer.supersede(&copy.spans);
@@ -229,13 +266,18 @@ impl Replica {
         }
     }
 
+    /// Takes the outcome of reading again some rows that were set aside.
+    pub fn reread(&mut self, reread: Reread) {
+        self.rereader.finished(reread);
+    }
+
     /// Stops answering for spans that cannot be read, and has them set aside and copied afresh.
     pub fn damaged(&mut self, Damage { spans, what }: &Damage) {
         let (count, share) = (spans.iter().count(), spans.iter().map(Span::fraction).sum::<f64>());
         tracing::error!(
             spans = count,
             share,
-            "{what}; its keys are set aside, and will be copied from other replicas"
+            "{what}; its keys are set aside, until they can be read again or copied from another replica"
         );
         self.history.iter_mut().for_each(|history| history.restrict(&spans.complement()));
         self.writer.set_aside(spans);
@@ -244,6 +286,7 @@ impl Replica {
 
     pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.follower.iter_mut().for_each(|follower| follower.lost(peer, io));
+        self.rereader.follower().into_iter().for_each(|replay| replay.lost(peer, io));
         self.copies.iter_mut().for_each(|copy| copy.lost(peer, io.now()));
     }
 
@@ -253,11 +296,11 @@ impl Replica {
             tracing::warn!("the ledgers no longer have what this store lacks, so it copies its ranges");
             self.writer.abandon_fold();
             self.copies.clear();
-            self.import = None;
+            self.bulk = None;
             (self.history, self.stranded) = (None, Some(now));
             self.follow();
         }
-        if self.import.is_some() {
+        if self.bulk.is_some() {
             return;
         }
         let unfolded = self.history.as_ref().map_or(0, |history| history.newest.weight);
@@ -268,7 +311,7 @@ impl Replica {
             return;
         }
         let Some(mut advance) = self.follower.as_mut().and_then(Follower::advance) else { return };
-        self.import = ImportRecord::stop_before(&mut advance);
+        self.bulk = BulkRecord::stop_before(&mut advance);
         self.take_in(advance, now);
     }
 
@@ -287,22 +330,29 @@ impl Replica {
         self.advanced = Some(now);
     }
 
-    /// Goes on past an import's record, once that has been folded or has turned out to be a repeat.
-    fn pass_import(&mut self, now: Moment) {
-        let (Some(import), Some(history), false) = (&self.import, &self.history, self.writer.is_busy())
-        else {
+    /// Goes on past a bulk record, once that has been folded or has turned out to be an import's repeat.
+    fn pass_bulk_record(&mut self, now: Moment) {
+        let (Some(bulk), Some(history), false) = (&self.bulk, &self.history, self.writer.is_busy()) else {
             return;
         };
-        let (after, frontier) = (history.frontier(), import.time);
-        let is_repeat =
-            self.engine.version().imports.time_of(import.id).is_some_and(|first| first < frontier);
+        let (after, frontier) = (history.frontier(), bulk.time);
+        let is_repeat = match &bulk.change {
+            BulkChange::Import(id) => {
+                self.engine.version().imports.time_of(*id).is_some_and(|first| first < frontier)
+            }
+            BulkChange::Discard(spans) => {
+                // A store that has yet to copy the rest of their ranges has these first.
+                self.in_installments = self.in_installments.union(spans);
+                false
+            }
+        };
         if after < frontier && is_repeat {
-            self.take_in(Advance { after, frontier, records: import.records.clone() }, now);
+            self.take_in(Advance { after, frontier, records: bulk.records.clone() }, now);
         } else if after < frontier {
-            // Their rows are from before the import (rule 61).
+            // Their rows are from before the record (rule 61).
             return self.copies.clear();
         }
-        self.import = None;
+        self.bulk = None;
         self.follow();
     }
 
@@ -334,6 +384,7 @@ impl Replica {
     pub fn written(&mut self, written: Written, now: Moment) {
         self.writer.written(written, self.history.as_mut(), now);
         self.damaged = self.damaged.intersection(&self.held).difference(&self.whole());
+        self.rereader.restrict(&self.damaged);
         if !self.in_installments.is_empty() {
             let whole = self.whole();
             let finished = spans(&self.map, |range| whole.covers(range.span));
@@ -361,13 +412,14 @@ impl Replica {
             self.adopt(self.map.clone());
         }
         let (now, memory) = (io.now(), self.memory());
-        self.pass_import(now);
+        self.pass_bulk_record(now);
         if is_full || self.writer.is_blocked() {
             // They would take the room that folds need, and one that has lost a write must begin again.
-            self.copies.clear();
-        } else if self.import.is_none() {
+            self.copies.retain(|copy| copy.is_reread() && !self.writer.is_blocked());
+        } else if self.bulk.is_none() {
             self.plan_copies(now);
         }
+        let reread_due = self.poll_rereader(workers, io);
         let missing = self
             .needed
             .iter()
@@ -378,13 +430,14 @@ impl Replica {
                 map: &self.map,
                 history: self.history.as_mut(),
                 copies: &mut self.copies,
-                import: self.import.as_ref(),
+                bulk: self.bulk.as_ref(),
                 may_sweep: !missing,
                 is_crowded,
             },
             workers,
             io,
         );
+        next = next.min(reread_due);
         for copy in &mut self.copies {
             let shunned = |node| node == self.node || pulse.down.contains(&node);
             copy.write(&self.engine, workers);
@@ -404,6 +457,25 @@ impl Replica {
             }
         }
         self.follower.as_mut().map_or(next, |follower| next.min(follower.poll(&self.map, io)))
+    }
+
+    /// Keeps the rereading going, and takes what it has brought up to the frontier as a copy.
+    fn poll_rereader(&mut self, workers: &mut Workers, io: &mut dyn Io) -> Moment {
+        let mut rereader = std::mem::take(&mut self.rereader);
+        let is_ready = self.bulk.is_none() && self.advanced.is_some() && !self.writer.is_blocked();
+        let situation = reread::Situation {
+            engine: &self.engine,
+            map: &self.map,
+            frontier: self.history.as_ref().filter(|_| is_ready).map(History::frontier),
+            lacking: &|| self.lacking(),
+        };
+        let (copy, next) = rereader.poll(situation, workers, io);
+        self.rereader = rereader;
+        if let Some(copy) = copy {
+            self.copies.retain(|other| other.spans.intersection(&copy.spans).is_empty());
+            self.copies.push(copy);
+        }
+        next
     }
 
     fn plan_copies(&mut self, now: Moment) {
@@ -435,11 +507,11 @@ impl Replica {
         let released = newest.filter(|_| self.advanced.is_some()).map(|newest| newest.base);
         let lasting = newest.map(|newest| lasting(newest, &self.map, &version)).unwrap_or_default();
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
-            let newest = newest.filter(|_| self.advanced.is_some() && lasting.covers(span));
+            let newest = newest.filter(|_| self.advanced.is_some());
             // Places are hashes, so bytes are spread evenly over them but for the odd huge key.
-            let bytes = newest
-                .map_or(0.0, |_| (disk_bytes - version.staged_bytes as f64) * span.fraction() / whole)
-                as u64;
+            let sound: f64 = newest.map_or(0.0, |_| lasting.within(span).map(Span::fraction).sum());
+            let bytes = ((disk_bytes - version.staged_bytes as f64) * sound / whole) as u64;
+            let newest = newest.filter(|_| lasting.covers(span));
             RangeReport {
                 span,
                 durable: newest.map(|newest| newest.base),
@@ -470,11 +542,25 @@ impl Replica {
             ("runs", version.runs.len() as f64),
         ];
         let gauges = gauges.into_iter().map(|(name, reading)| (name.into(), reading)).collect();
+        let missing = (self.advanced.is_some() || self.held.is_empty()).then(|| {
+            let spans = self.lacking().difference(&self.damaged.difference(self.rereader.unreadable()));
+            Box::new(Missing {
+                spans: spans.iter().take(MAX_MISSING_SPANS).collect(),
+                rereads: self.rereader.rounds,
+            })
+        });
         let damaged = self.damaged.iter().count();
         let warning = (damaged > 0)
             .then(|| format!("{damaged} spans of keys are damaged here, and wait for a sound copy"));
         let detail = Detail::Store(self.with_strays(ranges));
-        Report { waiting_for, warnings: Vec::from_iter(warning), gauges, detail, ..Report::default() }
+        Report {
+            waiting_for,
+            warnings: Vec::from_iter(warning),
+            gauges,
+            missing,
+            detail,
+            ..Report::default()
+        }
     }
 
     /// Adds the whole spans that `reports` leave out: strays, and parts of ranges that are wider in the map than

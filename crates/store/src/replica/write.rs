@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use causal::{Time, assert_rule, rules};
 use follow::Advance;
-use lattice::Record;
+use lattice::{Record, Span};
 use wire::map::Map;
 use wire::{Io, Moment};
 
@@ -46,23 +46,42 @@ pub enum Written {
     Damaged,
 }
 
-/// An import's record, and the other records of its time. The import comes after those.
-pub struct ImportRecord {
-    pub id: Time,
+/// A record that changes keys without naming them, and the other records of its time. It comes after those.
+pub struct BulkRecord {
+    pub change: BulkChange,
     pub time: Time,
     pub records: Vec<Arc<Record>>,
 }
 
-impl ImportRecord {
+/// What a bulk record does.
+pub enum BulkChange {
+    /// It holds the import's id.
+    Import(Time),
+    Discard(Spans),
+}
+
+impl BulkChange {
+    /// What a record does, if it is a bulk record.
+    pub fn of(record: &Record) -> Option<BulkChange> {
+        let discard = |spans: &[Span]| {
+            BulkChange::Discard(spans.iter().copied().filter(|span| span.first <= span.last).collect())
+        };
+        record.import().map(BulkChange::Import).or_else(|| record.discarded().map(discard))
+    }
+}
+
+impl BulkRecord {
     /// If an advance has such a record, makes it end just before that. Later records must be asked for again.
-    pub fn stop_before(advance: &mut Advance) -> Option<ImportRecord> {
-        let (id, time) =
-            advance.records.iter().find_map(|record| Some((record.import()?, record.stamp().time())))?;
+    pub fn stop_before(advance: &mut Advance) -> Option<BulkRecord> {
+        let (change, time) = advance
+            .records
+            .iter()
+            .find_map(|record| Some((BulkChange::of(record)?, record.stamp().time())))?;
         advance.records.retain(|record| record.stamp().time() <= time);
         let records =
             advance.records.split_off(advance.records.partition_point(|it| it.stamp().time() < time));
         advance.frontier = Time(time.0 - 1);
-        Some(ImportRecord { id, time, records })
+        Some(BulkRecord { change, time, records })
     }
 }
 
@@ -71,7 +90,7 @@ pub struct Chores<'a> {
     pub map: &'a Map,
     pub history: Option<&'a mut History>,
     pub copies: &'a mut Vec<Copy>,
-    pub import: Option<&'a ImportRecord>,
+    pub bulk: Option<&'a BulkRecord>,
     pub may_sweep: bool,
     /// Whether folds must wait for compaction.
     pub is_crowded: bool,
@@ -211,9 +230,14 @@ impl Writer {
             // A sweep costs little, and makes room for the rest.
             self.sweep(chores.may_sweep, workers);
         }
-        if let Some(import) = chores.import {
+        if let Some(bulk) = chores.bulk {
             if let (false, Some(history)) = (self.busy, chores.history) {
-                self.fold_import(import, history, chores.map, workers, now);
+                match &bulk.change {
+                    BulkChange::Import(id) => self.fold_import(*id, bulk, history, chores.map, workers, now),
+                    BulkChange::Discard(spans) => {
+                        self.fold_discard(spans, bulk, history, chores.map, workers, now)
+                    }
+                }
             }
             return if self.busy { Moment::NEVER } else { now };
         }
@@ -283,14 +307,15 @@ impl Writer {
     /// has not been prepared stops being whole (rule 61).
     fn fold_import(
         &mut self,
-        import: &ImportRecord,
+        id: Time,
+        import: &BulkRecord,
         history: &mut History,
         map: &Map,
         workers: &mut Workers,
         now: Moment,
     ) {
         let (newest, base, version) = (&history.newest, import.time, self.engine.version());
-        let staging = version.staging.as_ref().filter(|staging| staging.import == import.id);
+        let staging = version.staging.as_ref().filter(|staging| staging.import == id);
         let prepared = staging.map(|staging| staging.prepared_spans.clone()).unwrap_or_default();
         let whole =
             if rules::holds(61) { prepared.intersection(&newest.whole) } else { newest.whole.clone() };
@@ -311,7 +336,37 @@ impl Writer {
             after: newest.base,
             backlog: Backlog { spans: whole.clone(), records },
             copied: Vec::new(),
-            import: Some((import.id, staging.prepared.within(&whole))),
+            import: Some((id, staging.prepared.within(&whole))),
+            replay: replay(map),
+            checkpoint: Checkpoint { cluster: self.cluster, map_version: map.version, base, whole },
+        };
+        self.run(workers, move |engine| job.run(engine));
+    }
+
+    /// Folds up to exactly the time of a record that gives up `spans`, and makes those empty and whole. It does so
+    /// whatever this store has there, so that the replicas are identical.
+    fn fold_discard(
+        &mut self,
+        spans: &Spans,
+        discard: &BulkRecord,
+        history: &mut History,
+        map: &Map,
+        workers: &mut Workers,
+        now: Moment,
+    ) {
+        history.restrict(&spans.complement());
+        let (newest, base, emptied) = (&history.newest, discard.time, spans.intersection(&self.held));
+        let whole = newest.whole.union(&emptied);
+        if whole.is_empty() {
+            return history.succeed(newest.rows.clone(), base, whole, now);
+        }
+        let records = newest.records(newest.base, base).iter().chain(&discard.records).cloned().collect();
+        self.folding = Some((base, whole.clone()));
+        let job = Fold {
+            after: newest.base,
+            backlog: Backlog { spans: newest.whole.clone(), records },
+            copied: vec![Copied::empty(emptied)],
+            import: None,
             replay: replay(map),
             checkpoint: Checkpoint { cluster: self.cluster, map_version: map.version, base, whole },
         };
@@ -405,7 +460,8 @@ impl Fold {
             version.add_fold(slices, checkpoint.clone());
             if let Some((_, imported)) = import {
                 version.add_fold(imported, checkpoint.clone());
-                version.staging = None;
+                // Rows that are set aside need the import too, if they can be read again.
+                version.staging.take_if(|_| version.set_aside.is_empty());
             }
         })?;
         Ok(Written::Folded(number, contested))

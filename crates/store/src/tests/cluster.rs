@@ -31,7 +31,8 @@ pub struct Ledger {
     /// Each is published in a record of its own, which has seen no other. The model does not know of them.
     pub extra_writes: Vec<Write>,
     records: VecDeque<Arc<Record>>,
-    streams: BTreeMap<Peer, (u64, Time, Vec<Span>)>,
+    /// By the follower, and whether it is a replay.
+    streams: BTreeMap<(Peer, bool), (u64, Time, Vec<Span>)>,
     next_tick: Moment,
 }
 
@@ -39,7 +40,11 @@ impl Machine for Ledger {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Publish(Publish::Follow { stream, after, spans, .. }) => {
-                self.streams.insert(from, (stream, after.unwrap_or(self.closed), spans));
+                self.streams.insert((from, false), (stream, after.unwrap_or(self.closed), spans));
+            }
+            Message::Publish(Publish::Replay { stream, after, spans, .. }) => {
+                self.streams.remove(&(from, true));
+                self.streams.extend((!spans.is_empty()).then_some(((from, true), (stream, after, spans))));
             }
             Message::Control(message) => _ = self.uplink.receive(from, message, io),
             _ => {}
@@ -47,7 +52,7 @@ impl Machine for Ledger {
     }
 
     fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
-        self.streams.remove(&peer);
+        self.streams.retain(|(own, _), _| *own != peer);
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
@@ -64,7 +69,7 @@ impl Machine for Ledger {
             }
             self.trimmed = self.trimmed.max(self.uplink.pulse().trim);
             self.records.retain(|record| record.stamp().time() > self.trimmed);
-            for (&peer, (stream, after, spans)) in &mut self.streams {
+            for (&(peer, _), (stream, after, spans)) in &mut self.streams {
                 let (ledger, stream, through) = (0, *stream, self.closed);
                 if *after < self.trimmed {
                     io.send(peer, Publish::Trimmed { ledger, stream }.into());
@@ -72,7 +77,10 @@ impl Machine for Ledger {
                 }
                 let new = self.records.iter().filter(|record| record.stamp().time() > *after);
                 let wanted = |_, id: &str| spans.iter().any(|span| span.contains(Place::of(id)));
-                let records = new.filter_map(|record| record.filtered(wanted)).map(Arc::new).collect();
+                let part = |it: &Arc<Record>| {
+                    if it.is_bulk() { Some(it.clone()) } else { it.filtered(wanted).map(Arc::new) }
+                };
+                let records = new.filter_map(part).collect();
                 let after = std::mem::replace(after, through);
                 io.send(
                     peer,
@@ -94,6 +102,8 @@ impl Machine for Ledger {
 pub struct Cluster {
     pub world: World,
     pub stores: Vec<(Host, MemoryDisk)>,
+    /// The model still has the keys in these spans, so no answer for them is checked.
+    pub given_up: Vec<Span>,
     registry: registry::Memory,
     controller: Address,
     controller_host: Host,
@@ -143,6 +153,7 @@ impl Cluster {
 
         let mut cluster = Cluster {
             stores: hosts[..stores].iter().map(|&host| (host, MemoryDisk::default())).collect(),
+            given_up: Vec::new(),
             registry: registry::Memory::new(map),
             controller,
             controller_host: hosts[stores],
@@ -259,7 +270,9 @@ impl Cluster {
                     let (snapshot, want, _) = &self.asked[id as usize];
                     if let Ok(fill) = &results[0] {
                         assert!(fill.through <= self.ledger().closed);
-                        self.ledger().model.check(want, *snapshot, fill);
+                        if !self.given_up.iter().any(|span| span.contains(Place::of(&want.key.id))) {
+                            self.ledger().model.check(want, *snapshot, fill);
+                        }
                         self.asked[id as usize].2 = true;
                     }
                 }

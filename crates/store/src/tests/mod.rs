@@ -2,6 +2,7 @@
 
 mod cluster;
 mod crashes;
+mod damage;
 mod disk;
 mod faults;
 mod garbage;

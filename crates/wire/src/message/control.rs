@@ -97,7 +97,18 @@ pub struct Report {
     pub is_slow: bool,
     /// What a store has ready for an import's record.
     pub prepared: Option<Prepared>,
+    /// What a store has no good copy of. It is `None` until the store knows.
+    pub missing: Option<Box<Missing>>,
     pub detail: Detail,
+}
+
+/// The places that a store holds, but neither has nor is about to get.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Missing {
+    /// They are in order. If there are very many, these are the first.
+    pub spans: Vec<Span>,
+    /// How many times the store has tried to read again all that it has set aside.
+    pub rereads: u64,
 }
 
 /// How much a store has lately done, and how busy that has kept it.

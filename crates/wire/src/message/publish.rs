@@ -14,6 +14,9 @@ pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
     /// The follower gets the parts of records that lie in `spans`, which are sorted.
     Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span> },
+    /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
+    /// for it. With no `spans`, it ends that stream.
+    Replay { ledger: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved.
     Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },

@@ -82,6 +82,10 @@ pub enum Content {
     Rows {
         format: u8,
         frame: ByteBuf,
+        /// In the first page: the parts of the question that are left out, as the store does not have them.
+        lacking: Vec<Span>,
+        /// In the first page: those of them that it has lost to damage.
+        damaged: Vec<Span>,
         /// In the last page: the place from which the rest must be asked for anew, if there is any.
         stops_before: Option<Place>,
         /// In the last page: the id and the time of each import so far, which rows may refer to.

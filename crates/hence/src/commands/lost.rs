@@ -1,0 +1,147 @@
+//! Keys that have no good copy: `hence storage lost` and `hence storage recover`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use causal::{Time, View};
+use lattice::{Json, Span, Write};
+use store::Lost;
+use wire::Message;
+use wire::map::{NodeId, Role};
+use wire::message::admin::{Command, Reply, Status};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use wire::message::invoke::Outcome;
+
+use super::ledger::mismatch;
+use crate::cluster::{Cluster, ask, lost_keys};
+use crate::terminal::{print, wait};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Prints the spans that have no good copy, or else those of `ids` that lie in them.
+pub fn list(cluster: &Cluster, mut ids: Vec<String>) -> Result<()> {
+    let status = cluster.status()?;
+    let lost = Lost::of(&status);
+    if ids.is_empty() {
+        print_spans(&lost);
+    } else if ids == ["-"] {
+        ids = std::io::stdin().lines().collect::<Result<_, _>>()?;
+    }
+    ids.iter().filter(|id| lost.contains(id)).for_each(print);
+    match lost_keys(&status, &lost) {
+        Some(summary) => eprintln!(
+            "{summary}. Ledgers do not trim until they are back or `hence storage recover` gives them up"
+        ),
+        None => eprintln!("No id is known to be lost"),
+    }
+    Ok(())
+}
+
+fn print_spans(lost: &Lost) {
+    lost.spans().iter().for_each(|Span { first, last }| print(format!("{:016x}-{:016x}", first.0, last.0)));
+}
+
+/// Gives up what has no good copy. It returns once no request can see those keys as they were.
+pub fn give_up(cluster: &Cluster, without_down_stores: bool) -> Result<()> {
+    let (status, lost) = confirmed(cluster, without_down_stores)?;
+    let Some(summary) = lost_keys(&status, &lost) else {
+        print("No id is known to be lost, so nothing was given up");
+        return Ok(());
+    };
+    eprintln!("{summary}. They are being given up:");
+    print_spans(&lost);
+    let time = append(cluster, Write::discard(lost.spans().into()), status.frontier)?;
+    wait("Giving them up", TIMEOUT, || {
+        let (status, mut left) = (cluster.status()?, lost.clone());
+        left.confirm(&Lost::of(&status));
+        Ok(if !left.is_empty() {
+            Some("the stores have yet to empty them".into())
+        } else {
+            (!has_cleared(cluster, &status, time)).then(|| "gateways may still read from before that".into())
+        })
+    })?;
+    eprintln!("Every key with an id in these spans is now empty");
+    Ok(())
+}
+
+/// What stays lost until every store has tried its own disk once more. A report may be from before an error passed.
+fn confirmed(cluster: &Cluster, without_down_stores: bool) -> Result<(Status, Lost)> {
+    let mut status = cluster.status()?;
+    let mut first: Option<Lost> = None;
+    let mut lost = Lost::of(&status);
+    wait("Looking for good copies", TIMEOUT, || {
+        status = cluster.status()?;
+        if let Some(mismatch) = mismatch(cluster, &status) {
+            bail!("nothing was given up, as that could lose data that is not gone: {mismatch}");
+        }
+        lost = Lost::of(&status);
+        let name = |node: &NodeId| status.map.nodes.get(node).map_or("a store", |node| &node.name);
+        let is_up = |node: &&NodeId| {
+            status.roles.iter().any(|it| (it.node, it.role, it.up) == (**node, Role::Store, true))
+        };
+        if let Some(starting) = lost.unheard.iter().find(is_up) {
+            return Ok(Some(format!("{} has yet to say what it has", name(starting))));
+        }
+        if let Some(summary) =
+            lost_keys(&status, &lost).filter(|_| !lost.unheard.is_empty() && !without_down_stores)
+        {
+            bail!(
+                "nothing was given up: {summary}. Start those stores, which loses nothing. If they are gone for \
+                 good, add --without-down-stores"
+            );
+        }
+        let first = first.get_or_insert_with(|| lost.clone());
+        // The round that was under way at first may have passed the spans already.
+        let is_behind = |(node, rounds): &(&NodeId, &u64)| {
+            **rounds < *first.rereads.entry(**node).or_insert(**rounds) + 2
+        };
+        Ok(lost
+            .rereads
+            .iter()
+            .find(is_behind)
+            .map(|(node, _)| format!("{} is reading its disk again", name(node))))
+    })?;
+    Ok((status, lost))
+}
+
+/// Has the first ledger save a record of one write, once, and returns the record's time.
+fn append(cluster: &Cluster, write: Write, frontier: Time) -> Result<Time> {
+    let key = u128::from(crate::random_seed()) << 64 | u128::from(crate::random_seed());
+    let attempt = Arc::new(Attempt {
+        claim: Claim { key, fingerprint: 0, issued: Issued::After(frontier) },
+        guard: None,
+        view: View::at(frontier),
+        writes: vec![write],
+        outcome: Outcome::Returned(Json::from("null")),
+        barrier: true,
+    });
+    let mut saved = None;
+    wait("Recording that", TIMEOUT, || {
+        if let Some(leader) = cluster.status()?.map.leader(0) {
+            let mut leader = cluster.connect(leader)?;
+            leader.send(Append::Submit { id: 0, ledger: 0, attempt: attempt.clone() });
+            if let Ok(Message::Append(Append::Verdict { verdict, .. })) = leader.receive(ANSWER_TIMEOUT) {
+                saved = match verdict {
+                    Verdict::Saved(stamp) => Some(stamp.time()),
+                    Verdict::Earlier { barrier, .. } => barrier,
+                    _ => None,
+                };
+            }
+        }
+        Ok(saved.is_none().then(|| "ledger 0 has not said that it is saved, though it may be".into()))
+    })?;
+    Ok(saved.expect("the wait ends only once it is saved"))
+}
+
+/// Whether no request can begin below `time`, by the same majority that a gateway needs for a barrier.
+fn has_cleared(cluster: &Cluster, status: &Status, time: Time) -> bool {
+    let agrees = |&(_, address): &(NodeId, wire::Address)| {
+        let question = Command::Map { newer_than: u64::MAX };
+        let reply = cluster.connect(address).and_then(|mut it| ask(&mut it, question, ANSWER_TIMEOUT));
+        matches!(reply, Ok(Reply::Map { cleared, council, .. }) if council == status.map.council() && cleared >= time)
+    };
+    let controllers = || status.map.with_role(Role::Controller);
+    controllers().filter(agrees).count() > controllers().count() / 2
+}

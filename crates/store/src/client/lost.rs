@@ -1,0 +1,72 @@
+//! Which keys have no good copy, by what the stores last told a controller.
+
+use std::collections::BTreeMap;
+
+use lattice::{Place, Span};
+use wire::map::{NodeId, Role};
+use wire::message::admin::Status;
+use wire::message::control::Detail;
+
+use crate::spans::Spans;
+
+/// The places that no store which is up can read.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Lost {
+    spans: Spans,
+    /// The stores that are down, or have yet to say what they have. Any of them may hold a good copy, even one
+    /// that the map gives no part in these spans.
+    pub unheard: Vec<NodeId>,
+    /// How many times each of the others has tried again to read what it has set aside.
+    pub rereads: BTreeMap<NodeId, u64>,
+}
+
+impl Lost {
+    /// A place counts if some store that is to hold it is up, and every store that is up lacks it.
+    pub fn of(status: &Status) -> Lost {
+        let (mut missing, mut rereads, mut whole) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        for store in status.roles.iter().filter(|role| role.role == Role::Store && role.up) {
+            if let (Some(report), Detail::Store(ranges)) = (&store.report.missing, &store.report.detail) {
+                missing.insert(store.node, Spans::from_iter(report.spans.iter().copied()));
+                rereads.insert(store.node, report.rereads);
+                whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
+            }
+        }
+        let mut spans = Vec::new();
+        for range in &status.map.ranges {
+            let holders = missing.iter().filter(|&(&node, _)| range.involves(node));
+            let lacking = holders.map(|(_, spans)| Spans::from_iter(spans.within(range.span)));
+            spans.extend(lacking.reduce(|a, b| a.intersection(&b)).unwrap_or_default().iter());
+        }
+        let stores = status.map.with_role(Role::Store).map(|(node, _)| node);
+        Lost {
+            spans: Spans::from_iter(spans).difference(&whole.into_iter().collect()),
+            unheard: stores.filter(|node| !missing.contains_key(node)).collect(),
+            rereads,
+        }
+    }
+
+    /// They are in order.
+    pub fn spans(&self) -> Vec<Span> {
+        self.spans.iter().collect()
+    }
+
+    /// Whether every key has a good copy, as far as is known.
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
+    /// Whether the keys with this id are among them.
+    pub fn contains(&self, id: &str) -> bool {
+        self.spans.contains(Place::of(id))
+    }
+
+    /// The part of all places that they are.
+    pub fn fraction(&self) -> f64 {
+        self.spans.iter().map(Span::fraction).sum()
+    }
+
+    /// Keeps only what `later` has too.
+    pub fn confirm(&mut self, later: &Lost) {
+        self.spans = self.spans.intersection(&later.spans);
+    }
+}

@@ -1,0 +1,73 @@
+//! Rows that could not be read. They leave the runs, so that folds and merges go on without them, but their files
+//! stay as they are. A read that failed may succeed later, and this may be the last copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use causal::Time;
+use lattice::Span;
+use serde::{Deserialize, Serialize};
+
+use super::files::Claim;
+use super::table::Table;
+use super::version::{Run, Slice};
+use crate::spans::Spans;
+
+/// All that is needed to open a table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TableAddress {
+    pub number: u64,
+    pub footer_offset: u64,
+    pub length: u64,
+}
+
+impl TableAddress {
+    /// The address of a table that is open.
+    pub fn of(table: &Table) -> TableAddress {
+        let (number, length) = (table.file.number(), table.file.handle.length());
+        TableAddress { number, footer_offset: table.footer_offset(), length }
+    }
+}
+
+/// The slices of a run, with their tables closed.
+pub type ClosedRun = Vec<(TableAddress, Span)>;
+
+/// The rows of some spans, as they were when they were found damaged. They are kept until the spans are whole
+/// again, or have been given up.
+#[derive(Clone)]
+pub struct SetAside {
+    pub spans: Spans,
+    /// The rows are the fold of every record up to this. It is `None` if the spans were not whole.
+    pub base: Option<Time>,
+    /// Newest first. Only what lies in `spans` counts.
+    pub(super) runs: Vec<ClosedRun>,
+    pub(super) files: Vec<Arc<Claim>>,
+}
+
+impl SetAside {
+    /// Keeps what `runs` have in `spans`.
+    pub(super) fn new(spans: Spans, base: Option<Time>, runs: &[Arc<Run>]) -> SetAside {
+        let is_needed = |slice: &&Slice| spans.overlaps(slice.span);
+        let slices = runs.iter().flat_map(|run| &run.slices).filter(is_needed);
+        let files = slices.flat_map(|slice| slice.table.blob_files.iter().chain([&slice.table.file]));
+        let files = BTreeMap::from_iter(files.map(|file| (file.number(), file.claim.clone())));
+        let close = |run: &Arc<Run>| {
+            run.slices.iter().filter(is_needed).map(|it| (TableAddress::of(&it.table), it.span)).collect()
+        };
+        let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
+        SetAside { spans, base, runs, files: files.into_values().collect() }
+    }
+
+    /// Lets go of `spans`, and of the tables that only they needed.
+    pub(super) fn remove(&mut self, spans: &Spans) {
+        self.spans = self.spans.difference(spans);
+        let before = self.tables();
+        self.runs.iter_mut().for_each(|run| run.retain(|&(_, span)| self.spans.overlaps(span)));
+        let unneeded = &before - &self.tables();
+        self.files.retain(|file| !unneeded.contains(&file.number));
+    }
+
+    fn tables(&self) -> BTreeSet<u64> {
+        self.runs.iter().flatten().map(|(table, _)| table.number).collect()
+    }
+}

@@ -1,0 +1,370 @@
+//! Reading again the rows that were set aside, since an error in reading may pass.
+//!
+//! Those rows are as they were at some earlier fold. The store goes through all of them once a round, and writes
+//! whatever it can now read to new tables. It then has the ledgers replay the records since that fold, and what
+//! has reached the frontier is committed like a copy from a peer. The ledgers have those records if they are
+//! needed, because they trim nothing while a range has no whole replica.
+//!
+//! A peer's copy is asked for at the same time, and whichever comes first is taken.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::Time;
+use follow::Follower;
+use lattice::{Record, Span};
+use wire::map::Map;
+use wire::{Io, Moment};
+
+use super::copy::Copy;
+use super::write::BulkChange;
+use crate::engine::{Engine, Fault, Result, RowKeyBuf, Rows, Run, RunWriter, SetAside, Slice};
+use crate::export::Export;
+use crate::fold::Backlog;
+use crate::history::weigh;
+use crate::spans::Spans;
+use crate::workers::{Done, Lane, Workers};
+
+/// The time between two tries at reading the same thing.
+pub const REREAD_PAUSE: Duration = Duration::from_secs(1);
+/// The part of the store's memory that replayed records may take before they are folded.
+const MEMORY_SHARE: u64 = 16;
+
+/// What the rest of the replica tells it.
+pub struct Situation<'a> {
+    pub engine: &'a Arc<Engine>,
+    pub map: &'a Map,
+    /// `None` while the replica can take no copy.
+    pub frontier: Option<Time>,
+    /// The spans that are neither whole nor on their way.
+    pub lacking: &'a dyn Fn() -> Spans,
+}
+
+/// Goes through what is set aside, about a table's worth at a time.
+#[derive(Default)]
+pub struct Rereader {
+    state: State,
+    next_round: Moment,
+    /// How many rounds have ended.
+    pub rounds: u64,
+    /// What this round has been through.
+    tried: Spans,
+    /// What could not be recovered at the last try.
+    unreadable: Spans,
+    /// The part of that whose later records the ledgers no longer have. It is not tried again.
+    expired: Spans,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Idle,
+    /// A worker has the job with this id, on these spans.
+    Working(u64, Spans),
+    Replaying(Box<Replay>),
+}
+
+/// Tables that hold all the rows of `spans` as they were at `time`.
+struct Recovered {
+    spans: Spans,
+    time: Time,
+    slices: Vec<Slice>,
+    /// The id and the time of each import that has been laid over them.
+    imports: Vec<(Time, Time)>,
+}
+
+/// Rows that are being brought up to the frontier.
+struct Replay {
+    rows: Recovered,
+    follower: Follower,
+    /// Every record of the spans above the rows and up to `through`.
+    records: Vec<Arc<Record>>,
+    weight: u64,
+    through: Time,
+}
+
+/// What came of a worker's job.
+pub struct Reread {
+    id: u64,
+    /// `None` if the new tables could not be written.
+    rows: Option<Recovered>,
+    unreadable: Spans,
+}
+
+impl Rereader {
+    /// What it has tried, and could not recover.
+    pub fn unreadable(&self) -> &Spans {
+        &self.unreadable
+    }
+
+    /// Forgets what it knows of all but the spans that are still damaged.
+    pub fn restrict(&mut self, damaged: &Spans) {
+        self.unreadable = self.unreadable.intersection(damaged);
+        self.expired = self.expired.intersection(damaged);
+    }
+
+    /// The follower of the replay under way.
+    pub fn follower(&mut self) -> Option<&mut Follower> {
+        if let State::Replaying(replay) = &mut self.state { Some(&mut replay.follower) } else { None }
+    }
+
+    /// Takes a worker's outcome.
+    pub fn finished(&mut self, Reread { id, rows, unreadable }: Reread) {
+        let State::Working(awaited, spans) = &self.state else { return };
+        if *awaited != id {
+            return;
+        }
+        let readable = rows.as_ref().map_or_else(|| spans.clone(), |rows| rows.spans.clone());
+        self.tried = self.tried.union(&readable).union(&unreadable);
+        self.unreadable = self.unreadable.difference(&readable).union(&unreadable);
+        self.state = rows.filter(|rows| !rows.spans.is_empty()).map_or(State::Idle, |rows| {
+            let (follower, through) = (Follower::replay(rows.time, rows.spans.iter().collect()), rows.time);
+            State::Replaying(Box::new(Replay { rows, follower, records: Vec::new(), weight: 0, through }))
+        });
+    }
+
+    /// Returns any rows that have reached the frontier, and when it next needs a turn.
+    pub fn poll(
+        &mut self,
+        store: Situation,
+        workers: &mut Workers,
+        io: &mut dyn Io,
+    ) -> (Option<Copy>, Moment) {
+        let (now, mut copy) = (io.now(), None);
+        match (std::mem::take(&mut self.state), store.frontier) {
+            (State::Replaying(replay), Some(frontier)) => {
+                copy = self.replay(replay, frontier, &store, workers, io)
+            }
+            (State::Idle, _) if now >= self.next_round => self.read_next(&store, workers, now),
+            (state, _) => self.state = state,
+        }
+        let next = match &mut self.state {
+            State::Replaying(replay) => replay.follower.poll(store.map, io),
+            State::Working(..) => Moment::NEVER,
+            State::Idle => self.next_round.max(now),
+        };
+        (copy, next)
+    }
+
+    /// Starts on more of what is set aside, or else ends the round.
+    fn read_next(&mut self, store: &Situation, workers: &mut Workers, now: Moment) {
+        let wanted = (store.lacking)().difference(&self.tried).difference(&self.expired);
+        let version = store.engine.version();
+        let mut all = version.set_aside.iter().filter(|kept| kept.spans.iter().any(|it| wanted.overlaps(it)));
+        let Some(first) = all.next() else {
+            self.tried = Spans::default();
+            self.rounds += 1;
+            self.next_round = now + REREAD_PAUSE;
+            return;
+        };
+        let alike = Vec::from_iter(all.filter(|kept| kept.base == first.base).chain([first]).cloned());
+        let spans = Spans::from_iter(alike.iter().flat_map(|kept| kept.spans.iter())).intersection(&wanted);
+        match first.base {
+            Some(base) => {
+                self.run(spans.clone(), store, workers, move |engine| read(engine, &alike, &spans, base))
+            }
+            None => self.expire(&spans),
+        }
+    }
+
+    fn expire(&mut self, spans: &Spans) {
+        self.expired = self.expired.union(spans);
+        self.unreadable = self.unreadable.union(spans);
+    }
+
+    fn replay(
+        &mut self,
+        mut replay: Box<Replay>,
+        frontier: Time,
+        store: &Situation,
+        workers: &mut Workers,
+        io: &mut dyn Io,
+    ) -> Option<Copy> {
+        let is_heavy = replay.weight > store.map.settings.store_memory_bytes / MEMORY_SHARE;
+        if !is_heavy && let Some(advance) = replay.follower.advance() {
+            replay.weight += advance.records.iter().map(|record| weigh(record) as u64).sum::<u64>();
+            replay.records.extend(advance.records);
+            replay.through = advance.frontier;
+        }
+        let (reached, version) = (replay.through.min(frontier), store.engine.version());
+        let is_first = |record: &Record, id| {
+            let is_laid = replay.rows.imports.iter().any(|&(laid, _)| laid == id);
+            !is_laid && version.imports.time_of(id).is_none_or(|first| first >= record.stamp().time())
+        };
+        let bulk = replay.records.iter().take_while(|it| it.stamp().time() <= reached).find_map(|record| {
+            let change = BulkChange::of(record)?;
+            let matters = match &change {
+                BulkChange::Import(id) => is_first(record, *id),
+                BulkChange::Discard(spans) => !spans.intersection(&replay.rows.spans).is_empty(),
+            };
+            matters.then_some((change, record.stamp().time()))
+        });
+        let (is_trimmed, has_arrived) = (replay.follower.trimmed(), reached == frontier);
+        if reached < replay.rows.time || !(is_trimmed || has_arrived || is_heavy || bulk.is_some()) {
+            self.state = State::Replaying(replay);
+            return None;
+        }
+
+        let Replay { mut rows, follower, mut records, .. } = *replay;
+        follower.stop(io);
+        let time = bulk.as_ref().map_or(reached, |(_, time)| *time);
+        records.retain(|record| record.stamp().time() <= time);
+        let mut imported = None;
+        match bulk {
+            Some((BulkChange::Import(id), _)) => {
+                let staging = version.staging.as_ref().filter(|staging| staging.import == id);
+                let prepared = staging.map(|staging| staging.prepared_spans.clone()).unwrap_or_default();
+                self.expire(&rows.spans.difference(&prepared));
+                rows.spans = rows.spans.intersection(&prepared);
+                rows.imports.push((id, time));
+                imported = staging.map(|staging| staging.prepared.within(&rows.spans));
+            }
+            Some((BulkChange::Discard(spans), _)) => {
+                self.expire(&rows.spans.intersection(&spans));
+                rows.spans = rows.spans.difference(&spans);
+            }
+            None if has_arrived => return rows.into_copy(&records, &(store.lacking)(), io),
+            None if is_trimmed => {
+                self.expire(&rows.spans);
+                return None;
+            }
+            None => {}
+        }
+        let spans = rows.spans.clone();
+        self.run(spans, store, workers, move |engine| {
+            rows.fold(engine, records, imported, time).map(|rows| (rows, Spans::default()))
+        });
+        None
+    }
+
+    fn run(
+        &mut self,
+        spans: Spans,
+        store: &Situation,
+        workers: &mut Workers,
+        job: impl FnOnce(&Engine) -> Result<(Recovered, Spans)> + Send + 'static,
+    ) {
+        let (id, engine) = (store.engine.new_run_id(), store.engine.clone());
+        self.state = State::Working(id, spans);
+        workers.run(Lane::Copy, move || match job(&engine) {
+            Ok((rows, unreadable)) => Ok(Done::Reread(Reread { id, rows: Some(rows), unreadable })),
+            Err(fault @ Fault::Failed(_)) => Err(fault),
+            Err(_) => Ok(Done::Reread(Reread { id, rows: None, unreadable: Spans::default() })),
+        });
+    }
+}
+
+impl Recovered {
+    /// The part that is still `lacking`, as a copy that has `records` above it.
+    fn into_copy(self, records: &[Arc<Record>], lacking: &Spans, io: &mut dyn Io) -> Option<Copy> {
+        let spans = Some(self.spans.intersection(lacking)).filter(|spans| !spans.is_empty())?;
+        tracing::info!(spans = spans.iter().count(), "rows that were set aside have been read again");
+        let slices = Run::new(0, self.slices).within(&spans);
+        let mut copy = Copy::of_reread(spans, self.time, slices, io.random(), io.now());
+        copy.imports = self.imports;
+        copy.follow(records);
+        Some(copy)
+    }
+
+    /// Writes them afresh as they are at `time`: after `records`, and then the rows of any import.
+    fn fold(
+        self,
+        engine: &Engine,
+        records: Vec<Arc<Record>>,
+        imported: Option<Vec<Slice>>,
+        time: Time,
+    ) -> Result<Recovered> {
+        let write = |mut export: Export| {
+            let mut writer = engine.writer();
+            while export.step_inline(&mut |key, cell| writer.push(key, cell))? {}
+            writer.finish(&self.spans)
+        };
+        let mut imports = engine.version().imports.clone();
+        imports.extend(self.imports.iter().copied());
+        let below = Rows::uncommitted(&[self.slices], &imports);
+        let mut slices = write(Export::new(engine, below, Backlog { spans: self.spans.clone(), records })?)?;
+        if let Some(imported) = imported {
+            slices = write(Export::of_runs(vec![imported, slices])?)?;
+        }
+        Ok(Recovered { spans: self.spans, time, slices, imports: self.imports })
+    }
+}
+
+/// Writes to new tables what can be read of `spans`, until it has filled one. It also returns what cannot be read.
+fn read(engine: &Engine, set_aside: &[SetAside], spans: &Spans, base: Time) -> Result<(Recovered, Spans)> {
+    let (mut sources, mut parts, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
+    for kept in set_aside {
+        let (own, (runs, unopened)) = (kept.spans.intersection(spans), engine.reopen(kept)?);
+        unreadable.extend(own.intersection(&unopened).iter());
+        parts.extend(own.difference(&unopened).iter().map(|span| (span, sources.len())));
+        sources.push(runs);
+    }
+    parts.sort_unstable();
+    let (mut rewriter, mut readable) = (Rewriter { writer: engine.writer(), last: None }, Vec::new());
+    for (span, source) in parts {
+        let (sound, damaged) = rewriter.rewrite(&sources[source], span)?;
+        readable.extend(sound.iter());
+        unreadable.extend(damaged.iter());
+        if rewriter.is_full() {
+            break;
+        }
+    }
+    let spans = Spans::from_iter(readable);
+    let slices = rewriter.writer.finish(&spans)?;
+    Ok((Recovered { spans, time: base, slices, imports: Vec::new() }, unreadable.into_iter().collect()))
+}
+
+/// Writes rows in order, and goes round those that are damaged.
+struct Rewriter {
+    writer: RunWriter,
+    /// The key of the last row that was written.
+    last: Option<RowKeyBuf>,
+}
+
+impl Rewriter {
+    fn is_full(&self) -> bool {
+        self.writer.is_full() || self.writer.tables_ended() > 0
+    }
+
+    /// Returns the parts of `span` that it has written, and those that are damaged. It stops short once it is full.
+    fn rewrite(&mut self, runs: &[Run], span: Span) -> Result<(Spans, Spans)> {
+        let (mut sound, mut damaged) = (Spans::from(span), Spans::default());
+        loop {
+            let first = self.last.as_ref().map_or(span.first, |last| last.get().place);
+            let rest = Spans::from_iter(sound.within(Span { first, ..Span::ALL }));
+            match self.write(runs, &rest) {
+                Ok(unwritten) => return Ok((sound.difference(&unwritten), damaged)),
+                Err(Fault::Damaged(damage)) => {
+                    let found =
+                        Some(damage.spans.intersection(&rest)).filter(|it| !it.is_empty()).unwrap_or(rest);
+                    sound = sound.difference(&found);
+                    damaged = damaged.union(&found);
+                }
+                Err(fault) => return Err(fault),
+            }
+        }
+    }
+
+    /// Writes the rows in `spans` that are above the last, and returns the places that it did not come to.
+    fn write(&mut self, runs: &[Run], spans: &Spans) -> Result<Spans> {
+        let mut export = Export::of_runs(runs.iter().map(|run| run.within(spans)).collect())?;
+        loop {
+            let is_past_last = |place: &_| self.last.as_ref().is_some_and(|last| last.get().place < *place);
+            if self.is_full()
+                && let Some(first) = export.boundary().filter(is_past_last)
+            {
+                return Ok(Span { first, ..Span::ALL }.into());
+            }
+            let has_more = export.step_inline(&mut |key, cell| {
+                if self.last.as_ref().is_none_or(|last| last.get() < key) {
+                    self.writer.push(key, cell)?;
+                    self.last.get_or_insert_default().set(key);
+                }
+                Ok(())
+            })?;
+            if !has_more {
+                return Ok(Spans::default());
+            }
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Rows that cannot be read, for a while or for good. Every read is checked against the model too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lattice::{Family, Key, Kind, Op, Place, Selector, Value, Write};
+use wire::message::read::Want;
+
+use super::cluster::Cluster;
+use super::rows::{exported, open, put, write};
+use crate::engine::{Cell, Engine, Fault, RowKey, Run, Staging};
+use crate::spans::Spans;
+use crate::{Lookup, Lost, MemoryDisk, SectorFault};
+
+const NONE: [String; 0] = [];
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn family() -> Family {
+    Family::new("test", "extra", Kind::Register)
+}
+
+/// Writes `"value of ID."` to some registers that the model does not know, and waits until that is only in rows.
+fn put_extra(cluster: &mut Cluster, ids: &[&str]) {
+    let put = |id: &&str| {
+        let value = format!("\"value of {id}.{}\"", " ".repeat(700));
+        Write { family: family(), op: Op::Assign(Some(value.as_str().into())), ids: [(*id).into()].into() }
+    };
+    cluster.with_ledger(|ledger| ledger.extra_writes = ids.iter().map(put).collect());
+    cluster.run(seconds(4));
+}
+
+/// Whether the register has a value, or `None` if no store answers.
+fn has_value(cluster: &mut Cluster, id: &str) -> Option<bool> {
+    let want = Want { key: Key { family: family(), id: id.into() }, selector: Selector::Whole };
+    let lookup = Lookup::new(&cluster.status(), want);
+    cluster.operate(lookup, Lookup::outcome).ok().map(|value| matches!(value, Value::Register(Some(_))))
+}
+
+fn restart(cluster: &mut Cluster, store: usize, meanwhile: impl FnOnce(&MemoryDisk)) {
+    cluster.world.kill(cluster.stores[store].0);
+    meanwhile(&cluster.stores[store].1);
+    cluster.start(store);
+}
+
+fn corrupt(cluster: &mut Cluster, store: usize, id: &str) {
+    restart(cluster, store, |disk| assert!(disk.corrupt_text(format!("value of {id}.").as_bytes()) > 0));
+}
+
+fn assert_whole(cluster: &mut Cluster) {
+    assert_eq!(cluster.run(seconds(2)), 0);
+    assert_eq!(cluster.problems(), NONE);
+    assert!(cluster.ledger().closed.since(cluster.ledger().trimmed) < seconds(3), "the ledger trims");
+    assert!(cluster.world.take_halts().is_empty());
+}
+
+#[test]
+fn read_errors_on_every_store_cost_nothing_once_they_have_passed() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3, 3);
+        cluster.run(seconds(3));
+        cluster.stores.iter().for_each(|(_, disk)| disk.fail_reads(u64::MAX));
+        cluster.run(seconds([1, 10][seed as usize % 2]));
+        // Some restart while their disks fail, and some just afterwards.
+        if seed % 3 == 1 {
+            (0..3).for_each(|store| restart(&mut cluster, store, |_| {}));
+            cluster.run(seconds(1));
+        }
+        cluster.stores.iter().for_each(|(_, disk)| disk.fail_reads(0));
+        if seed % 3 == 2 {
+            (0..3).for_each(|store| restart(&mut cluster, store, |_| {}));
+        }
+        cluster.run(seconds(8));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn tables_that_fail_to_open_at_a_start_are_opened_later() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(3));
+    for store in 0..3 {
+        restart(&mut cluster, store, |disk| {
+            let failing = disk.clone();
+            disk.before_each_operation(move |_, name| failing.fail_reads(u64::from(name.ends_with(".data"))));
+        });
+    }
+    assert!(cluster.run(seconds(3)) > 0);
+    for (_, disk) in &cluster.stores {
+        disk.remove_hook();
+        disk.fail_reads(0);
+    }
+    cluster.run(seconds(5));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn rows_that_are_read_again_get_an_import_that_took_effect_meanwhile() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["deleted", "sound"]);
+    let id = cluster.ledger().closed;
+    for store in 0..3 {
+        restart(&mut cluster, store, |disk| {
+            let (engine, all) = (open(disk), Spans::default().complement());
+            let (mut writer, head) =
+                (engine.writer(), RowKey::head(Place::of("deleted"), family(), "deleted"));
+            writer.push(head.resetting(), Cell::Tombstone).unwrap();
+            let prepared = Arc::new(Run::new(engine.new_run_id(), writer.finish(&all).unwrap()));
+            let staging = Staging { prepared, prepared_spans: all, ..Staging::new(id, 0) };
+            engine.commit(|version| version.staging = Some(staging)).unwrap();
+            assert!(disk.corrupt_text(b"value of deleted.") > 0);
+        });
+    }
+    cluster.run(seconds(2));
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::import(id)]);
+    cluster.run(seconds(2));
+    assert_eq!(has_value(&mut cluster, "deleted"), None);
+    cluster.stores.iter().for_each(|(_, disk)| assert!(disk.corrupt_text(b"walue of deleted.") > 0));
+    cluster.run(seconds(4));
+    assert_eq!(["deleted", "sound"].map(|id| has_value(&mut cluster, id)), [Some(false), Some(true)]);
+    assert_whole(&mut cluster);
+}
+
+/// Any number of disks fail their reads for a while, and in each round one loses sectors for good.
+#[test]
+fn random_read_errors_and_bad_sectors_lose_nothing() {
+    for seed in super::faults::seeds(6) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::with_scrub_rest(seed, 3 + seed as usize % 3, 6, seconds(1));
+        let mut random = cluster.world.random().fork();
+        for _ in 0..3 {
+            let harmed = random.below(6);
+            for _ in 0..12 {
+                let store = random.below(6);
+                let disk = cluster.stores[store].1.clone();
+                match random.below(8) {
+                    0 => cluster.drain(store, random.one_in(2)),
+                    1 => restart(&mut cluster, store, |_| {}),
+                    2 | 3 => {
+                        let disk = &cluster.stores[harmed].1;
+                        let sectors = Vec::from_iter(
+                            disk.sectors().into_iter().filter(|it| it.file.ends_with(".data")),
+                        );
+                        for _ in 0..sectors.len().min(5) {
+                            disk.damage(&random.pick(&sectors), SectorFault::Unreadable);
+                        }
+                    }
+                    4 => {
+                        cluster.stores.iter().for_each(|(_, disk)| disk.fail_reads(random.below(300) as u64))
+                    }
+                    _ => disk.fail_reads(random.below(1000) as u64),
+                }
+                cluster.run(random.millis(0..400));
+            }
+            cluster.stores.iter().for_each(|(_, disk)| disk.fail_reads(0));
+            // A store stops if it cannot read its manifest for long.
+            cluster.world.take_halts();
+            for store in 0..6 {
+                if !cluster.world.is_up(cluster.stores[store].0) {
+                    cluster.start(store);
+                }
+            }
+            cluster.run(seconds(8));
+            assert_whole(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn any_one_sector_costs_only_the_rows_that_lie_in_it() {
+    let disk = MemoryDisk::default();
+    let engine = open(&disk);
+    write(&engine, Kind::Register, (0..300).map(|id| put(id, "old", 100)));
+    // A small table spans all the keys, and its rows, index and footers would fit in one sector.
+    write(&engine, Kind::Register, (300..303).map(|id| put(id, "new", 10)));
+    write(&engine, Kind::Register, [put("large", "a blob", 3000)]);
+    let expected = exported(&engine, Spans::default().complement()).unwrap();
+    drop(engine);
+    for sector in disk.sectors() {
+        for fault in [SectorFault::Zeroed, SectorFault::Unreadable] {
+            let disk = disk.fork();
+            disk.damage(&sector, fault);
+            let engine = Engine::open(&disk, 0).unwrap_or_else(|fault| panic!("{sector:?}: {fault}"));
+            let mut lost = engine.version().damaged();
+            let rows = loop {
+                match exported(&engine, lost.complement()) {
+                    Err(Fault::Damaged(damage)) => lost = lost.union(&damage.spans),
+                    rows => break rows.unwrap(),
+                }
+            };
+            assert!(rows.iter().eq(expected.iter().filter(|row| !lost.contains(row.0))));
+            assert!(
+                expected.len() - rows.len() <= 10,
+                "{sector:?} cost {} rows",
+                expected.len() - rows.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn replicas_that_are_each_damaged_elsewhere_make_whole_copies_between_them() {
+    let mut cluster = Cluster::new(2, 3, 3);
+    let ids = Vec::from_iter((0..120).map(|id| id.to_string()));
+    put_extra(&mut cluster, &Vec::from_iter(ids.iter().map(String::as_str)));
+    // Each of these ids has one good copy left, and neither store has any range whole.
+    restart(&mut cluster, 2, MemoryDisk::wipe);
+    for store in 0..2 {
+        restart(&mut cluster, store, |disk| {
+            for id in ids.iter().filter(|id| (Place::of(id).0 >> 59) as usize % 2 == store) {
+                disk.corrupt_text(format!("value of {id}.").as_bytes());
+            }
+        });
+    }
+    cluster.run(seconds(8));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn the_sound_rows_of_a_damaged_last_copy_are_copied_and_outlive_it() {
+    // Either the other two replicas start again with empty disks, or other stores take their places.
+    for stores in [3, 6] {
+        let mut cluster = Cluster::new(3, 3, stores);
+        put_extra(&mut cluster, &["lost", "sound"]);
+        corrupt(&mut cluster, 0, "lost");
+        for store in 1..3 {
+            restart(&mut cluster, store, MemoryDisk::wipe);
+            if stores > 3 {
+                cluster.world.kill(cluster.stores[store].0);
+            }
+        }
+        cluster.run(seconds(2));
+        (3..stores).for_each(|store| cluster.drain(store, false));
+        cluster.run(seconds(8));
+        let ranges = cluster.map().ranges.len();
+        (3..stores).for_each(|store| restart(&mut cluster, store, |_| {}));
+        restart(&mut cluster, 0, MemoryDisk::wipe);
+        cluster.run(seconds(5));
+        assert_eq!(has_value(&mut cluster, "lost"), None);
+        assert_eq!(has_value(&mut cluster, "sound"), Some(true));
+        assert!(cluster.run(seconds(4)) <= 8, "only the ids that shared its block are lost");
+        assert_eq!(cluster.map().ranges.len(), ranges, "no range is cut at the damage");
+    }
+}
+
+#[test]
+fn what_has_no_good_copy_is_listed_and_can_be_given_up() {
+    let mut cluster = Cluster::new(4, 3, 4);
+    let ids = ["lost", "elsewhere", "sound"];
+    put_extra(&mut cluster, &ids);
+    cluster.world.kill(cluster.stores[2].0);
+    for store in 0..2 {
+        cluster.world.kill(cluster.stores[store].0);
+        cluster.stores[store].1.corrupt_text(b"value of elsewhere.");
+        corrupt(&mut cluster, store, "lost");
+    }
+    cluster.run(seconds(2));
+    let lost = Lost::of(&cluster.status());
+    assert_eq!((ids.map(|id| lost.contains(id)), &lost.unheard[..]), ([true, true, false], &[3][..]));
+
+    corrupt(&mut cluster, 2, "lost");
+    cluster.run(seconds(4));
+    let lost = Lost::of(&cluster.status());
+    assert_eq!((ids.map(|id| lost.contains(id)), &lost.unheard[..]), ([true, false, false], &[][..]));
+
+    // One store misses the record, and has its good copy again when it comes back.
+    cluster.world.kill(cluster.stores[2].0);
+    assert!(cluster.stores[2].1.corrupt_text(b"walue of lost.") > 0);
+    cluster.given_up = lost.spans();
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::discard(lost.spans().into())]);
+    cluster.run(seconds(1));
+    cluster.start(2);
+    cluster.run(seconds(3));
+    assert!(Lost::of(&cluster.status()).is_empty());
+    assert_eq!(ids.map(|id| has_value(&mut cluster, id)), [Some(false), Some(true), Some(true)]);
+    assert_eq!(cluster.problems(), NONE);
+    assert!(cluster.ledger().closed.since(cluster.ledger().trimmed) < seconds(3), "the ledger trims");
+
+    put_extra(&mut cluster, &["lost"]);
+    cluster.drain(3, false);
+    cluster.drain(0, true);
+    cluster.run(seconds(5));
+    assert_eq!(cluster.map().holdings(1), 0);
+    assert_eq!((has_value(&mut cluster, "lost"), cluster.problems()), (Some(true), Vec::new()));
+}

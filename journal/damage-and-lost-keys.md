@@ -1,0 +1,51 @@
+# Damage, read errors, and keys with no good copy
+
+## The problem
+
+An independent check of real processes found four ways in which damage cost more than the damaged rows.
+
+| Fault | Cost | Cause |
+|---|---|---|
+| A second of read errors on three stores, with no byte changed | Every key, for good | A failed read was cut from the manifest, and nothing read it again |
+| One sector on each store, in different files | Nearly every key | Both copies of a footer shared a sector, and a recent table spans all keys |
+| One bit in a range's last copy | The range stayed at one copy | A source refused any question of which it lacked a part |
+| One block on all three replicas | Trimming, imports and drains, for good | They wait for a whole range, and nothing could make one |
+
+## Reading again
+
+The options were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Retry for a while before calling it damage | An error that lasts a little longer loses everything, as before |
+| Leave the rows in the runs, and only stop answering | Folds of sets and maps read them, and merges cannot pass them, so one id would stop a store |
+| Roll the whole store back to its last sound manifest | It would take back what it had reported as durable, and hold every old file |
+| **Freeze the rows with their time, and replay the ledgers over them** | |
+
+It needs no log of its own, as ledgers already trim nothing while a range has no whole replica. It does need a second stream from each
+ledger, which no commit waits for. What is read again is rewritten, which also moves it off the doubtful sectors. A store cannot tell
+an error that will pass from one that will not, so it does not try to: a bad checksum is tried again too.
+
+An import can take effect while rows are set aside. Its prepared run is then kept, and laid over them in the replay.
+
+## Sectors
+
+Parting the two footers was not enough. A small table's index shares a sector with its blocks, and without either nobody knows which
+ids the table had, so its whole span is lost. Each segment of the index now begins a sector. A full segment waits a few blocks for an end
+that needs less than a block of padding. A test damages each sector of a store in turn.
+
+## Giving up
+
+An edit of the map would reach stores at different times, and leave caches as they were. An import with no lines has the right
+effect, but needs every replica's vote, and cannot begin while a stuck import is under way. So it is a record of its own, which relays
+treat as they do an import's. Every replica empties the spans even if it has a good copy, or they would differ.
+
+That also drops the writes made to those ids since the damage. Keeping them would leave a counter or a set with only its latest changes,
+and would need all replicas to agree on where those begin.
+
+## Not done
+
+- Lost ids cannot be listed, only tested: the index holds hashes.
+- Ledgers do not trim until an operator acts.
+- A table that is gone costs its whole span. If each replica loses a different recent table, their spans overlap though every row has a copy.
+- A prepared import whose tables do not open at a start counts as never staged, even if the error would pass.
