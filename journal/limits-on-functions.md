@@ -42,6 +42,9 @@ same in `getMany`, `mergeNewest`, the retry of misses, the encoding of memos' ar
 | Jump out of natives too | Reasoned: it would leave the host's tables half changed |
 | **Look at the timer's count in what loops call** | The host, `element`, `text` and the JSON codec compare two words of the thread's. The engine survives, unlike after a jump |
 
+The checks are not free. In two runs each of the bundler's benchmark, a timeline's median went from 6.2 and 6.5 µs to 6.5 and 6.7, and
+the least for three reads from 0.82 µs to 0.87.
+
 `Promise.all` loops in C, and is now left by the jump like any built-in. One visit to the host is still not interrupted.
 The longest that we could make, 32 memos that each read 60,000 ids of 1 KB, held up a bystander for 0.33 s in a debug build on a busy machine.
 
