@@ -77,6 +77,7 @@ Begin with the first two.
 | [baseline](baseline.md) | The first commit that served |
 | [pushes-misses-and-ticks](pushes-misses-and-ticks.md) | Both sides of three trade-offs |
 | [pushing-new-rows](pushing-new-rows.md) | Sending a post with the change that names it, and learning what is read with it |
+| [moving-a-large-cache](moving-a-large-cache.md) | Whole records until the keys are listed, so that a change of relay takes no long step |
 | [shards](shards.md) | Dividing the keys among relays, and what still grows too fast in simulated fleets |
 | [runs/performance-of-the-first-design](runs/performance-of-the-first-design.md) | Every run of the design that was rebuilt |
 | [runs/side-by-side](runs/side-by-side.md) | The rebuild against the first design and Redis: half the latency, and only a tenth less CPU |

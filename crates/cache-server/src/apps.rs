@@ -101,12 +101,15 @@ impl Apps {
         Some(())
     }
 
-    /// Drops the rows of apps that have lingered long enough. Returns when the next will have.
+    /// Drops a few more rows of the apps that have lingered long enough. Returns when one next will have.
     pub fn expire(&mut self, cache: &mut Cache, now: Moment) -> Moment {
-        for (name, app) in self.apps.extract_if(|_, app| app.expires <= now) {
-            tracing::debug!("{name} is idle, so its {} cached bytes are dropped", cache.bytes_of(app.region));
-            cache.remove_region(app.region);
-        }
+        self.apps.retain(|name, app| {
+            let is_gone = app.expires <= now && cache.remove_region(app.region);
+            if is_gone {
+                tracing::debug!("{name} is idle, so its cached rows have been dropped");
+            }
+            !is_gone
+        });
         self.apps.values().map(|app| app.expires).min().unwrap_or(Moment::NEVER)
     }
 }

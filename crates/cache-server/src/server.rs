@@ -19,6 +19,10 @@ use crate::nearest;
 /// An executor has one read for each of its jobs, and takes no more jobs than this.
 const MAX_READS_AN_EXECUTOR: usize = 4096;
 const PATROL: Duration = Duration::from_millis(10);
+/// The pause between two steps of giving up memory.
+const CLEAN_UP_PAUSE: Duration = Duration::from_millis(5);
+/// A change of relay takes far less than this, even if several are tried.
+const MAX_UNFED: Duration = Duration::from_secs(2);
 
 /// The role that writes a machine's cache. It must run in the same process as the machine's agent.
 pub struct CacheServer {
@@ -30,6 +34,7 @@ pub struct CacheServer {
     /// Executors that wait to hear of the frontier.
     awaiting: Vec<Peer>,
     next_patrol: Moment,
+    next_clean_up: Moment,
     lateness: Lateness,
 }
 
@@ -44,6 +49,7 @@ impl CacheServer {
             cache: Cache::default(),
             awaiting: Vec::new(),
             next_patrol: Moment(0),
+            next_clean_up: Moment(0),
             lateness: Lateness::default(),
         }
     }
@@ -102,6 +108,18 @@ impl CacheServer {
             self.apps.executors.keys().for_each(|&peer| io.send(peer, Miss::Ready(directory.clone()).into()));
         }
         self.take_fetched();
+    }
+
+    /// Takes a step of giving up idle apps' rows and freed memory, if one is due. Returns when the next is.
+    fn clean_up(&mut self, now: Moment) -> Moment {
+        if now >= self.next_clean_up {
+            let expiry = self.apps.expire(&mut self.cache, now);
+            if expiry > now && !self.cache.release() {
+                return expiry;
+            }
+            self.next_clean_up = now + CLEAN_UP_PAUSE;
+        }
+        self.next_clean_up
     }
 
     fn take_fetched(&mut self) {
@@ -164,7 +182,7 @@ impl Machine for CacheServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
-        let expiry = self.apps.expire(&mut self.cache, now);
+        let clean_up = self.clean_up(now);
         self.subscriptions.poll(!self.apps.is_empty(), &mut self.cache, io);
         if now >= self.next_patrol {
             self.next_patrol = now + PATROL;
@@ -186,8 +204,13 @@ impl Machine for CacheServer {
             let is_slow = self.lateness.is_slow();
             let warning =
                 is_slow.then(|| "its turns are late: is this machine short of CPU or memory?".into());
+            let unfed = self.subscriptions.unfed_since().map(|since| now.since(since));
+            let complaint = unfed.filter(|&unfed| unfed > MAX_UNFED).map(|unfed| {
+                format!("its cache has had no relay for {} s: can this machine reach one?", unfed.as_secs())
+            });
             Report {
                 is_slow,
+                waiting_for: Vec::from_iter(complaint),
                 warnings: Vec::from_iter(warning),
                 gauges: gauges.map(|(name, reading)| (name.into(), reading)).into(),
                 ..Report::default()
@@ -198,7 +221,7 @@ impl Machine for CacheServer {
         } else {
             self.next_patrol
         };
-        let next = heartbeat.min(patrol).min(expiry).min(self.subscriptions.deadline());
+        let next = heartbeat.min(patrol).min(clean_up).min(self.subscriptions.deadline());
         self.lateness.turn(now, next);
         next
     }

@@ -7,12 +7,12 @@ use lattice::{Change, Family, Key, Tag};
 use wire::Table;
 use wire::message::read::{Fill, Want};
 
-use crate::index::{self, Hash};
+use crate::index::{self, Hash, Position};
 use crate::packer::{Overlap, Packer};
 use crate::payload::{self, Located};
 use crate::region::Region;
 use crate::row::{Head, MAX_PAYLOAD, Row};
-use crate::rows::{Entry, Keep, Rows, rows_in, tag_of};
+use crate::rows::{Entry, Keep, Rows, tag_of};
 use crate::{hint, reader};
 
 /// Half of a region's log, so that there are always addresses for a large row.
@@ -23,8 +23,14 @@ const MIN_SEGMENTS: usize = 32;
 const LIVE_TO_DEAD: usize = 4;
 /// They may also take this much, so that requests under way still find the versions that they need.
 const HISTORY_BYTES: usize = 2 << 20;
+/// A limit that is lowered takes effect by this much at each advance, since eviction takes time.
+const SHRINK_BYTES: usize = 1 << 20;
 /// So many changes have their rows prefetched together.
 const BATCH: usize = 16;
+/// A piece of a scan has an entry for this many bytes of the limit, so a small cache takes many pieces too.
+const BYTES_A_SCANNED_ENTRY: usize = 4096;
+/// So many entries take about a millisecond to scan, and as long for a relay to watch.
+const MAX_SCANNED_ENTRIES: usize = 8192;
 
 /// What a cache may hold.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +54,13 @@ struct Expected {
 
 /// Names one of a cache's regions.
 pub type RegionId = u64;
+
+/// How far a [scan](Cache::scan) has got. The default is its beginning.
+#[derive(Clone, Copy, Default)]
+pub struct Cursor {
+    region: RegionId,
+    position: Position,
+}
 
 /// A region, and what only its writer knows of it.
 struct Partition {
@@ -79,6 +92,8 @@ impl Partitions {
 #[derive(Default)]
 pub struct Cache {
     pub limits: Limits,
+    /// What is left of a higher limit that it had before.
+    former_limit: usize,
     frontier: Time,
     partitions: Partitions,
     expected: Table<Tag, Expected>,
@@ -115,12 +130,27 @@ impl Cache {
         self.partitions.owners.get(&family).copied()
     }
 
-    /// Empties a region, and stops writing it.
-    pub fn remove_region(&mut self, id: RegionId) {
-        let Some(partition) = self.partitions.all.remove(&id) else { return };
+    /// Takes one short step towards emptying a region. After the last it stops writing it, and returns true.
+    pub fn remove_region(&mut self, id: RegionId) -> bool {
+        let Some(Partition { region, rows, .. }) = self.partitions.all.get_mut(&id) else { return true };
+        if let Some(segment) = rows.log.next_to_evict() {
+            rows.reclaim(region, segment, Keep::None, &mut self.dropped);
+            return false;
+        }
+        rows.clear(region);
+        if rows.release(region) {
+            // An executor may yet come back to it.
+            region.set_frontier(self.frontier);
+            return false;
+        }
+        self.partitions.all.remove(&id);
         self.partitions.owners.retain(|_, owner| *owner != id);
-        self.dropped.extend(partition.tags());
-        partition.region.clear();
+        true
+    }
+
+    /// Gives the kernel a few megabytes that a [reset](Cache::reset) has freed. Returns false if none was left.
+    pub fn release(&mut self) -> bool {
+        self.partitions.all.values_mut().any(|partition| partition.rows.release(&partition.region))
     }
 
     pub fn frontier(&self) -> Time {
@@ -179,9 +209,36 @@ impl Cache {
         self.expected.contains_key(&tag) || self.partitions.all.values().any(|partition| partition.has(tag))
     }
 
-    /// The tags of all entries, with repeats and a few of those that have been dropped.
-    pub fn tags(&self) -> impl Iterator<Item = Tag> {
-        self.partitions.all.values().flat_map(Partition::tags)
+    /// Returns the tags of the next few entries, and where to go on if there may be more. The cache may change
+    /// between calls: an entry that it has from the first to the last is met at least once.
+    pub fn scan(&self, mut cursor: Cursor) -> (Vec<Tag>, Option<Cursor>) {
+        let regions_from = |first| self.partitions.all.keys().copied().filter(|&id| id >= first).min();
+        let Some(id) = regions_from(cursor.region) else { return (Vec::new(), None) };
+        if id != cursor.region {
+            cursor = Cursor { region: id, position: Position::default() };
+        }
+        let (region, mut slots) = (&self.partitions.all[&id].region, Vec::new());
+        let count = (self.limits.bytes / BYTES_A_SCANNED_ENTRY).clamp(1, MAX_SCANNED_ENTRIES);
+        let next = match index::scan(region, cursor.position, count, &mut slots) {
+            Some(position) => Some(Cursor { position, ..cursor }),
+            None => regions_from(id + 1).map(|region| Cursor { region, position: Position::default() }),
+        };
+        let (mut tags, mut buffer) = (Vec::with_capacity(slots.len()), Vec::new());
+        for slots in slots.chunks(BATCH) {
+            slots.iter().for_each(|slot| lattice::prefetch(&region.log()[slot.address() as usize]));
+            for slot in slots {
+                let row = Row::at(region, slot.address()).expect("the writer's own rows are whole");
+                tags.push(tag_of(&row, &mut buffer));
+            }
+        }
+        (tags, next)
+    }
+
+    /// Says that these tags are about to be looked up in a family's region.
+    pub fn prefetch(&self, family: Family, tags: &[Tag]) {
+        if let Some(Partition { region, seed, .. }) = self.partitions.of(family) {
+            tags.iter().for_each(|&tag| index::prefetch(region, Hash::of(*seed, tag)));
+        }
     }
 
     /// Tags whose changes the cache needed once and no longer does.
@@ -194,10 +251,7 @@ impl Cache {
     /// Says that a key has been asked for. Exactly one [`Cache::fill`] must follow.
     pub fn expect(&mut self, key: &Key) {
         let tag = key.tag();
-        self.partitions
-            .of(key.family)
-            .iter()
-            .for_each(|it| index::prefetch(&it.region, Hash::of(it.seed, tag)));
+        self.prefetch(key.family, &[tag]);
         self.expected.entry(tag).or_default().fills += 1;
     }
 
@@ -285,6 +339,11 @@ impl Cache {
         self.frontier = self.frontier.max(frontier);
         self.publish(self.frontier);
         self.make_room();
+        self.former_limit = self.limit().min(self.bytes() / 8 * 9).saturating_sub(SHRINK_BYTES);
+    }
+
+    fn limit(&self) -> usize {
+        self.limits.bytes.min(MAX_BYTES).max(self.former_limit)
     }
 
     fn publish(&self, frontier: Time) {
@@ -321,12 +380,11 @@ impl Cache {
         false
     }
 
-    /// Removes every version of the keys whose tags are `doomed`. Their watches have already ended.
-    pub fn evict(&mut self, doomed: impl Fn(Tag) -> bool) {
-        for partition in self.partitions.all.values_mut() {
-            let tags: Vec<Tag> = partition.tags().filter(|&tag| doomed(tag)).collect();
-            let (Partition { region, seed, rows }, mut buffer) = (partition, Vec::new());
-            for tag in tags {
+    /// Removes every version of the keys with these tags. Their watches have already ended.
+    pub fn evict(&mut self, tags: &[Tag]) {
+        let mut buffer = Vec::new();
+        for Partition { region, seed, rows } in self.partitions.all.values_mut() {
+            for &tag in tags {
                 let hash = Hash::of(*seed, tag);
                 while let Some(entry) = Entry::with_tag(region, hash, tag, &mut buffer) {
                     rows.remove(region, entry);
@@ -335,11 +393,11 @@ impl Cache {
         }
     }
 
-    /// Starts again at `frontier` with no entries, after a gap in the changes.
+    /// Starts again at `frontier` with no entries, after a gap in the changes. The owner is then to call
+    /// [`Cache::release`] now and then.
     pub fn reset(&mut self, frontier: Time) {
         for partition in self.partitions.all.values_mut().filter(|partition| partition.rows.bytes() > 0) {
-            partition.region.clear();
-            partition.rows = Rows::new();
+            partition.rows.clear(&partition.region);
         }
         self.frontier = frontier;
         self.publish(frontier);
@@ -348,7 +406,7 @@ impl Cache {
     /// Cleans or evicts one segment if that is due, and as many as it takes to keep the limit. The
     /// largest region pays, so a busy app cannot push out one that uses less than its share.
     fn make_room(&mut self) {
-        let limit = self.limits.bytes.min(MAX_BYTES);
+        let limit = self.limit();
         for round in 0.. {
             let bytes = self.bytes();
             let partitions = self.partitions.all.values_mut();
@@ -384,11 +442,5 @@ impl Limits {
 impl Partition {
     fn has(&self, tag: Tag) -> bool {
         Entry::with_tag(&self.region, Hash::of(self.seed, tag), tag, &mut Vec::new()).is_some()
-    }
-
-    fn tags(&self) -> impl Iterator<Item = Tag> {
-        let mut buffer = Vec::new();
-        let rows = self.rows.log.spans().flat_map(|addresses| rows_in(&self.region, addresses));
-        rows.map(move |row| tag_of(&row, &mut buffer))
     }
 }

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
+use causal::rules;
 use lattice::Tag;
 
 use crate::region::{Region, acquire};
@@ -24,6 +25,9 @@ pub const WORDS: usize = (SHARDS * LINE_SLOTS) << (MAX_LEVEL + 1);
 const MAX_PROBES: usize = 512;
 /// What an entry costs, with its hint and a ghost, in a table that is between 5/16 and 5/8 full.
 pub const ENTRY_BYTES: usize = 23;
+
+/// One piece of a scan looks at about this many slots at most, however few are in use.
+const MAX_SCANNED_SLOTS: usize = 1 << 16;
 
 /// The numbers of lines that a slot can name. None is zero, so no slot in use is.
 const LINES: [u8; 8] = [0, 1, 2, 3, 4, 6, 8, 12];
@@ -96,6 +100,10 @@ impl Shard {
 
     fn range(self) -> Range<usize> {
         self.first..self.first + self.mask + 1
+    }
+
+    fn clear(self, region: &Region) {
+        region.slots()[self.range()].iter().for_each(|slot| slot.store(0, Relaxed));
     }
 
     #[inline]
@@ -176,15 +184,74 @@ pub fn siblings(region: &Region, hash: Hash) -> impl Iterator<Item = Slot> {
     line.filter(move |slot| (slot.fingerprint() ^ hash.fingerprint) & ((1 << ID_BITS) - 1) == 0)
 }
 
+/// How far a scan has got. It has met every entry whose probing starts before this.
+#[derive(Clone, Copy, Default)]
+pub struct Position {
+    shard: usize,
+    offset: usize,
+}
+
+/// Adds about `count` more entries to `found`, and returns where to go on, if there is more.
+///
+/// The index may change between pieces. An entry always lies between the start of its probing and the next
+/// empty slot, and a doubling never moves that start back. So pieces that end at empty slots meet every
+/// entry that stays, and some twice.
+pub fn scan(region: &Region, mut at: Position, count: usize, found: &mut Vec<Slot>) -> Option<Position> {
+    let mut scanned = 0;
+    while at.shard < SHARDS {
+        let shard = Shard::of(region, at.shard);
+        let slot = region.slots()[shard.first + (at.offset & shard.mask)].load(Relaxed);
+        scanned += 1;
+        at.offset += 1;
+        if slot != 0 {
+            found.push(Slot(slot));
+        } else if at.offset > shard.mask {
+            at = Position { shard: at.shard + 1, offset: 0 };
+        }
+        // Rule 49: anywhere else, a removal could move an entry up into the part that has been scanned.
+        let may_end = slot == 0 || !rules::holds(49);
+        if may_end && (found.len() >= count || scanned >= MAX_SCANNED_SLOTS) {
+            return Some(at);
+        }
+    }
+    None
+}
+
 /// What only the writer knows of the index: how full it is.
 pub struct Index {
     entries: Box<[u32; SHARDS]>,
     total: usize,
+    /// The shards and levels whose memory has not been released since the index was cleared.
+    unreleased: Vec<(usize, u32)>,
 }
 
 impl Index {
     pub fn new() -> Index {
-        Index { entries: Box::new([0; SHARDS]), total: 0 }
+        Index { entries: Box::new([0; SHARDS]), total: 0, unreleased: Vec::new() }
+    }
+
+    /// Removes every entry, in a time that does not depend on their number.
+    pub fn clear(&mut self, region: &Region) {
+        for shard in 0..SHARDS {
+            match region.levels()[shard].load(Relaxed) as u32 {
+                0 if self.entries[shard] == 0 => continue,
+                0 => {}
+                level => self.unreleased.push((shard, level)),
+            }
+            Shard::at(shard, 0).clear(region);
+            region.levels()[shard].store(0, Release);
+        }
+        self.entries.fill(0);
+        self.total = 0;
+    }
+
+    /// Releases the memory of one shard that was [cleared](Index::clear). Returns false if none was left.
+    pub fn release(&mut self, region: &Region) -> bool {
+        let Some((shard, level)) = self.unreleased.pop() else { return false };
+        if region.levels()[shard].load(Relaxed) != u64::from(level) {
+            region.release_slots(Shard::at(shard, level).range());
+        }
+        true
     }
 
     pub fn len(&self) -> usize {
@@ -237,6 +304,8 @@ fn double(region: &Region, shard: usize) -> bool {
     }
     let (old, new) = (Shard::at(shard, level), Shard::at(shard, level + 1));
     let (slots, hints) = (region.slots(), region.hints());
+    // It may still have the slots from before the index was cleared.
+    new.clear(region);
     for from in old.range() {
         let slot @ 1.. = slots[from].load(Relaxed) else { continue };
         let to = new.vacancy(region, Slot(slot).fingerprint(), usize::MAX).expect("half of it is empty");

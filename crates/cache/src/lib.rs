@@ -18,6 +18,7 @@
 #![deny(unsafe_code)]
 
 mod cache;
+mod changes;
 mod collection;
 mod hint;
 mod index;
@@ -31,7 +32,8 @@ mod row;
 mod rows;
 mod shards;
 
-pub use cache::{Cache, Limits, RegionId};
+pub use cache::{Cache, Cursor, Limits, RegionId};
+pub use changes::{Changes, Interest};
 pub use reader::{Bookmark, Hit, Name, Reader};
 pub use region::{Region, Regions};
 pub use row::RowId;

@@ -12,6 +12,8 @@ use crate::region::{Region, SEGMENT_WORDS, SEGMENTS};
 
 /// So many free segments keep their memory, since the kernel would only have to find it again.
 const MAX_SPARES: usize = 8;
+/// After the log is cleared, the kernel is given back this many segments at a time.
+const RELEASED_TOGETHER: usize = 16;
 /// Fills that have not shown their worth get this fraction of a full cache.
 const ALL_TO_FILLED: usize = 4;
 
@@ -45,6 +47,8 @@ pub struct Log {
     newest_serial: u64,
     used: usize,
     live: usize,
+    /// The segments from the end of `segments` up to this one may still have memory from before it was cleared.
+    unreleased_end: usize,
 }
 
 fn span(number: usize, words: usize) -> Range<usize> {
@@ -136,9 +140,21 @@ impl Log {
         self.segments.iter().enumerate().filter_map(|(number, segment)| Some((number, (*segment)?)))
     }
 
-    /// The addresses of all rows, live or not.
-    pub fn spans(&self) -> impl Iterator<Item = Range<usize>> {
-        self.in_use().map(|(number, segment)| span(number, segment.used))
+    /// Frees every segment, but keeps their memory for [`Log::release`].
+    pub fn clear(&mut self, region: &Region) {
+        region.serials()[..self.segments.len()].iter().for_each(|serial| serial.store(0, Relaxed));
+        *self = Log { unreleased_end: self.unreleased_end.max(self.segments.len()), ..Log::default() };
+    }
+
+    /// Releases some of the memory that [`Log::clear`] kept. Returns false if none was left.
+    pub fn release(&mut self, region: &Region) -> bool {
+        let end = self.unreleased_end;
+        let first = end.saturating_sub(RELEASED_TOGETHER).max(self.segments.len());
+        if first < end {
+            region.release_log(span(first, (end - first) * SEGMENT_WORDS));
+            self.unreleased_end = first;
+        }
+        first < end
     }
 
     /// The segment to evict from next: the oldest of fills while those hold over their share, or else the

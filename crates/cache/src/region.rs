@@ -165,15 +165,6 @@ impl Region {
     pub(crate) fn release_log(&self, words: std::ops::Range<usize>) {
         self.rows.release((LOG + words.start) * 8..(LOG + words.end) * 8);
     }
-
-    /// Empties it, and leaves it with no frontier.
-    pub(crate) fn clear(&self) {
-        self.set_frontier(Time::ZERO);
-        self.next_epoch();
-        self.levels().iter().for_each(|level| level.store(0, Relaxed));
-        self.rows.release(SEGMENT_TABLE * 8..ROWS_BYTES);
-        self.hints.release(0..HINTS_BYTES);
-    }
 }
 
 const ANCILLARY_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(2))] =

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use causal::Time;
 use lattice::{Family, Key, Kind, Tag};
 
 use crate::hint;
@@ -92,7 +93,7 @@ pub fn tag_of(row: &Row, buffer: &mut Vec<u8>) -> Tag {
 }
 
 /// The rows that lie end to end at these addresses.
-pub fn rows_in(region: &Region, mut addresses: Range<usize>) -> impl Iterator<Item = Row<'_>> {
+fn rows_in(region: &Region, mut addresses: Range<usize>) -> impl Iterator<Item = Row<'_>> {
     std::iter::from_fn(move || {
         let row = Row::at(region, addresses.clone().next()? as u32).expect("the writer's own rows are whole");
         addresses.start += row.words.len();
@@ -113,6 +114,21 @@ impl Rows {
 
     pub fn bytes(&self) -> usize {
         self.log.bytes() + self.index.len() * index::ENTRY_BYTES
+    }
+
+    /// Empties the region, and leaves it with no frontier. The kernel would take seconds over the memory of
+    /// a large one, so that is left to [`Rows::release`].
+    pub fn clear(&mut self, region: &Region) {
+        region.set_frontier(Time::ZERO);
+        self.index.clear(region);
+        self.log.clear(region);
+        self.ghosts = Ghosts::default();
+        region.next_epoch();
+    }
+
+    /// Releases a few megabytes of what was cleared. Returns false if none was left.
+    pub fn release(&mut self, region: &Region) -> bool {
+        self.log.release(region) || self.index.release(region)
     }
 
     /// Adds a key that has no entry. Returns false if the index has no room for it.

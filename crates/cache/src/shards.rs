@@ -22,13 +22,19 @@ fn scatter(seed: u64, tag: Tag) -> u64 {
     (product >> 64) as u64 ^ product as u64 ^ (tag.0 & 0x7f << 57)
 }
 
-/// Uses bits that the tables themselves do not.
+/// Uses bits that the tables themselves do not. The first table gets twice the share of the last, so that they
+/// come to double one at a time, and not all within a few thousand insertions.
 #[inline]
 fn shard(hash: u64) -> usize {
-    (hash >> 40) as usize % SHARDS
+    let fraction = (hash >> 40) & 0xffff;
+    let skewed = (2 * fraction + ((fraction * fraction) >> 16)) / 3;
+    (skewed as usize * SHARDS) >> 16
 }
 
 impl<T> Shards<T> {
+    /// How many tables it is in.
+    pub const TABLES: usize = SHARDS;
+
     pub fn new(seed: u64) -> Self {
         Shards { tables: Box::new(std::array::from_fn(|_| HashTable::new())), seed, len: 0, hand: (0, 0) }
     }
@@ -77,12 +83,35 @@ impl<T> Shards<T> {
         Some(value)
     }
 
-    pub fn tags(&self) -> impl Iterator<Item = Tag> {
-        self.tables.iter().flatten().map(|held| held.0)
-    }
-
     pub fn clear(&mut self) {
         *self = Shards::new(self.seed);
+    }
+
+    /// Goes on round the tables for `buckets` buckets, and removes the entries that are not to be kept. A table
+    /// that is left mostly empty is shrunk, which ends the call. Returns how many tables it came to the end of.
+    pub fn retain_some(&mut self, buckets: usize, mut keep: impl FnMut(Tag, &mut T) -> bool) -> usize {
+        let mut ended = 0;
+        for _ in 0..buckets {
+            let (index, bucket) = self.hand;
+            let table = &mut self.tables[index];
+            if let Ok(mut entry) = table.get_bucket_entry(bucket) {
+                let (tag, value) = entry.get_mut();
+                if !keep(*tag, value) {
+                    entry.remove();
+                    self.len -= 1;
+                }
+            }
+            self.hand = (index, bucket + 1);
+            if bucket + 1 >= table.num_buckets() {
+                self.hand = ((index + 1) % SHARDS, 0);
+                ended += 1;
+                if table.len() < table.num_buckets() / 8 {
+                    table.shrink_to(2 * table.len(), |held| scatter(self.seed, held.0));
+                    break;
+                }
+            }
+        }
+        ended
     }
 
     /// The next entry, going round and round. `None` only if there are none.
@@ -97,6 +126,22 @@ impl<T> Shards<T> {
             if self.tables[table].get_bucket(bucket).is_some() {
                 return self.tables[table].get_bucket_mut(bucket).map(|held| (held.0, &mut held.1));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_double_at_different_times() {
+        let (mut shards, mut rng) = (Shards::new(1), fastrand::Rng::with_seed(1));
+        let buckets = |shards: &Shards<()>| shards.tables.iter().map(HashTable::num_buckets).sum::<usize>();
+        for batch in 0..200 {
+            let before = buckets(&shards);
+            (0..10_000).for_each(|_| *shards.get_or_insert_with(Tag(rng.u64(..)), || ()));
+            assert!(batch < 50 || buckets(&shards) < before + before / 16, "in batch {batch}");
         }
     }
 }

@@ -49,6 +49,7 @@ pub struct Gateway {
     responses: VecDeque<(Ticket, Response)>,
     meter: Meter,
     export: Option<Box<dyn FnMut(Trace) + Send>>,
+    is_cache_stuck: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Gateway {
@@ -67,12 +68,18 @@ impl Gateway {
             responses: VecDeque::new(),
             meter: Meter::default(),
             export: None,
+            is_cache_stuck: Box::new(|| false),
         }
     }
 
     /// Has calls that come with a sampled `traceparent` traced. `export` must not block.
     pub fn trace_to(&mut self, export: impl FnMut(Trace) + Send + 'static) {
         self.export = Some(Box::new(export));
+    }
+
+    /// Has the [health check](Gateway::health) fail while the cache of the gateway's own machine `is_stuck`.
+    pub fn watch_cache(&mut self, is_stuck: impl Fn() -> bool + Send + 'static) {
+        self.is_cache_stuck = Box::new(is_stuck);
     }
 
     /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
@@ -109,6 +116,12 @@ impl Gateway {
     pub fn readiness(&self, now: Moment) -> Result<(), Problem> {
         self.directory.as_ref().and(self.uplink.date(now)).ok_or(Problem::Starting)?;
         self.leases.floor(now).map(drop).ok_or(Problem::NoLease)
+    }
+
+    /// Why a load balancer should send its calls to other gateways, if it should.
+    pub fn health(&self, now: Moment) -> Result<(), Problem> {
+        self.readiness(now)?;
+        if (self.is_cache_stuck)() { Err(Problem::CacheStuck) } else { Ok(()) }
     }
 
     fn incarnation(&mut self, io: &mut dyn Io) -> u64 {

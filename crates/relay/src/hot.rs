@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use cache::{Cache, Limits};
+use cache::{Cache, Changes, Limits};
 use causal::{Time, rules};
 use lattice::{Change, Json, Key, Kind, Op, Record, Value};
 use wire::Settings;
 use wire::message::read::{Fill, Want};
 
-use crate::changes::Changes;
 use crate::watchers::{Audience, OWN, Watchers};
 
 /// The most that a relay keeps for each cache that it feeds. Those hold their own working sets, so it
@@ -41,7 +40,7 @@ pub fn small_puts(record: &Record) -> impl Iterator<Item = (Key, &Json)> {
 }
 
 /// A register's value, as known from the records alone.
-pub fn written(key: &Key, first: (&Json, Time), changes: &Changes, frontier: Time) -> Option<Fill> {
+pub fn written(key: &Key, first: (&Json, Time), changes: &Changes<Audience>, frontier: Time) -> Option<Fill> {
     let change = changes.get(key)?;
     let mut fill = Fill { value: Value::Register(Some(first.0.clone())), since: first.1, through: frontier };
     // Rule 44: a later put, of this record or of another in the same tick, replaces that one.
@@ -106,10 +105,13 @@ impl Hot {
 
     /// Starts again at `frontier` with no entries.
     pub fn reset(&mut self, frontier: Time, watchers: &mut Watchers) {
-        let mut tags: Vec<_> = self.cache.tags().collect();
         self.cache.reset(frontier);
         self.resets += 1;
-        tags.retain(|&tag| !self.cache.watches(tag));
-        watchers.unwatch(OWN, &tags);
+        watchers.sweep_own();
+    }
+
+    /// Takes one short step of clearing up after resets and departed caches. Returns false if none was left.
+    pub fn clean_up(&mut self, watchers: &mut Watchers) -> bool {
+        watchers.sweep(|tag| self.cache.watches(tag)) || self.cache.release()
     }
 }

@@ -11,9 +11,9 @@
 //! usually read along with them (`companions`). The relay keeps those rows too (`hot`).
 //!
 //! A relay holds nothing that matters. Its caches move to another, which replays the gap from its
-//! own recent records, and they keep their entries.
+//! own recent records, and they keep their entries. It sends such a cache whole records until that has listed
+//! its keys, a piece at a time, so a move takes no long step however many keys there are.
 
-mod changes;
 mod companions;
 mod hot;
 mod reads;

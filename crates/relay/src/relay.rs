@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cache::Changes;
 use causal::{Stamp, Time, rules};
 use follow::{Advance, Identity, Uplink};
 use lattice::{Record, Selector, Span, Tag};
@@ -14,19 +15,20 @@ use wire::message::read::{Fill, Read, Unable, Want};
 use wire::message::watch::{Directory, Row, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
-use crate::changes::Changes;
 use crate::companions::Companions;
 use crate::hot::{self, Began, Hot, SMALL_BYTES};
 use crate::reads::{Pending, Reads, Site};
 use crate::recent::Recent;
 use crate::source::Source;
-use crate::watchers::{Audience, OWN, Watchers};
+use crate::watchers::{Audience, Lookup, OWN, Watchers};
 
 const MAX_READS: usize = 1 << 16;
 /// A row that takes longer than this to fetch is no longer worth pushing.
 const PUSH_LIMIT: Duration = Duration::from_secs(1);
 /// A record that puts more registers than this is loading data, and its rows are not pushed.
 const MAX_PUSHED_PUTS: usize = 8;
+/// The pause between two steps of clearing up.
+const CLEAN_UP_PAUSE: Duration = Duration::from_millis(5);
 
 /// Whom a read from the stores is for.
 enum Reader {
@@ -64,6 +66,7 @@ pub struct Relay {
     to_push: Vec<(Want, Audience)>,
     /// When to tell caches that the relay is alive, if the frontier has not moved by then.
     next_sign_of_life: Moment,
+    next_clean_up: Moment,
     totals: Totals,
 }
 
@@ -80,6 +83,7 @@ impl Relay {
             companions: Companions::default(),
             to_push: Vec::new(),
             next_sign_of_life: Moment(0),
+            next_clean_up: Moment(0),
             totals: Totals::default(),
         }
     }
@@ -95,7 +99,7 @@ impl Relay {
         }
     }
 
-    fn subscribe(&mut self, peer: Peer, span: Span, after: Option<Time>, tags: Vec<Tag>, io: &mut dyn Io) {
+    fn subscribe(&mut self, peer: Peer, span: Span, after: Option<Time>, io: &mut dyn Io) {
         if let Some(start) = self.source.widen(span, after.is_some(), self.uplink.pulse().trim) {
             tracing::info!(
                 "following {:.0}% of the keys, for a cache that has subscribed",
@@ -108,18 +112,15 @@ impl Relay {
         };
         io.send(peer, Watch::Directory(self.directory.clone()).into());
         let Some((after, gap)) = after.and_then(|after| Some((after, recent.after(after)?))) else {
-            self.watchers.add(peer, span, frontier);
+            self.watchers.add(peer, span, frontier, false);
             return io.send(peer, Watch::Subscribed { after: frontier, replayed: false }.into());
         };
         let frontier = recent.frontier();
-        let slot = self.watchers.add(peer, span, frontier.max(after));
-        tags.into_iter().for_each(|tag| self.watchers.watch(slot, tag));
+        self.watchers.add(peer, span, frontier.max(after), true);
         // Rule 11: the cache's entries become valid past `after` only with the gap replayed.
-        let mut changes = Changes::new(self.directory.settings.tick, Some(slot));
-        gap.filter(|_| rules::holds(11)).for_each(|record| _ = changes.add(record, &self.watchers));
-        let changes = changes.finish().into_iter().map(|(change, _)| change).collect();
+        let records = gap.filter(|_| rules::holds(11)).cloned().collect();
         io.send(peer, Watch::Subscribed { after, replayed: true }.into());
-        io.send(peer, Watch::Changes { frontier, changes }.into());
+        io.send(peer, Watch::Records { frontier, records }.into());
     }
 
     fn read(
@@ -242,7 +243,7 @@ impl Relay {
                 self.source.recent = Some(Recent::new(advance.frontier));
             }
             Some(advance) => self.advance(advance, io),
-            None if now >= self.next_sign_of_life => self.watchers.publish(recent.frontier(), &[], io),
+            None if now >= self.next_sign_of_life => self.watchers.publish(recent.frontier(), &[], &[], io),
             None => return self.next_sign_of_life,
         }
         self.next_sign_of_life = now + self.directory.settings.tick * 2;
@@ -251,14 +252,16 @@ impl Relay {
 
     /// Sends the changes in some records, keeps the rows that they put, and plans which of those to push.
     fn advance(&mut self, advance: Advance, io: &mut dyn Io) {
-        let (mut changes, mut puts) = (Changes::new(self.directory.settings.tick, None), Vec::new());
+        let (mut changes, mut puts) = (Changes::new(self.directory.settings.tick), Vec::new());
         for record in &advance.records {
             for (key, json) in hot::small_puts(record).filter(|(key, _)| self.companions.is_read(key.family))
             {
                 self.hot.expect(&key, &mut self.watchers);
                 puts.push((key, json, record.stamp().time()));
             }
-            let told = changes.add(record, &self.watchers).without(&Audience::of(OWN));
+            let mut lookup = Lookup { watchers: &self.watchers, told: Audience::default() };
+            changes.add(record, &mut lookup);
+            let told = lookup.told.without(&Audience::of(OWN));
             if !told.is_empty() {
                 self.plan_push(record, &told);
             }
@@ -267,7 +270,7 @@ impl Relay {
             .map(|(key, json, time)| hot::written(key, (json, *time), &changes, advance.frontier))
             .collect();
         let changes = changes.finish();
-        self.watchers.publish(advance.frontier, &changes, io);
+        self.watchers.publish(advance.frontier, &advance.records, &changes, io);
         io.flush();
         self.hot.advance(advance.frontier, &changes, &mut self.watchers);
         for ((key, ..), fill) in puts.iter().zip(fills) {
@@ -303,6 +306,17 @@ impl Relay {
         }
     }
 
+    /// Takes a step of clearing up, if one is due. Returns when the next is.
+    fn clean_up(&mut self, io: &mut dyn Io) -> Moment {
+        if io.now() >= self.next_clean_up {
+            if !self.hot.clean_up(&mut self.watchers) {
+                return Moment::NEVER;
+            }
+            self.next_clean_up = io.now() + CLEAN_UP_PAUSE;
+        }
+        self.next_clean_up
+    }
+
     /// After a gap in the records nothing that was watched can be vouched for.
     fn start_over(&mut self, io: &mut dyn Io) {
         self.drop_watchers(Time::ZERO, io);
@@ -330,9 +344,10 @@ impl Machine for Relay {
                 self.read(from, id, snapshot, wants, time_left, io)
             }
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
-            Message::Watch(Watch::Subscribe { span, after, tags }) if span.first <= span.last => {
-                self.subscribe(from, span, after, tags, io)
+            Message::Watch(Watch::Subscribe { span, after }) if span.first <= span.last => {
+                self.subscribe(from, span, after, io)
             }
+            Message::Watch(Watch::List { tags, is_last }) => self.watchers.list(from, &tags, is_last, io),
             Message::Watch(Watch::Interested(stamps)) => self.interested(from, &stamps),
             Message::Watch(Watch::Probe) => {
                 io.send(from, Watch::Reached(self.source.frontier.unwrap_or_default()).into())
@@ -368,7 +383,7 @@ impl Machine for Relay {
             self.settle(io);
             next = next.min(self.follow(io)).min(self.source.follower.poll(&map, io));
             self.settle(io);
-            next = next.min(self.reads.deadline());
+            next = next.min(self.reads.deadline()).min(self.clean_up(io));
         }
         next.min(self.uplink.poll(io, || {
             let gauges = [

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use cache::Shards;
+use cache::{Interest, Shards};
 use causal::{Time, rules};
-use lattice::{Change, Place, Span, Tag};
+use lattice::{Change, Family, Place, Record, Span, Tag, Write};
 use smallvec::SmallVec;
 use wire::message::watch::{Row, Watch};
 use wire::{Io, Peer, Table};
@@ -16,8 +16,10 @@ use crate::source::merged;
 
 /// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
 const MAX_BACKLOG: usize = 32 << 20;
-/// How many tags are cleared of departed caches each tick, for as long as there are any.
-const SWEEP: usize = 2048;
+/// How many buckets of the table one step of a sweep looks at.
+const SWEEP: usize = 8192;
+/// A sweep may begin in the middle of a table, so it comes to the end of that one twice.
+const WHOLE_SWEEP: usize = Shards::<u64>::TABLES + 1;
 const GROUP: usize = u64::BITS as usize;
 
 /// A watcher's number. It is used again once the watcher has left and its bits have been swept up.
@@ -77,6 +79,8 @@ struct Watcher {
     frontier: Time,
     /// How many `Forget` messages it has sent since it subscribed.
     forgets: u64,
+    /// Whether it holds keys that it has not listed yet.
+    is_listing: bool,
     changes: Vec<Arc<Change>>,
     rows: Vec<Arc<Row>>,
 }
@@ -88,7 +92,31 @@ struct Group {
     live: u64,
     /// The slots whose watchers have left, and whose bits may still be in the table.
     departed: u64,
+    /// How many more tables the sweep must come to the end of.
     unswept: usize,
+}
+
+/// Looks up the keys of one record, and notes who watches a collection that it adds to.
+pub struct Lookup<'a> {
+    pub watchers: &'a Watchers,
+    pub told: Audience,
+}
+
+impl Interest for Lookup<'_> {
+    type Audience = Audience;
+
+    fn prefetch(&self, _: Family, tags: &[Tag]) {
+        self.watchers.prefetch(tags);
+    }
+
+    #[inline]
+    fn audience(&mut self, write: &Write, tag: Tag) -> Option<Audience> {
+        let audience = Some(self.watchers.audience(tag)).filter(|audience| !audience.is_empty())?;
+        if write.op.adds_to_collection() {
+            self.told.include(&audience);
+        }
+        Some(audience)
+    }
 }
 
 /// The caches that a relay feeds, and the tags that each of them watches.
@@ -141,13 +169,20 @@ impl Watchers {
         ids.all(|id| watcher.covers(id)).then_some((slot, watcher.frontier))
     }
 
-    /// Subscribes a peer that has every change up to `frontier`.
-    pub fn add(&mut self, peer: Peer, span: Span, frontier: Time) -> Slot {
+    /// Subscribes a peer that has every change up to `frontier`, and may have keys to [list](Watchers::list).
+    pub fn add(&mut self, peer: Peer, span: Span, frontier: Time, is_listing: bool) -> Slot {
         self.remove(peer);
         let slot = self.take_slot();
         self.slots.insert(peer, slot);
-        self.watchers[slot] =
-            Some(Watcher { peer, span, frontier, forgets: 0, changes: Vec::new(), rows: Vec::new() });
+        self.watchers[slot] = Some(Watcher {
+            peer,
+            span,
+            frontier,
+            forgets: 0,
+            is_listing,
+            changes: Vec::new(),
+            rows: Vec::new(),
+        });
         self.gather_spans();
         slot
     }
@@ -173,7 +208,44 @@ impl Watchers {
         let group = &mut self.groups[slot / GROUP];
         group.live &= !(1 << (slot % GROUP));
         group.departed |= 1 << (slot % GROUP);
-        group.unswept = group.by_tag.len();
+        group.unswept = WHOLE_SWEEP;
+    }
+
+    /// Has the next sweep end the watches that the relay's own cache no longer needs.
+    pub fn sweep_own(&mut self) {
+        self.groups[OWN / GROUP].unswept = WHOLE_SWEEP;
+    }
+
+    /// Takes one step of ending the watches of departed caches, and those of the relay's own that it does
+    /// not `need`. Returns false if none was left.
+    pub fn sweep(&mut self, needs: impl Fn(Tag) -> bool) -> bool {
+        let Some(index) = self.groups.iter().position(|group| group.unswept > 0) else { return false };
+        let own = u64::from(index == OWN / GROUP) << (OWN % GROUP);
+        let Group { by_tag, live, departed, unswept } = &mut self.groups[index];
+        // A table that grows meanwhile may hide a bit from the sweep. The slot's next watcher is then sent
+        // a change that it does not need, and forgets the tag.
+        let ended = by_tag.retain_some(SWEEP, |tag, word| {
+            *word &= if *word & own != 0 && !needs(tag) { *live & !own } else { *live };
+            *word != 0
+        });
+        *unswept = unswept.saturating_sub(ended);
+        if *unswept == 0 {
+            *departed = 0;
+        }
+        true
+    }
+
+    /// Takes a [`Watch::List`].
+    pub fn list(&mut self, peer: Peer, tags: &[Tag], is_last: bool, io: &mut dyn Io) {
+        let Some(&slot) = self.slots.get(&peer) else { return };
+        tags.iter().for_each(|&tag| self.watch(slot, tag));
+        // Rule 48: only the whole list says which changes the cache can do without.
+        if is_last || !rules::holds(48) {
+            self.watchers[slot].iter_mut().for_each(|watcher| watcher.is_listing = false);
+        }
+        if !is_last {
+            io.send(peer, Watch::Listed.into());
+        }
     }
 
     /// From now on the slot gets every change to keys with this tag.
@@ -218,8 +290,15 @@ impl Watchers {
         Audience(words)
     }
 
-    /// Sends every cache the frontier, and those of the changes that it watches.
-    pub fn publish(&mut self, frontier: Time, changes: &[(Arc<Change>, Audience)], io: &mut dyn Io) {
+    /// Sends every cache the frontier, and those of the changes that it watches. One that is still listing its
+    /// keys gets the records instead.
+    pub fn publish(
+        &mut self,
+        frontier: Time,
+        records: &[Arc<Record>],
+        changes: &[(Arc<Change>, Audience)],
+        io: &mut dyn Io,
+    ) {
         for (change, audience) in changes {
             for slot in audience.slots() {
                 // A relay that has gone back, to follow another span too, meets some changes again.
@@ -233,15 +312,20 @@ impl Watchers {
                 stuck.push(watcher.peer);
                 continue;
             }
-            watcher.frontier = watcher.frontier.max(frontier);
             let changes = std::mem::take(&mut watcher.changes);
-            io.send(watcher.peer, Watch::Changes { frontier, changes }.into());
+            let message = if watcher.is_listing {
+                let first = records.partition_point(|record| record.stamp().time() <= watcher.frontier);
+                Watch::Records { frontier, records: records[first..].to_vec() }
+            } else {
+                Watch::Changes { frontier, changes }
+            };
+            watcher.frontier = watcher.frontier.max(frontier);
+            io.send(watcher.peer, message.into());
         }
         for peer in stuck {
             io.close(peer);
             self.remove(peer);
         }
-        self.groups.iter_mut().for_each(Group::sweep);
     }
 
     /// Sends caches rows that they have not asked for.
@@ -277,24 +361,6 @@ impl Watcher {
     }
 }
 
-impl Group {
-    /// A table that grows meanwhile may hide a bit from the sweep. The slot's next watcher is then sent
-    /// a change that it does not need, and forgets the tag.
-    fn sweep(&mut self) {
-        for _ in 0..self.unswept.min(SWEEP) {
-            self.unswept -= 1;
-            let Some((tag, word)) = self.by_tag.sweep() else { continue };
-            *word &= self.live;
-            if *word == 0 {
-                self.by_tag.remove(tag);
-            }
-        }
-        if self.unswept == 0 {
-            self.departed = 0;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -303,14 +369,30 @@ mod tests {
     fn a_slot_is_used_again_only_once_its_watches_are_swept_up() {
         let mut watchers = Watchers::new(0);
         let slots: Vec<_> =
-            (0..100).map(|peer| watchers.add(Peer::Caller(peer), Span::ALL, Time::ZERO)).collect();
+            (0..100).map(|peer| watchers.add(Peer::Caller(peer), Span::ALL, Time::ZERO, false)).collect();
         slots.iter().for_each(|&slot| watchers.watch(slot, Tag(7)));
         assert_eq!(watchers.audience(Tag(7)).slots().collect::<Vec<_>>(), slots);
 
         watchers.remove(Peer::Caller(3));
-        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Span::ALL, Time::ZERO)));
-        watchers.groups.iter_mut().for_each(Group::sweep);
-        assert_eq!(watchers.add(Peer::Caller(101), Span::ALL, Time::ZERO), slots[3]);
+        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Span::ALL, Time::ZERO, false)));
+        while watchers.sweep(|_| true) {}
+        assert_eq!(watchers.add(Peer::Caller(101), Span::ALL, Time::ZERO, false), slots[3]);
         assert!(!watchers.audience(Tag(7)).contains(slots[3]));
+    }
+
+    #[test]
+    fn the_watches_of_a_departed_cache_and_of_a_reset_one_end_in_short_steps() {
+        let mut watchers = Watchers::new(0);
+        let slot = watchers.add(Peer::Caller(0), Span::ALL, Time::ZERO, false);
+        (0..200_000).for_each(|tag| watchers.watch(slot, Tag(tag)));
+        (0..1000).for_each(|tag| watchers.watch(OWN, Tag(tag)));
+        watchers.remove(Peer::Caller(0));
+        let mut before = watchers.tags();
+        while watchers.sweep(|tag| tag.0 < 10) {
+            assert!(before - watchers.tags() <= SWEEP);
+            before = watchers.tags();
+        }
+        assert_eq!(watchers.tags(), 10);
+        assert!((0..10).all(|tag| watchers.audience(Tag(tag)).contains(OWN)));
     }
 }

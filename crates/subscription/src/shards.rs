@@ -94,6 +94,15 @@ impl Subscriptions {
         self.feeds.iter().map(|feed| feed.subscription.frontier()).min().flatten()
     }
 
+    fn is_evicting(&self) -> bool {
+        self.feeds.iter().any(|feed| feed.subscription.is_evicting())
+    }
+
+    /// Since when some shard has had no relay, if one has none.
+    pub fn unfed_since(&self) -> Option<Moment> {
+        self.feeds.iter().filter_map(|feed| feed.subscription.unfed_since()).min()
+    }
+
     /// How many shards there are.
     pub fn shards(&self) -> usize {
         self.feeds.len()
@@ -193,7 +202,7 @@ impl Subscriptions {
             (Watch::Reached(frontier), _) => {
                 self.feeds.iter_mut().for_each(|feed| feed.subscription.reached(from, frontier, now));
             }
-            (message, Some(shard)) => match self.feeds[shard].subscription.receive(message, cache, now) {
+            (message, Some(shard)) => match self.feeds[shard].subscription.receive(message, cache, io) {
                 Some(Fed::Directory(directory)) => {
                     return self.directory.replace(directory.clone()) != Some(directory);
                 }
@@ -211,7 +220,9 @@ impl Subscriptions {
         // Rule 45: a frontier vouches for every key.
         let reached =
             self.lowest_frontier().map(|lowest| if rules::holds(45) { Some(lowest) } else { highest() });
-        if let Some(reached) = reached.flatten().filter(|&reached| reached > cache.frontier()) {
+        // Rule 11: no entry may be carried over a gap.
+        let reached = reached.flatten().filter(|_| !self.is_evicting());
+        if let Some(reached) = reached.filter(|&reached| reached > cache.frontier()) {
             let frontier = self.whole_changes_through(reached).max(cache.frontier());
             let held = self.feeds.iter_mut().map(|feed| &mut feed.subscription.held);
             let due: Vec<_> = held.flat_map(|held| held.extract_if(.., |it| it.last <= frontier)).collect();
@@ -228,6 +239,10 @@ impl Subscriptions {
             tracing::warn!("a shard has stalled for too long, so the cache starts again empty");
             self.reset(cache, io);
         }
+        self.forget_dropped(cache, io);
+    }
+
+    fn forget_dropped(&mut self, cache: &mut Cache, io: &mut dyn Io) {
         let mut dropped: Vec<Vec<Tag>> = vec![Vec::new(); self.feeds.len()];
         for tag in cache.take_dropped() {
             dropped[Shard::of(tag, self.feeds.len()).index].push(tag);
@@ -280,13 +295,20 @@ impl Subscriptions {
         if !busy && self.feeds.iter().any(|feed| !feed.subscription.is_stopped()) {
             self.reset(cache, io);
         }
+        if self.unfed_since().is_some() {
+            // There may be no ticks, and the next relay must not be sent all of these in one message.
+            self.forget_dropped(cache, io);
+        }
         for index in (0..self.feeds.len()).filter(|_| busy) {
+            if self.feeds[index].subscription.evict(cache) {
+                self.advance(cache, io);
+            }
             // A connection carries one subscription, so no two shards share a relay.
             let (before, rest) = self.feeds.split_at_mut(index);
             let (feed, after) = rest.split_at_mut(1);
             let is_taken =
                 |relay| before.iter().chain(&*after).any(|it| it.subscription.feeds_from(Peer::At(relay)));
-            if let Some(left) = feed[0].subscription.poll(&is_taken, cache, io) {
+            if let Some(left) = feed[0].subscription.poll(&is_taken, io) {
                 self.reads_lost(left, cache, io.now());
             }
         }
@@ -294,6 +316,9 @@ impl Subscriptions {
 
     /// When it must next be polled.
     pub fn deadline(&self) -> Moment {
+        if self.is_evicting() {
+            return Moment(0);
+        }
         self.feeds.iter().map(|feed| feed.subscription.deadline()).min().unwrap_or(Moment::NEVER)
     }
 }

@@ -4,6 +4,10 @@
 //! next relay either replays what was missed or says that it cannot, and only then is the cache
 //! emptied. A machine with nothing to do unsubscribes, and costs nothing at all.
 //!
+//! The new relay must also learn which keys to watch, and there may be tens of millions. So the cache lists
+//! them a piece at a time, and until the last piece the relay sends it whole records, from which it picks the
+//! changes itself. The frontier moves from the first message on, however long the list takes.
+//!
 //! The first choice of relay is *home*. Those who have left it go back once it keeps up again, or
 //! every failure would leave the load a little more uneven.
 //!
@@ -14,9 +18,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::Cache;
+use cache::{Cache, Changes, Cursor, Interest};
 use causal::{Stamp, Time};
-use lattice::{Change, Tag};
+use lattice::{Change, Family, Tag, Write};
 use wire::message::watch::{Directory, Row, Watch};
 use wire::shards::Shard;
 use wire::{Address, Io, Moment, Peer, Settings};
@@ -24,7 +28,7 @@ use wire::{Address, Io, Moment, Peer, Settings};
 use crate::forgets::Forgets;
 
 const RETRY: Duration = Duration::from_millis(10);
-/// A relay has a large cache's tags to take in before it answers.
+/// A relay has a connection to accept, and a gap to replay, before it answers.
 const SUBSCRIBING: Duration = Duration::from_millis(250);
 /// How long requests may keep bringing floors above the frontier before the relay is blamed.
 const LAGGING: Duration = Duration::from_millis(500);
@@ -56,6 +60,25 @@ pub struct Relays {
     pub others: Vec<Address>,
 }
 
+/// The keys of one shard that a cache needs the changes to.
+struct Watched<'a> {
+    cache: &'a Cache,
+    shard: Shard,
+}
+
+impl Interest for Watched<'_> {
+    type Audience = ();
+
+    fn prefetch(&self, family: Family, tags: &[Tag]) {
+        self.cache.prefetch(family, tags);
+    }
+
+    fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
+        // The relay may follow other shards too, whose changes the cache gets from their own relays.
+        (self.shard.contains(tag) && self.cache.watches(tag)).then_some(())
+    }
+}
+
 pub struct Subscription {
     shard: Shard,
     /// Every change to the shard's watched keys up to here has come. `None` if it has never been fed.
@@ -85,6 +108,12 @@ pub struct Subscription {
     gave_up: Moment,
     settings: Settings,
     forgets: Forgets,
+    /// Where the list for the relay in use goes on, if it is not finished.
+    unlisted: Option<Cursor>,
+    /// Where the eviction of the shard's entries goes on, after a gap in their changes.
+    unevicted: Option<Cursor>,
+    /// Since when it has been looking for a relay.
+    unfed_since: Option<Moment>,
 }
 
 impl Subscription {
@@ -110,6 +139,9 @@ impl Subscription {
             gave_up: Moment(0),
             settings: Settings::default(),
             forgets: Forgets::default(),
+            unlisted: None,
+            unevicted: None,
+            unfed_since: None,
         }
     }
 
@@ -130,6 +162,11 @@ impl Subscription {
     /// How far the shard has been fed.
     pub fn frontier(&self) -> Option<Time> {
         self.frontier
+    }
+
+    /// Since when no relay has fed it, if it wants one.
+    pub fn unfed_since(&self) -> Option<Moment> {
+        self.unfed_since
     }
 
     fn is_home(&self) -> bool {
@@ -162,7 +199,8 @@ impl Subscription {
     }
 
     /// Takes a message from the relay that feeds it.
-    pub fn receive(&mut self, message: Watch, cache: &mut Cache, now: Moment) -> Option<Fed> {
+    pub fn receive(&mut self, message: Watch, cache: &mut Cache, io: &mut dyn Io) -> Option<Fed> {
+        let now = io.now();
         if !self.may_be_deaf {
             self.heard = now;
         }
@@ -171,6 +209,18 @@ impl Subscription {
                 self.held.append(&mut changes);
                 self.advance(frontier, now);
                 Some(Fed::Frontier)
+            }
+            Watch::Records { frontier, records } => {
+                let mut changes = Changes::new(self.settings.tick);
+                let mut watched = Watched { cache, shard: self.shard };
+                records.iter().for_each(|record| changes.add(record, &mut watched));
+                self.held.extend(changes.finish().into_iter().map(|(change, ())| change));
+                self.advance(frontier, now);
+                Some(Fed::Frontier)
+            }
+            Watch::Listed => {
+                self.list(cache, io);
+                None
             }
             Watch::Pushed { watched_after, forgets, rows } => {
                 for Row { key, fill } in rows.into_iter().map(Arc::unwrap_or_clone) {
@@ -189,7 +239,11 @@ impl Subscription {
                     self.frontier
                 );
                 (self.state, self.lagging_since) = (State::On, None);
-                if !replayed {
+                self.unfed_since = None;
+                self.unlisted = replayed.then(Cursor::default);
+                if replayed {
+                    self.list(cache, io);
+                } else {
                     self.skip_to(after, cache, now);
                 }
                 Some(Fed::Frontier)
@@ -204,6 +258,35 @@ impl Subscription {
             }
             _ => None,
         }
+    }
+
+    /// Sends the relay the next piece of the list. A key that is cached meanwhile was read or pushed on this
+    /// connection, so it is watched already.
+    fn list(&mut self, cache: &Cache, io: &mut dyn Io) {
+        let Some((cursor, relay)) = self.unlisted.zip(self.relay(0)) else { return };
+        let (tags, next) = self.scan(cursor, cache);
+        self.unlisted = next;
+        io.send(relay, Watch::List { tags, is_last: next.is_none() }.into());
+    }
+
+    fn scan(&self, cursor: Cursor, cache: &Cache) -> (Vec<Tag>, Option<Cursor>) {
+        let (mut tags, next) = cache.scan(cursor);
+        tags.retain(|&tag| self.shard.contains(tag));
+        (tags, next)
+    }
+
+    /// Whether the cache may have entries whose changes were lost. They hold only up to its present frontier.
+    pub fn is_evicting(&self) -> bool {
+        self.unevicted.is_some()
+    }
+
+    /// Evicts the next few of those entries. Returns whether they were the last.
+    pub fn evict(&mut self, cache: &mut Cache) -> bool {
+        let Some(cursor) = self.unevicted else { return false };
+        let (tags, next) = self.scan(cursor, cache);
+        cache.evict(&tags);
+        self.unevicted = next;
+        next.is_none()
     }
 
     fn advance(&mut self, frontier: Time, now: Moment) {
@@ -232,7 +315,7 @@ impl Subscription {
             cache.reset(after);
         } else if causal::rules::holds(11) {
             // Rule 11 holds for each shard by itself.
-            cache.evict(|tag| Shard::of(tag, count) == self.shard);
+            self.unevicted = Some(Cursor::default());
         }
         self.advance(after, now);
     }
@@ -304,16 +387,11 @@ impl Subscription {
     }
 
     /// Subscribes, to no relay that another shard has taken. Returns a relay whose connection it has closed.
-    pub fn poll(
-        &mut self,
-        is_taken: &dyn Fn(Address) -> bool,
-        cache: &Cache,
-        io: &mut dyn Io,
-    ) -> Option<Peer> {
+    pub fn poll(&mut self, is_taken: &dyn Fn(Address) -> bool, io: &mut dyn Io) -> Option<Peer> {
         let (now, relay) = (io.now(), *self.relays.first()?);
         if let State::Off(when) = self.state {
             if when <= now {
-                self.subscribe(is_taken, cache, io);
+                self.subscribe(is_taken, io);
             }
             return None;
         } else if self.look_home(is_taken, io) {
@@ -328,8 +406,9 @@ impl Subscription {
         Some(Peer::At(relay))
     }
 
-    fn subscribe(&mut self, is_taken: &dyn Fn(Address) -> bool, cache: &Cache, io: &mut dyn Io) {
+    fn subscribe(&mut self, is_taken: &dyn Fn(Address) -> bool, io: &mut dyn Io) {
         let (now, relay) = (io.now(), self.relays[0]);
+        self.unfed_since.get_or_insert(now);
         if self.failures > 0 && self.stand_in.is_none() && !self.others.is_empty() {
             let free = self.others.iter().cycle().skip(self.failures).take(self.others.len());
             free.filter(|&&other| !is_taken(other))
@@ -339,11 +418,7 @@ impl Subscription {
         if is_taken(relay) {
             return self.move_on(now + RETRY);
         }
-        let tags = cache.tags().filter(|&tag| Shard::of(tag, self.shard.count) == self.shard).collect();
-        io.send(
-            Peer::At(relay),
-            Watch::Subscribe { span: self.shard.span(), after: self.frontier, tags }.into(),
-        );
+        io.send(Peer::At(relay), Watch::Subscribe { span: self.shard.span(), after: self.frontier }.into());
         self.state = State::Subscribing;
         self.heard = now;
         self.lagging_since = None;
@@ -358,6 +433,8 @@ impl Subscription {
         self.state = State::Off(Moment(0));
         self.frontier = None;
         self.held = Vec::new();
+        self.unevicted = None;
+        self.unfed_since = None;
         relay
     }
 

@@ -30,6 +30,12 @@ impl Shard {
         Shard { index: ((tag.of_id_alone() * count as u64) >> 32) as usize, count }
     }
 
+    /// Whether a tag's keys are in it.
+    #[inline]
+    pub fn contains(self, tag: Tag) -> bool {
+        Shard::of(tag, self.count) == self
+    }
+
     /// Its places.
     pub fn span(self) -> Span {
         let start = |index: usize| ((index as u64) << 32).div_ceil(self.count as u64) << 32;

@@ -59,7 +59,7 @@ impl Calls<'_> {
             },
             ("OPTIONS", ..) => return Handled::Answered(Reply::preflight()),
             (_, _, Some(_)) => Problem::WrongMethod,
-            ("GET" | "HEAD", "/health", _) => match self.gateway.readiness(self.now) {
+            ("GET" | "HEAD", "/health", _) => match self.gateway.health(self.now) {
                 Ok(()) => return Handled::Answered(Reply::healthy()),
                 Err(problem) => problem,
             },

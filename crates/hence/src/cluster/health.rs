@@ -7,7 +7,7 @@ use causal::Time;
 use store::Lost;
 use wire::import::{Import, Phase};
 use wire::map::Role;
-use wire::message::admin::Status;
+use wire::message::admin::{RoleStatus, Status};
 use wire::message::control::Detail;
 
 /// A frontier that has stood still for this long is held up by more than a failover.
@@ -33,6 +33,13 @@ pub fn mixed_builds(status: &Status) -> Option<String> {
     })
 }
 
+/// The roles that have fallen silent in a process whose other roles have not.
+pub fn stuck_roles(status: &Status) -> impl Iterator<Item = &RoleStatus> {
+    let up = status.roles.iter().filter(|role| role.up);
+    let running: BTreeSet<_> = up.map(|role| (role.node, role.pid)).collect();
+    status.roles.iter().filter(move |role| !role.up && running.contains(&(role.node, role.pid)))
+}
+
 /// What the nodes that are up say they are waiting for. Among mixed builds only that is said, as a
 /// node cannot tell a peer that it refuses from one that is gone, and would give harmful advice.
 pub fn complaints(status: &Status) -> Vec<String> {
@@ -43,6 +50,10 @@ pub fn complaints(status: &Status) -> Vec<String> {
     for role in status.roles.iter().filter(|role| role.up) {
         let name = &status.map.nodes[&role.node].name;
         complaints.extend(role.report.waiting_for.iter().map(|what| format!("{name}: {what}")));
+    }
+    for stuck in stuck_roles(status) {
+        let (name, role) = (&status.map.nodes[&stuck.node].name, crate::node::role_name(stuck.role));
+        complaints.push(format!("{name}: its {role} is stuck: restart the node if that lasts"));
     }
     complaints
 }

@@ -27,7 +27,9 @@ use wire::map::{App, Map, NodeId, Role};
 
 pub use controllers::ask;
 pub use credentials::Credentials;
-pub use health::{complaints, lost_keys, mixed_builds, obstacle_to_serving, obstacle_to_writing, warnings};
+pub use health::{
+    complaints, lost_keys, mixed_builds, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings,
+};
 pub use tuning::Tuning;
 
 use crate::local::Plan;

@@ -7,7 +7,7 @@ use wire::map::Role;
 use wire::message::admin;
 
 use super::ledger;
-use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing, warnings};
+use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings};
 use crate::local::{Condition, Local, Slot};
 use crate::node::role_name;
 use crate::terminal::{print, table};
@@ -39,6 +39,8 @@ struct Process {
     roles: Vec<&'static str>,
     zone: String,
     up: bool,
+    /// Its process runs, but one of its roles is silent, or no relay feeds its cache.
+    stuck: bool,
     pid: Option<u32>,
     dir: Option<String>,
     addresses: Vec<wire::Address>,
@@ -84,6 +86,11 @@ impl From<&admin::Status> for Report {
     fn from(status: &admin::Status) -> Report {
         let map = &status.map;
         let mut nodes = Vec::new();
+        let is_unfed = |its: &&admin::RoleStatus| {
+            its.role == Role::Cache && its.up && !its.report.waiting_for.is_empty()
+        };
+        let stuck: Vec<_> =
+            stuck_roles(status).chain(status.roles.iter().filter(is_unfed)).map(|role| role.node).collect();
         for (&id, node) in &map.nodes {
             let roles: Vec<_> = status.roles.iter().filter(|role| role.node == id).collect();
             let up = roles.iter().all(|role| role.up);
@@ -95,6 +102,7 @@ impl From<&admin::Status> for Report {
             });
             nodes.push(Process {
                 up,
+                stuck: stuck.contains(&id),
                 pid: roles.iter().find_map(|role| role.pid).filter(|_| up),
                 ledgers: (0..map.ledgers.len()).filter(is_member).collect(),
                 ranges: map.ranges.iter().filter(|range| range.replicas.contains(&id)).count(),
@@ -188,6 +196,7 @@ impl Report {
                 (None, None) => Condition::Dead,
             };
             (process.up, process.pid) = (matches!(condition, Condition::Running(_)), condition.pid());
+            process.stuck &= process.up;
             if process.app.is_none() && !stopped {
                 report.waiting_for.extend(match condition {
                     Condition::Running(_) => None,
@@ -208,6 +217,7 @@ impl Report {
         let mut nodes = headings("NODE ZONE ROLES STATE PID LEDGERS RANGES DISK");
         for node in self.nodes.iter().filter(|node| node.app.is_none()) {
             let state = match node {
+                Process { stuck: true, .. } => "STUCK",
                 Process { up: false, .. } => "DOWN",
                 Process { spare: true, .. } => "spare",
                 Process { draining: true, .. } => "draining",

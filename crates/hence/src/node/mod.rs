@@ -132,7 +132,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     }
     watch::serve(
         bind(locally(config.watch), TcpListener::bind).map_err(advise)?,
-        vitals,
+        vitals.clone(),
         cluster.dir.clone(),
     )?;
 
@@ -155,7 +155,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
             let start = match role {
                 Role::Gateway => {
                     let http = http.take().expect("a gateway has an address for HTTP");
-                    gateway(identity, http, driver.poller().clone())
+                    gateway(identity, http, vitals.clone(), driver.poller().clone())
                 }
                 Role::Relay => machine(|| Ok(relay::Relay::new(identity, crate::random_seed()))),
                 Role::Cache => machine(|| Ok(cache_server::CacheServer::new(identity, regions))),
@@ -217,10 +217,12 @@ fn machine<M: Machine + 'static>(make: impl FnOnce() -> Result<M> + Send + 'stat
 fn gateway(
     identity: Identity,
     (http, https): (Listener, Option<net::tls::Acceptor>),
+    vitals: watch::Vitals,
     poller: Poller,
 ) -> Start {
     Box::new(move || {
         let mut gateway = gateway::Gateway::new(identity);
+        gateway.watch_cache(move || vitals.is_cache_stuck());
         if let Some(export) = watch::traces::exporter() {
             gateway.trace_to(export);
         }

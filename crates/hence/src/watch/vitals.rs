@@ -14,7 +14,10 @@ use crate::node::role_name;
 
 /// A role that has had no turn for this long is stuck, most likely on its disk.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A cache server never waits for a disk, and no fleet is so large that its heartbeats are this far apart.
+const CACHE_STUCK_AFTER: Duration = Duration::from_secs(3);
 
+#[derive(Clone)]
 pub struct Vitals(pub Vec<(Role, Arc<Counters>)>);
 
 impl Vitals {
@@ -30,6 +33,15 @@ impl Vitals {
             .heartbeats()
             .filter(|(_, last)| last.as_ref().is_some_and(|(sent, _)| net::now().since(*sent) > STUCK_AFTER));
         stuck.map(|(role, _)| format!("{}: stuck", role_name(role))).collect()
+    }
+
+    /// Whether the node has a cache server that takes no turns, or that no relay feeds.
+    pub fn is_cache_stuck(&self) -> bool {
+        self.0.iter().filter(|(role, _)| *role == Role::Cache).any(|(_, counters)| {
+            counters.heartbeat.lock().expect("a panic aborts").as_ref().is_some_and(|(sent, heartbeat)| {
+                net::now().since(*sent) > CACHE_STUCK_AFTER || !heartbeat.report.waiting_for.is_empty()
+            })
+        })
     }
 
     /// Reasons not to count on the node yet.

@@ -82,3 +82,59 @@ fn status_does_not_say_serving_while_a_ledger_is_stalled() {
     member.signal(libc::SIGCONT);
     eventually("it serves again", || cluster.run("status").contains("Serving at").then_some(()));
 }
+
+/// Waits until the first serving machine looks healthy, or stuck, both to an operator and to a load balancer.
+fn wait_for_health(cluster: &Cluster, client: &Client, is_healthy: bool) -> String {
+    let expected = if is_healthy { 200 } else { 503 };
+    eventually("the health check changes", || {
+        let (status, body) = fetch(&format!("{}/health", client.gateways[0]), "");
+        (status == expected && (is_healthy || body.contains("cache_stuck"))).then_some(())
+    });
+    eventually("the status changes", || {
+        let status = cluster.run("status");
+        let row = status.lines().find(|line| line.starts_with("serving-1 ")).unwrap();
+        (row.contains("STUCK") != is_healthy).then_some(status)
+    })
+}
+
+#[test]
+fn a_machine_whose_cache_server_takes_no_turns_looks_unhealthy() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+    client.read(json!([["counter.get", "a"]]));
+    wait_for_health(&cluster, &client, true);
+
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.nodes("cache")[0].pid.unwrap()));
+    let mut threads = threads.unwrap().map(|thread| thread.unwrap().path());
+    let is_cache = |thread: &std::path::PathBuf| std::fs::read(thread.join("comm")).unwrap() == b"cache\n";
+    // On a small machine the gateway is on the same thread, and so falls silent with it.
+    let Some(thread) = threads.find(is_cache) else { return };
+    let thread: libc::pid_t = thread.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // SAFETY: none of the three requests reads or writes any memory.
+    let trace = |request| unsafe { libc::ptrace(request, thread, 0usize, 0usize) } == 0;
+    if !trace(libc::PTRACE_SEIZE) {
+        return eprintln!("skipped: only ptrace can stop one thread, and it is not allowed here");
+    }
+    assert!(trace(libc::PTRACE_INTERRUPT));
+    let status = wait_for_health(&cluster, &client, false);
+    assert!(status.contains("serving-1: its cache is stuck"), "{status}");
+
+    assert!(trace(libc::PTRACE_DETACH));
+    wait_for_health(&cluster, &client, true);
+    client.read(json!([["counter.get", "b"]]));
+}
+
+#[test]
+fn a_machine_whose_cache_has_no_relay_looks_unhealthy() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+    // An idle app's rows are kept, and fed, for longer the more there are.
+    for batch in 0..20 {
+        client.read((0..5000).map(|id| json!(["counter.get", format!("{batch}/{id}")])).collect());
+    }
+    let relays = cluster.nodes("relay");
+    relays.iter().for_each(|relay| relay.signal(libc::SIGSTOP));
+    let status = wait_for_health(&cluster, &client, false);
+    assert!(status.contains("serving-1: its cache has had no relay"), "{status}");
+
+    relays.iter().for_each(|relay| relay.signal(libc::SIGCONT));
+    wait_for_health(&cluster, &client, true);
+}

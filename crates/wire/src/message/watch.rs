@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time};
-use lattice::{Change, Key, Span, Tag};
+use lattice::{Change, Key, Record, Span, Tag};
 use serde::{Deserialize, Serialize};
 
 use super::read::{Fill, Unable, Want};
@@ -12,15 +12,14 @@ use crate::{Address, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Watch {
-    /// At most once on a connection. A cache that comes from another relay says how far it had
-    /// got and what it caches.
+    /// At most once on a connection. A cache that comes from another relay says how far it had got.
     Subscribe {
         /// Only keys in here are watched on this connection.
         span: Span,
         after: Option<Time>,
-        tags: Vec<Tag>,
     },
-    /// `Changes` follow, from `after`. Unless the gap is `replayed`, none of the tags is watched.
+    /// If the gap is `replayed`, `Records` follow from `after`, and the cache is to list what it holds.
+    /// Otherwise `Changes` do, and it must drop its entries.
     Subscribed {
         after: Time,
         replayed: bool,
@@ -35,6 +34,19 @@ pub enum Watch {
         frontier: Time,
         changes: Vec<Arc<Change>>,
     },
+    /// Takes the place of `Changes` until the relay has the last piece of the cache's list. It has every
+    /// record since the last of these, and the cache picks out the changes to its own keys.
+    Records {
+        frontier: Time,
+        records: Vec<Arc<Record>>,
+    },
+    /// One piece of the list of keys that the cache held when it subscribed.
+    List {
+        tags: Vec<Tag>,
+        is_last: bool,
+    },
+    /// The relay has taken a piece of the list, and is ready for the next.
+    Listed,
     Forget(Vec<Tag>),
     /// These records have added to collections that the cache holds, so it would like their rows pushed. With
     /// several shards the relay that has the rows cannot know that itself.

@@ -5,50 +5,51 @@ use std::time::Duration;
 
 use causal::Time;
 use hashbrown::HashTable;
-use lattice::{Change, Family, Key, Record, Tag};
-
-use crate::watchers::{Audience, Slot, Watchers};
+use lattice::{Change, Family, Key, Record, Tag, Write};
 
 /// How many of a fan-out's keys are looked for in memory at once.
 const AHEAD: usize = 32;
 
+/// Knows which keys are watched.
+pub trait Interest {
+    /// Who watches a key.
+    type Audience;
+
+    /// Says that these tags of a family are about to be asked about.
+    fn prefetch(&self, family: Family, tags: &[Tag]);
+
+    /// Who watches the key of a write that has this tag, if anyone does.
+    fn audience(&mut self, write: &Write, tag: Tag) -> Option<Self::Audience>;
+}
+
 /// What some records did to watched keys, joined into one change for each key and tick. Caches with several
 /// relays can stop their frontier only between changes, and ticks are where all relays agree.
-pub struct Changes {
-    changes: Vec<(Change, Audience)>,
+pub struct Changes<A> {
+    changes: Vec<(Change, A)>,
     tick: Duration,
     /// Where the latest change to each key is.
     positions: HashTable<(Tag, usize)>,
-    /// The one slot whose keys count, in a replay.
-    only: Option<Slot>,
 }
 
-impl Changes {
-    /// Gathers the changes that any slot watches, or `only` one.
-    pub fn new(tick: Duration, only: Option<Slot>) -> Changes {
-        Changes { changes: Vec::new(), tick, positions: HashTable::new(), only }
+impl<A> Changes<A> {
+    /// No changes yet.
+    pub fn new(tick: Duration) -> Self {
+        Changes { changes: Vec::new(), tick, positions: HashTable::new() }
     }
 
-    /// Adds the next record by stamp. Returns the slots that watch a collection which it adds to.
-    pub fn add(&mut self, record: &Record, watchers: &Watchers) -> Audience {
-        let (mut told, mut tags) = (Audience::default(), [Tag(0); AHEAD]);
+    /// Adds the next record by stamp.
+    pub fn add(&mut self, record: &Record, interest: &mut impl Interest<Audience = A>) {
+        let mut tags = [Tag(0); AHEAD];
         let (time, tick) = (record.stamp().time().0.saturating_sub(1), self.tick.as_micros().max(1) as u64);
         let last_tick = Time(time - time % tick);
         for write in &record.writes {
-            let adds = write.op.adds_to_collection();
             for ids in write.ids.chunks(AHEAD) {
                 tags.iter_mut().zip(ids).for_each(|(tag, id)| *tag = Tag::of(write.family, id));
                 if ids.len() > 1 {
-                    watchers.prefetch(&tags[..ids.len()]);
+                    interest.prefetch(write.family, &tags[..ids.len()]);
                 }
                 for (id, &tag) in ids.iter().zip(&tags) {
-                    let audience = watchers.audience(tag);
-                    if audience.is_empty() || self.only.is_some_and(|slot| !audience.contains(slot)) {
-                        continue;
-                    }
-                    if adds {
-                        told.include(&audience);
-                    }
+                    let Some(audience) = interest.audience(write, tag) else { continue };
                     let (next, changes) = (self.changes.len(), &mut self.changes);
                     match self.positions.find_mut(tag.0, is_of(changes, tag, write.family, id)) {
                         Some((_, at)) if changes[*at].0.first > last_tick => {
@@ -63,7 +64,6 @@ impl Changes {
                 }
             }
         }
-        told
     }
 
     /// The latest change to one key.
@@ -73,29 +73,33 @@ impl Changes {
         Some(&self.changes[at].0)
     }
 
-    /// The changes, each with the slots that watch its key.
-    pub fn finish(self) -> Vec<(Arc<Change>, Audience)> {
+    /// The changes, each with those who watch its key.
+    pub fn finish(self) -> Vec<(Arc<Change>, A)> {
         self.changes.into_iter().map(|(change, audience)| (Arc::new(change), audience)).collect()
     }
 }
 
 /// Tells whether a position is that of a change to this key.
-fn is_of(
-    changes: &[(Change, Audience)],
-    tag: Tag,
-    family: Family,
-    id: &str,
-) -> impl Fn(&(Tag, usize)) -> bool {
+fn is_of<A>(changes: &[(Change, A)], tag: Tag, family: Family, id: &str) -> impl Fn(&(Tag, usize)) -> bool {
     move |&(other, at)| other == tag && changes[at].0.key.family == family && changes[at].0.key.id == id
 }
 
 #[cfg(test)]
 mod tests {
     use causal::{Stamp, View};
-    use lattice::{Kind, Op, Origin, Value, Write};
+    use lattice::{Kind, Op, Origin, Value};
 
     use super::*;
-    use crate::watchers::OWN;
+
+    impl Interest for Tag {
+        type Audience = ();
+
+        fn prefetch(&self, _: Family, _: &[Tag]) {}
+
+        fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
+            (tag == *self).then_some(())
+        }
+    }
 
     /// A tag has only half of its family's bits, so a name can be searched for that collides.
     #[test]
@@ -109,9 +113,8 @@ mod tests {
         };
         let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
         let record = Record { origin, writes: families.into_iter().zip(["1", "2"]).map(put).collect() };
-        let (mut watchers, mut changes) = (Watchers::new(0), Changes::new(Duration::from_millis(10), None));
-        watchers.watch(OWN, Tag::of(families[0], "id"));
-        changes.add(&record, &watchers);
+        let mut changes = Changes::new(Duration::from_millis(10));
+        changes.add(&record, &mut Tag::of(families[0], "id"));
 
         let value = |(change, _): &(Arc<Change>, _)| {
             let mut value = Value::empty(Kind::Register);

@@ -1,0 +1,183 @@
+//! A cache changes its relay under writes, and the list of its keys is too long for one message. The network is
+//! so slow that the list takes longer to send than a relay keeps its records.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cache::{Reader, Regions};
+use causal::{Time, View};
+use follow::Identity;
+use lattice::{Count, Family, Key, Kind, Op, Selector, Value, Write};
+use wire::codec::MAX_FRAME;
+use wire::map::{Map, Node, Role};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use wire::message::invoke::Outcome;
+use wire::message::miss::Miss;
+use wire::message::read::Want;
+use wire::{Address, Message, Peer, Settings};
+use world::{Host, World};
+
+const KEYS: usize = 200_000;
+const TICK: Duration = Duration::from_millis(10);
+const LAYOUT: [(usize, &[Role]); 4] =
+    [(1, &[Role::Cache]), (3, &[Role::Relay]), (3, &[Role::Ledger, Role::Store]), (3, &[Role::Controller])];
+
+fn key(number: usize) -> Key {
+    Key { family: Family::new("app", "counts", Kind::Counter), id: number.to_string().into() }
+}
+
+struct Cluster {
+    world: World,
+    /// The relay that the cache prefers, since it is in the same zone.
+    home: Host,
+    leader: Address,
+    executor: Address,
+    reader: Reader,
+    counts: Vec<i128>,
+    writes: u64,
+}
+
+fn start_roles(world: &mut World, map: &Map, hosts: &[Host], regions: &Regions) {
+    let registry = registry::Memory::new(map.clone());
+    let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+    for ((&node, entry), &host) in map.nodes.iter().zip(hosts) {
+        for (role, &at) in &entry.roles {
+            let me = Identity { node, pid: node, controllers: controllers.clone() };
+            match role {
+                Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
+                Role::Ledger => {
+                    let disk = ledger::MemoryDisk::default();
+                    world.start(host, at, ledger::LedgerNode::new(me, disk, Default::default()));
+                }
+                Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
+                Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
+                _ => world.start(host, at, cache_server::CacheServer::new(me, regions.clone())),
+            }
+        }
+    }
+}
+
+impl Cluster {
+    fn with_a_full_cache() -> Cluster {
+        let max_frame =
+            |message: &Message| if matches!(message, Message::Watch(_)) { 1 << 20 } else { MAX_FRAME };
+        let mut world = World::with_config(1, world::Config { max_frame, ..world::Config::default() });
+        let (mut hosts, mut nodes) = (Vec::new(), Vec::new());
+        for (roles, number) in
+            LAYOUT.into_iter().flat_map(|(count, roles)| (0..count).map(move |it| (roles, it)))
+        {
+            let (name, zone) = (format!("{:?}{number}", roles[0]), format!("zone{number}"));
+            let host = world.add_host(&name);
+            let roles = roles.iter().map(|&role| (role, host.address(1 + role as u16))).collect();
+            nodes.push(Node {
+                name,
+                zone,
+                dir: String::new(),
+                roles,
+                url: None,
+                draining: false,
+                spare: false,
+            });
+            hosts.push(host);
+        }
+        let settings = Settings { tick: TICK, cache_bytes: 16 << 20, ..Settings::default() };
+        let (map, regions) = (control::found([7; 32], settings, 1, nodes), Regions::default());
+        let region = regions.open("app", || 1).unwrap();
+        start_roles(&mut world, &map, &hosts, &regions);
+        world.run_for(Duration::from_secs(3));
+
+        let (executor, server) =
+            (world.add_probe("executor"), Peer::At(map.with_role(Role::Cache).next().unwrap().1));
+        world.send(executor, server, Miss::Attach { app: "app".into(), secret: region.secret() });
+        world.send(executor, server, Miss::Declare(vec![("counts".into(), Kind::Counter)]));
+        world.run_for(Duration::from_secs(1));
+        let reader = Reader::new(region);
+        let keys: Vec<_> =
+            (0..KEYS).map(|number| Want { key: key(number), selector: Selector::Whole }).collect();
+        // A fill is refused if its store was behind the relay, so some keys must be read again.
+        for wants in keys.chunks(2000).cycle().take(3 * KEYS / 2000) {
+            let read = Miss::Read { id: 0, snapshot: reader.frontier(), wants: wants.into(), copies: false };
+            world.send(executor, server, read);
+            world.run_for(TICK * 3 / 2);
+        }
+        let delay = Duration::from_millis(30);
+        for &relay in &hosts[2..4] {
+            world.set_delay(hosts[0], relay, delay..delay + TICK / 10);
+            world.set_delay(relay, hosts[0], delay..delay + TICK / 10);
+        }
+        let leader = world.received(executor).into_iter().find_map(|(_, message)| match message {
+            Message::Miss(Miss::Ready(directory)) => Some(directory.ledgers[0][0]),
+            _ => None,
+        });
+        let leader = leader.expect("the cache is fed");
+        let mut cluster =
+            Cluster { world, home: hosts[1], leader, executor, reader, counts: vec![0; KEYS], writes: 0 };
+        cluster.check();
+        cluster
+    }
+
+    /// Adds to some counters in each tick. The cache's frontier must stop only while a relay is being found.
+    fn write_for(&mut self, span: Duration) {
+        for _ in 0..span.div_duration_f64(TICK) as usize {
+            let numbers: Vec<_> = (0..20).map(|_| self.world.random().below(KEYS)).collect();
+            numbers.iter().for_each(|&number| self.counts[number] += 1);
+            let write = |&number| {
+                let Key { family, id } = key(number);
+                Write { family, op: Op::Add(Count(1)), ids: [id].into() }
+            };
+            self.writes += 1;
+            let attempt = Arc::new(Attempt {
+                claim: Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
+                guard: None,
+                view: View::default(),
+                writes: numbers.iter().map(write).collect(),
+                outcome: Outcome::Returned("null".into()),
+                barrier: false,
+            });
+            self.world.send(
+                self.executor,
+                Peer::At(self.leader),
+                Append::Submit { id: 0, ledger: 0, attempt },
+            );
+            self.world.run_for(TICK);
+            let lag = (world::GENESIS + self.world.now()).since(self.reader.frontier());
+            assert!(lag < Duration::from_millis(500), "the frontier is {lag:?} behind");
+        }
+    }
+
+    /// Every key must be in the cache, with all that was added to it.
+    fn check(&mut self) {
+        self.world.run_for(Duration::from_millis(300));
+        for (_, message) in self.world.received(self.executor) {
+            if let Message::Append(Append::Verdict { verdict, .. }) = message {
+                assert!(matches!(verdict, Verdict::Saved(_)), "{verdict:?}");
+            }
+        }
+        let snapshot: Time = self.reader.frontier();
+        for (number, &count) in self.counts.iter().enumerate() {
+            let key = key(number);
+            let value = self.reader.value((key.tag(), key.family, &key.id), snapshot, None);
+            assert_eq!(value, Some(Value::Counter(Count(count))), "key {number}");
+        }
+    }
+}
+
+#[test]
+fn it_keeps_its_keys_when_its_relay_is_killed() {
+    let mut cluster = Cluster::with_a_full_cache();
+    cluster.write_for(Duration::from_secs(1));
+    cluster.world.kill(cluster.home);
+    cluster.write_for(Duration::from_secs(6));
+    cluster.check();
+}
+
+#[test]
+fn it_keeps_its_keys_when_its_relay_is_frozen_and_when_it_goes_back() {
+    let mut cluster = Cluster::with_a_full_cache();
+    cluster.world.pause(cluster.home);
+    cluster.write_for(Duration::from_secs(6));
+    cluster.check();
+    cluster.world.resume(cluster.home);
+    cluster.write_for(Duration::from_secs(8));
+    cluster.check();
+}
