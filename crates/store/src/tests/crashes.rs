@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causal::Time;
-use lattice::{Kind, Span};
+use lattice::{Kind, Place, Span};
 use wire::import::{Import, Phase, Position};
 use wire::map::Declaration;
 use wire::message::import::{Piece, Stage};
@@ -147,16 +147,24 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
 
     let (engine, mut stager, mut workers) = (Arc::new(open(&disk)), Stager::default(), Workers::simulated());
     let (mut io, mut before) = (Clock(Moment(0), Random::new(0)), Held::by(&engine));
-    for turn in 0..400 {
+    let (half, mut bytes_of_all) = (Span { last: Place(u64::MAX / 2), ..Span::ALL }, 0);
+    for turn in 0..600 {
+        // In the end the disk is full, and half of the spans move away.
+        let is_full = turn >= 400;
+        let held = Spans::from(if is_full { half } else { Span::ALL });
+        if turn == 400 {
+            assert_eq!(stager.vote(&engine).unwrap().spans, [Span::ALL]);
+            bytes_of_all = disk.bytes();
+        }
         // It passes over a piece that it has already, or cannot take yet.
-        stager.receive(Peer::Caller(0), piece(turn / 4 % BATCHES), &Span::ALL.into(), &engine, &mut io);
+        stager.receive(Peer::Caller(0), piece(turn / 4 % BATCHES), &held, &engine, &mut io);
         let store = Situation {
             import: Some(&import),
             memory_bytes: 1 << 20,
-            needed: &all,
-            held: &all,
+            needed: &held,
+            held: &held,
             frontier: None,
-            is_full: false,
+            is_full,
         };
         stager.poll(store, &engine, &mut workers, io.0);
         workers.poll(&mut io);
@@ -169,5 +177,6 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
             before = after;
         }
     }
-    assert_eq!(stager.vote(&engine).unwrap().spans, [Span::ALL]);
+    assert_eq!(stager.vote(&engine).unwrap().spans, [half]);
+    assert!(disk.bytes() < bytes_of_all * 2 / 3, "{} of {bytes_of_all} bytes are left", disk.bytes());
 }

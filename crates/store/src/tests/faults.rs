@@ -196,7 +196,12 @@ fn a_copy_keeps_to_the_rate_that_is_set() {
 /// Half of all writes go to one id, and a store's memory holds two seconds of them. Copies take far longer.
 #[test]
 fn slow_copies_under_heavy_writes_end_in_bounded_memory_and_hold_back_no_read() {
-    let mut cluster = with_small_pages(6);
+    let clusters = (11..).map(|seed| Cluster::new(seed, 6, 6));
+    let small = clusters.filter(|cluster| cluster.map().settings.store_memory_bytes < 1 << 20);
+    seeds(2).zip(small).for_each(|(_, cluster)| drain_slowly(cluster));
+}
+
+fn drain_slowly(mut cluster: Cluster) {
     cluster.limit_copies(4000);
     cluster.run(seconds(12));
     (3..6).for_each(|store| cluster.drain(store, true));
