@@ -217,6 +217,19 @@ fn imported_entries_equal_written_ones_however_they_were_spelt() {
     }
 }
 
+/// The engine and the standard differ on how some of these are written.
+#[test]
+fn imported_powers_of_two_equal_written_ones() {
+    let (cluster, mut client) = Cluster::serving();
+    let powers =
+        json!(Vec::from_iter(std::iter::successors(Some(f64::from_bits(1)), |it| Some(it * 2.0)).take(2098)));
+    write_file(&cluster, "lines", &line("feed", "imported", json!([powers])));
+    cluster.run("import contract lines");
+    client.write(json!([["feed.append", "written", powers]]));
+    let merged = client.read(json!([["feed.mergeNewest", ["imported", "written"], 9]]));
+    assert_eq!(merged[0].as_array().unwrap().len(), 1);
+}
+
 #[test]
 fn an_import_that_has_filled_the_disks_ends_once_stores_are_added() {
     // Large values lie in files of their own, which must shrink too.

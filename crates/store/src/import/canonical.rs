@@ -85,9 +85,23 @@ fn write_number(json: &str, out: &mut Vec<u8>) -> Result<usize, String> {
     } else {
         let number = text.parse().ok().filter(|number: &f64| number.is_finite());
         let number = number.ok_or("a number is too large for JavaScript")?;
-        out.extend_from_slice(ryu_js::Buffer::new().format(number).as_bytes());
+        match long_power_of_two(number) {
+            Some(long) => out.extend_from_slice(long.as_bytes()),
+            None => out.extend_from_slice(ryu_js::Buffer::new().format(number).as_bytes()),
+        }
     }
     Ok(text.len())
+}
+
+/// QuickJS shortens a number only by rounding it to the nearest. So it gives 17 digits to some powers of two,
+/// which the standard writes with 16 by rounding up. All of those are written with an exponent.
+fn long_power_of_two(number: f64) -> Option<String> {
+    let is_power_of_two = number.to_bits().trailing_zeros() >= f64::MANTISSA_DIGITS - 1;
+    if !is_power_of_two || (1e-6..1e21).contains(&number.abs()) {
+        return None;
+    }
+    let is_long = format!("{number:.15e}").parse() != Ok(number);
+    is_long.then(|| format!("{number:.16e}").replace('e', "e+").replace("+-", "-"))
 }
 
 /// Writes the string that `json` begins with, and returns its length there.
@@ -166,6 +180,10 @@ mod tests {
             (
                 "[2.0, -0, -0.0, 1E3, 1e20, 1e21, 1e-6, 1e-7, 1e-999]",
                 "[2,0,0,1000,100000000000000000000,1e+21,0.000001,1e-7,0]",
+            ),
+            (
+                "[5.684341886080802e-14, -6.189700196426902e26]",
+                "[5.6843418860808015e-14,-6.1897001964269014e+26]",
             ),
             ("[true, false, -12, 0.10, 9007199254740993]", "[true,false,-12,0.1,9007199254740992]"),
             (r#"{"b":1,"10":{"1":0,"0":[]},"a":2,"\u0039":3}"#, r#"{"9":3,"10":{"0":[],"1":0},"b":1,"a":2}"#),
