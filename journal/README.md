@@ -35,6 +35,7 @@ Begin with the first two.
 | [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
 | [copying-and-verifying](copying-and-verifying.md) | Why no files move, copies in installments, and one snapshot at any size |
+| [records-during-a-copy](records-during-a-copy.md) | A drain that stopped reads, and spilling to disk |
 | [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |
 
 | Functions | |

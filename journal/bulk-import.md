@@ -81,3 +81,25 @@ process peaked at 179 MB, a ledger and a relay included. 500,000 users were not 
 
 Under 2,000 requests a second, the second in which an import took effect had a p99 of 50 to 110 ms for reads, against 8 to 13. No
 request failed.
+
+## What an independent check found
+
+**An import that filled three stores stayed stuck when three more were added.** Ranges moved, but their staged rows stayed, so the
+old stores went on shedding until the new ones were full too. Dropping the spans is not enough, as every staged table has rows of
+all ranges. So a store that is full also rewrites the tables that are partly unused, one at a time. A store with room leaves them
+to be merged away. It takes a span out of its vote before it begins to drop it, since the map may give that span back.
+
+**It took names that no function could remove**, of 16 KiB against 1,024 bytes, and refused nesting that functions may write.
+The limits were defined twice, and are now in `lattice::limits`.
+
+**It kept the input's spelling**, so `mergeNewest` took `2.0` and `2` for two entries and missed a field written as `\u00e9`.
+Comparing parsed values would have cost every read. Instead the command spells each value as `JSON.stringify` would, which
+includes putting integer keys first. The command's CPU time for a million registers, in three runs:
+
+| | Before | After |
+|---|---|---|
+| 218 MB, spelt so already | 1.00, 0.97, 1.00 s | 0.93, 0.82, 0.96 s |
+| 380 MB from Python, with spaces, escapes and floats | 1.96, 1.80, 1.74 s | 1.80, 1.80, 2.00 s |
+
+We assumed that QuickJS writes numbers as the standard says. Of 30,000 random values, 181 still differed from written ones: it gives
+17 digits to 46 powers of two that need 16. The import now does the same, and a test compares every power of two.
