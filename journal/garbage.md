@@ -46,14 +46,18 @@ Random overwrites. Each cell has the fullest that the disk got, and the bytes wr
 
 | Live | Small values, before | After | Blobs, before | After |
 |--:|--:|--:|--:|--:|
-| 25% | 0.46, 4.6 | 0.46, 4.9 | 0.55, 1.7 | 0.42, 4.1 |
-| 50% | **0.75**, 4.9 | 0.66, 6.3 | **0.75**, 2.9 | 0.65, 6.5 |
-| 65% | **0.85**, 8.3 | 0.71, 12.6 | **0.77**, 7.9 | 0.71, 18.4 |
+| 25% | 0.46, 4.6 | 0.50, 4.9 | 0.55, 1.7 | 0.42, 3.5 |
+| 50% | **0.75**, 4.9 | 0.68, 6.3 | **0.75**, 2.9 | 0.65, 6.2 |
+| 65% | **0.85**, 8.3 | 0.71, 12.5 | **0.77**, 7.9 | 0.71, 18.6 |
 
 So room is bought with writes. Blobs pay most in this test, where their rows are 2% of the store and each pass over files rewrites all of those.
 
+Audits cost CPU too. In `--example costs`, one run each on a busy machine, merging took 41 µs a post against 37 before, of 151 in all,
+and 1.3 µs for each KB loaded against 0.9.
+
 ## What we got wrong
 
+- A quarter of a table was first audited for each fold on a roomy disk, which took merging from 41 µs a post to 55. It is now a sixteenth.
 - Files of blobs were first emptied as soon as each was dead enough, which rewrote every table for one file. They now wait until together they are worth it.
   We had blamed the joining of small files, and changing that made it no better: 5.1 bytes for each became 6.0, and then 4.1.
 

@@ -49,7 +49,7 @@ const MAX_RUNS: usize = 48;
 const MIN_GARBAGE: f64 = 0.05;
 const MAX_GARBAGE: f64 = 0.45;
 /// On a roomy disk, each fold earns audits that come to nothing this many tables to read.
-const AUDITED_TABLES_A_FOLD: f64 = 0.25;
+const AUDITED_TABLES_A_FOLD: f64 = 0.0625;
 /// An audit ends after this many tables' worth of rows.
 const MAX_AUDITED_TABLES: u64 = 2;
 /// A sweep commits its progress, and gives way to merges, after this many audits that found nothing.
@@ -346,7 +346,7 @@ impl Planner<'_> {
     fn collect(&self, collector: &mut Collector) -> Result<bool> {
         let (purge, garbage) = (&self.version.purge, self.limits.garbage);
         // The less room there is, the smaller the garbage that matters and the sooner it must be found.
-        let earned = AUDITED_TABLES_A_FOLD * (MAX_GARBAGE / garbage).powi(2);
+        let earned = AUDITED_TABLES_A_FOLD * (MAX_GARBAGE / garbage).powf(2.5);
         let folds = self.version.folds - std::mem::replace(&mut collector.fold, self.version.folds);
         collector.credit = (collector.credit + earned * folds as f64).min(earned);
         let may_have_garbage =
