@@ -201,22 +201,42 @@ fn any_one_sector_costs_only_the_rows_that_lie_in_it() {
     }
 }
 
+/// The spans that cannot be read from the disk of a store that is not running.
+fn unreadable(disk: &MemoryDisk) -> Spans {
+    let (engine, mut lost) = (open(&disk.fork()), Spans::default());
+    while let Err(Fault::Damaged(damage)) = exported(&engine, lost.complement()) {
+        lost = lost.union(&damage.spans);
+    }
+    lost
+}
+
 #[test]
 fn replicas_that_are_each_damaged_elsewhere_make_whole_copies_between_them() {
-    let mut cluster = Cluster::new(2, 3, 3);
-    let ids = Vec::from_iter((0..120).map(|id| id.to_string()));
-    put_extra(&mut cluster, &Vec::from_iter(ids.iter().map(String::as_str)));
-    // Each of these ids has one good copy left, and neither store has any range whole.
-    restart(&mut cluster, 2, MemoryDisk::wipe);
-    for store in 0..2 {
-        restart(&mut cluster, store, |disk| {
-            for id in ids.iter().filter(|id| (Place::of(id).0 >> 59) as usize % 2 == store) {
-                disk.corrupt_text(format!("value of {id}.").as_bytes());
-            }
-        });
+    for seed in 0..6 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3, 3);
+        let ids = Vec::from_iter((0..120).map(|id| id.to_string()));
+        put_extra(&mut cluster, &Vec::from_iter(ids.iter().map(String::as_str)));
+        // Each of these ids has one good copy left, and neither store has any range whole.
+        restart(&mut cluster, 2, MemoryDisk::wipe);
+        let (mut lost_elsewhere, map) = (Spans::default(), cluster.map());
+        for store in 0..2 {
+            restart(&mut cluster, store, |disk| {
+                for id in ids.iter().filter(|id| (Place::of(id).0 >> 59) as usize % 2 == store) {
+                    let before = disk.image();
+                    disk.corrupt_text(format!("value of {id}.").as_bytes());
+                    // A block has other ids too, and this may have been the last copy of one.
+                    if store > 0 && !unreadable(disk).intersection(&lost_elsewhere).is_empty() {
+                        disk.restore(before);
+                    }
+                }
+                lost_elsewhere = unreadable(disk);
+                assert!(map.ranges.iter().all(|range| lost_elsewhere.overlaps(range.span)));
+            });
+        }
+        cluster.run(seconds(8));
+        assert_whole(&mut cluster);
     }
-    cluster.run(seconds(8));
-    assert_whole(&mut cluster);
 }
 
 #[test]
