@@ -205,11 +205,10 @@ impl Union {
     /// Moves past the row, and past its copies in other runs.
     pub fn advance(&mut self) -> Result<()> {
         let Some(mut first) = self.runs.pop() else { return Err(Fault::Malformed) };
-        while let Some(mut copy) = self.runs.peek_mut().filter(|next| **next == first) {
+        // A run leaves the heap before it is read, as one whose read fails has no row to be ordered by.
+        while let Some(mut copy) = self.runs.peek_mut().filter(|next| **next == first).map(PeekMut::pop) {
             copy.0.advance(&self.reader)?;
-            if copy.0.current.is_none() {
-                PeekMut::pop(copy);
-            }
+            self.runs.extend(copy.0.current.is_some().then_some(copy));
         }
         first.0.advance(&self.reader)?;
         self.runs.extend(first.0.current.is_some().then_some(first));
