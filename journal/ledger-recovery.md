@@ -28,7 +28,8 @@ three old disks would fool the stricter rule too. It lets a cluster come up unai
 outside the simulator, and made copying and expiry harder. A table costs about two bytes of memory a receipt (at
 30,000 writes/s the benchmark grew by 19 and 21 MB in successive half minutes, for three members, and 14 MB of that is
 its own list of latencies; the disks grew by 48 bytes a receipt each). A fresh
-UUIDv7 key is newer than every table, and reads none; any other key probes each table's filter.
+UUIDv7 key is newer than every table, and reads none; any other key probes each table's filter. That wore out, and the filters gave way to
+[one index](finding-a-receipt.md).
 
 **Receipts age by the monotonic clock.** By cluster time, a majority of wall clocks jumping an hour would drop them
 all, and a retry would then apply twice. The price is that a restart makes them live longer.

@@ -1,6 +1,6 @@
-# Second readings of two risky changes
+# Second readings of risky changes
 
-Both were read by someone who had not written them, looking for a wrong answer. Neither had one.
+The first two were read by someone who had not written them, looking for a wrong answer. Neither had one.
 
 ## Taking a seal back
 
@@ -31,3 +31,17 @@ test262 (80,855 cases). Their lists of failures were the same, 40 each. The tota
 assertions and AddressSanitizer on. Nine folders (promises, async functions, `slice`, weak references) also ran with
 a collection at every allocation, and tripped no assertion. This was done once, by hand, and not for later changes to the short cuts.
 The engine's `ENABLE_DUMPS` must be off for it: the short cut that frees a string leaves it on a debugging list.
+
+## Two late changes to the ledger
+
+These had landed unread, and were read later by someone who had not written them. Neither could give a wrong value or apply a write twice.
+
+**2a57c0c, never moving onto a slow disk.** It does what it says, but had no test. It now has one, which fails without it. It also removed the
+only way in which a slow newcomer was ever taken. So a ledger with a full or draining member, and only a slow node to go to, stayed
+where it was, and went on refusing writes if the member was full. A slow newcomer is now taken when it is the last that could relieve such a member.
+
+**6c8ca2c, calling a key early only on a recent date.** It had three faults, and has been [replaced](wrong-clocks.md#keys-just-after-a-jump).
+
+- It covered the 400 and not the 410, which a thawed leader gave in the same way if the clocks had been set back.
+- One fresh vote made the date count as current, though stale votes from the same thaw could still outvote it.
+- While its date was stale, a leader took keys from any future. Their dates would be refused to everyone once they were forgotten.

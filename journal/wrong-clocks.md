@@ -64,3 +64,20 @@ waited in its sockets, and it took their dates as of their arrival. A pulse now 
 
 Seed 46016776 at ca8cceb froze a leader before the clocks were corrected. When it thawed, it judged the waiting attempts by the old date, and
 called their keys early. It now says that only on a date that it has asked for lately, and otherwise takes the key, as it does with no date.
+That rule has since been replaced, as follows.
+
+## Keys just after a jump
+
+A ledger's date is a heartbeat or two old, so a key made just after a jump got a 400 or 410, and the simulation excused that until 3 s
+after its faults had healed. Without the excuse, 10 of its first 39 seeds failed.
+
+A leader now refuses a key for its date only after a round in which each of the three members reads its own wall clock. If the key agrees with
+one of those, it is told to retry. That ends once no member's clock has jumped for twelve heartbeats, through which controllers that hear most nodes
+have confirmed the median. A key that agrees with no clock is refused after that one round. A forgotten key is refused at once, as before.
+
+| Turned down, by reasoning | Why not |
+|---|---|
+| Take a key that agrees with one member | One fast clock could put future dates among the forgotten, and everyone would get 410 when those came |
+| Hold every such key until the median has been taken afresh | It would be exact. But each call from a device with a wrong clock would keep a place in its gateway's window for a second or more |
+
+So one case is left: most clocks jump, and those of all three members do not. The simulation's faults never do that, as only a zone or two computers lag.
