@@ -22,11 +22,16 @@ The options were reasoned about, and only the last was built.
 | Roll the whole store back to its last sound manifest | It would take back what it had reported as durable, and hold every old file |
 | **Freeze the rows with their time, and replay the ledgers over them** | |
 
-It needs no log of its own, as ledgers already trim nothing while a range has no whole replica. It does need a second stream from each
+It needs no log of its own, as ledgers already trim nothing while a range has no whole replica. Otherwise they wait
+`--repair-after-s` for rows that are set aside, as for a store that is down. It does need a second stream from each
 ledger, which no commit waits for. What is read again is rewritten, which also moves it off the doubtful sectors. A store cannot tell
 an error that will pass from one that will not, so it does not try to: a bad checksum is tried again too.
 
 An import can take effect while rows are set aside. Its prepared run is then kept, and laid over them in the replay.
+
+The simulation now fails reads on one store or all. With that fault in every round, 3,000 seeds found two more bugs. A peer's first page
+could arrive before the damage was committed, and the sweep that makes room for a copy then removed what had been set aside. And a read
+error while an import was being prepared was a panic.
 
 ## Sectors
 

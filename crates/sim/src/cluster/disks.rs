@@ -68,6 +68,7 @@ impl Disks {
     pub fn reopen(&self, draw: u64) {
         self.ledger.crash(draw);
         self.store.fail(false);
+        self.store.fail_reads(0);
         // Otherwise only the process died, and what it had not synced may yet be lost in a later power cut.
         if self.has_lost_power.take() {
             self.store.cut_power(draw);
@@ -97,6 +98,12 @@ impl Disks {
         self.ledger.fail(draw);
         self.store.fail(true);
         self.failing.set(true);
+    }
+
+    /// While this is set the store's reads fail, though no byte changes.
+    pub fn fail_store_reads(&self, failing: bool) {
+        self.store.fail_reads(if failing { u64::MAX } else { 0 });
+        self.damaged.set(self.damaged.get() || failing);
     }
 
     pub fn are_failing(&self) -> bool {

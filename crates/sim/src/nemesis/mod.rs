@@ -30,7 +30,7 @@ const UNREADABLE: &str = "unreadable files";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 38] = [
+const KINDS: [(&str, Fault); 39] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -48,6 +48,7 @@ const KINDS: [(&str, Fault); 38] = [
     (CORRUPT, Nemesis::corrupt_disks),
     (UNREADABLE, Nemesis::make_files_unreadable),
     (ROT, Nemesis::rot_disks),
+    ("read errors", Nemesis::fail_store_reads),
     (DESTROY, Nemesis::destroy),
     ("clock jump", Nemesis::jump_clocks),
     ("all clocks jump together", Nemesis::jump_all_clocks),
@@ -77,6 +78,7 @@ enum Action {
     Resume(Host),
     Recover(usize),
     AddRoom(usize),
+    MendReads(usize),
     Heal,
     Flap { side: Vec<Host>, times: u32 },
     RegistryUp,
@@ -171,6 +173,9 @@ impl Nemesis {
                 Action::Resume(host) => cluster.world.resume(host),
                 Action::Recover(node) => cluster.set_pace(node, None),
                 Action::AddRoom(node) => cluster.nodes[node].disks.iter().for_each(Disks::add_room),
+                Action::MendReads(node) => {
+                    cluster.nodes[node].disks.iter().for_each(|it| it.fail_store_reads(false))
+                }
                 Action::Heal => cluster.world.heal(),
                 Action::Flap { side, times } => self.flap(side, times, cluster),
                 Action::RegistryUp => cluster.restore_registry(),

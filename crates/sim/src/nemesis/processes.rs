@@ -87,6 +87,20 @@ impl Nemesis {
         self.undo(cluster, Action::Start(node))
     }
 
+    /// One store's reads, or those of all. No data is lost, so any number may be struck.
+    pub(super) fn fail_store_reads(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let nodes = if self.random.one_in(2) {
+            cluster.nodes_with(Role::Store)
+        } else {
+            vec![self.any_node(cluster)]
+        };
+        for node in nodes {
+            cluster.nodes[node].disks.as_ref()?.fail_store_reads(true);
+            self.undo(cluster, Action::MendReads(node));
+        }
+        Some(())
+    }
+
     /// One node's disks, or everyone's.
     pub(super) fn fill_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
         let nodes = if self.random.one_in(4) {

@@ -504,7 +504,11 @@ impl Replica {
         let disk_bytes = version.file_bytes as f64;
         let whole: f64 =
             newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
-        let released = newest.filter(|_| self.advanced.is_some()).map(|newest| newest.base);
+        // Rows that are set aside need the records since, if they can be read again. Ledgers wait for them as long
+        // as they would for a store that is down.
+        let set_aside = version.set_aside.iter().filter_map(|kept| kept.base).min().unwrap_or(Time::MAX);
+        let released = |base: Time| set_aside.clamp(base - self.map.settings.repair_after, base);
+        let released = newest.filter(|_| self.advanced.is_some()).map(|newest| released(newest.base));
         let lasting = newest.map(|newest| lasting(newest, &self.map, &version)).unwrap_or_default();
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
             let newest = newest.filter(|_| self.advanced.is_some());

@@ -3,7 +3,7 @@
 //! Those rows are as they were at some earlier fold. The store goes through all of them once a round, and writes
 //! whatever it can now read to new tables. It then has the ledgers replay the records since that fold, and what
 //! has reached the frontier is committed like a copy from a peer. The ledgers have those records if they are
-//! needed, because they trim nothing while a range has no whole replica.
+//! needed, because they trim nothing while a range has no whole replica, and otherwise wait for a while.
 //!
 //! A peer's copy is asked for at the same time, and whichever comes first is taken.
 

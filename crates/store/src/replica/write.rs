@@ -378,6 +378,8 @@ impl Writer {
             return;
         }
         let superseded = std::mem::take(&mut self.superseded);
+        // What is set aside may be the last copy if the peer fails, so it stays until the copy is committed.
+        let superseded = superseded.difference(&self.engine.version().damaged());
         let spans = if may_sweep { superseded.union(&self.unheld) } else { superseded };
         self.run(workers, move |engine| {
             engine.commit(|version| version.remove(&spans)).map(|()| Written::Swept)

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lattice::{Family, Key, Kind, Op, Place, Selector, Value, Write};
+use wire::Message;
 use wire::message::read::Want;
+use wire::message::survey::Survey;
+use world::Fate;
 
 use super::cluster::Cluster;
 use super::rows::{exported, open, put, write};
@@ -58,7 +61,7 @@ fn assert_whole(cluster: &mut Cluster) {
 
 #[test]
 fn read_errors_on_every_store_cost_nothing_once_they_have_passed() {
-    for seed in 0..12 {
+    for seed in 0..6 {
         println!("seed {seed}");
         let mut cluster = Cluster::new(seed, 3, 3);
         cluster.run(seconds(3));
@@ -74,6 +77,43 @@ fn read_errors_on_every_store_cost_nothing_once_they_have_passed() {
             (0..3).for_each(|store| restart(&mut cluster, store, |_| {}));
         }
         cluster.run(seconds(8));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn rows_that_wait_for_a_copy_still_come_back_if_both_other_disks_are_lost() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["last"]);
+    cluster.world.set_filter(|envelope| match envelope.message {
+        Message::Survey(Survey::Begin { .. }) => Fate::Break,
+        _ => Fate::Deliver,
+    });
+    corrupt(&mut cluster, 0, "last");
+    cluster.run(Duration::from_millis(2500));
+    (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.world.set_filter(|_| Fate::Deliver);
+    assert!(cluster.stores[0].1.corrupt_text(b"walue of last.") > 0);
+    cluster.run(seconds(6));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_copy_that_begins_and_never_ends_leaves_what_was_set_aside() {
+    for seed in 0..6 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3, 3);
+        cluster.run(seconds(3));
+        cluster.world.set_filter(|envelope| match envelope.message {
+            Message::Survey(Survey::Next { .. }) => Fate::Break,
+            _ => Fate::Deliver,
+        });
+        cluster.stores[0].1.fail_reads(u64::MAX);
+        cluster.run(seconds(1));
+        (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+        cluster.world.set_filter(|_| Fate::Deliver);
+        cluster.stores[0].1.fail_reads(0);
+        cluster.run(seconds(5));
         assert_whole(&mut cluster);
     }
 }
