@@ -13,8 +13,8 @@
 //!   and how often they begin, depends on the room that is left.
 //! - **Age.** Twice in `purge_after`, at times of its own, a store that has changed begins a **sweep**. It
 //!   audits all places at an even pace, and merges the spans in which anything at all has died. Then it
-//!   rewrites the tables that have been cut, and empties the files of blobs that hold a dead value. That
-//!   is how deleted data leaves the disk.
+//!   rewrites the tables that have been cut, and finishes emptying the files of blobs that hold a dead
+//!   value. That is how deleted data leaves the disk.
 //! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
 //!   are largely dead.
 //!
@@ -101,6 +101,8 @@ pub struct Collector {
     credit: f64,
     /// The number of the last fold that earned credit.
     fold: u64,
+    /// Files of blobs in which a sweep has found a dead value, and which it empties on its way.
+    emptying: BTreeSet<u64>,
 }
 
 /// Has a worker take steps while there are any.
@@ -177,6 +179,8 @@ struct Audit {
     read: u64,
     /// See [`Merger::has_dropped`].
     has_deleted: bool,
+    /// The files of blobs in which a value would be dropped.
+    dead_in: BTreeSet<u64>,
 }
 
 /// Takes the most useful step, and returns whether there was one.
@@ -196,7 +200,7 @@ pub fn step(engine: &Engine, limits: Limits, collector: &mut Collector) -> Resul
     match step {
         Some(step) => planner.take(step, |_, _| {}).map(|_| true),
         // No merge is under way, so any span of all runs may be merged.
-        None => Ok(planner.collect(collector)? || planner.sweep()?),
+        None => Ok(planner.collect(collector)? || planner.sweep(collector)?),
     }
 }
 
@@ -261,10 +265,28 @@ impl Planner<'_> {
         if self.is_worthwhile(dead as f64) { usage.into_keys().collect() } else { Vec::new() }
     }
 
+    /// The bytes of blobs that may have been moved out of files that are not yet empty.
+    fn room_to_relocate(&self) -> f64 {
+        self.version.file_bytes as f64 * MAX_RELOCATED.min(self.limits.garbage / 2.0)
+    }
+
+    /// Adds files of blobs to those that a sweep empties on its way, while there is room. Each counts in
+    /// full, as it may stay on the disk until the sweep ends.
+    fn empty_in_sweep(&self, files: &mut BTreeSet<u64>, found: BTreeSet<u64>) {
+        let usage = self.version.blob_usage();
+        files.retain(|number| usage.contains_key(number));
+        let mut bytes: u64 = files.iter().map(|number| usage[number].0).sum();
+        for number in found {
+            if (bytes as f64) < self.room_to_relocate() && files.insert(number) {
+                bytes += usage[&number].0;
+            }
+        }
+    }
+
     /// The oldest few of the files of blobs that are to be emptied.
     fn blob_files_to_empty(&self) -> BTreeSet<u64> {
         let usage = self.version.blob_usage();
-        let mut room = self.version.file_bytes as f64 * MAX_RELOCATED.min(self.limits.garbage / 2.0);
+        let mut room = self.room_to_relocate();
         let fits = |number: &u64| {
             let fits = room >= 0.0;
             room -= usage[number].1 as f64;
@@ -417,7 +439,7 @@ impl Planner<'_> {
         let mut span = Span { first, last: end.map_or(Place(u64::MAX), |slice| slice.span.last) };
         let inputs = Vec::from_iter(self.old_runs().iter().map(|run| run.within(&span.into())));
         let (mut merger, mut pacer) = (Merger::new(inputs, true)?, Pacer::default());
-        let (mut kept, mut rewritten) = (0, 0);
+        let (mut kept, mut rewritten, mut blobs_kept) = (0, 0, BTreeMap::new());
         loop {
             if merger.passed.rows >= MAX_AUDITED_TABLES * sizes.table
                 && let Some(next) = merger.boundary()
@@ -428,6 +450,9 @@ impl Planner<'_> {
             let mut count = |key: RowKey, cell: Cell| {
                 kept += key.stored_bytes() + cell.length();
                 rewritten += key.stored_bytes() + cell.stored_bytes();
+                if let Cell::Blob(blob) = cell {
+                    *blobs_kept.entry(blob.file.number()).or_default() += blob.length;
+                }
                 Ok(())
             };
             if !merger.step(&mut count)? {
@@ -436,7 +461,16 @@ impl Planner<'_> {
             pacer.tick();
         }
         let dead = merger.passed.total().saturating_sub(kept);
-        Ok(Audit { span, dead, rewritten, read: merger.passed.rows, has_deleted: merger.has_dropped })
+        let has_lost = |(file, bytes): &(&u64, &u64)| blobs_kept.get(*file) < Some(*bytes);
+        let dead_in = merger.passed.blobs.iter().filter(has_lost).map(|(file, _)| *file).collect();
+        Ok(Audit {
+            span,
+            dead,
+            rewritten,
+            read: merger.passed.rows,
+            has_deleted: merger.has_dropped,
+            dead_in,
+        })
     }
 
     /// A step that merges a span of all the old runs into the oldest. There must be one.
@@ -446,7 +480,7 @@ impl Planner<'_> {
     }
 
     /// Takes the next step of a sweep if one is due, and returns whether it was.
-    fn sweep(&self) -> Result<bool> {
+    fn sweep(&mut self, collector: &mut Collector) -> Result<bool> {
         let Some(now) = self.version.checkpoint.as_ref().map(|checkpoint| checkpoint.base) else {
             return Ok(false);
         };
@@ -468,8 +502,11 @@ impl Planner<'_> {
         let pass =
             |version: &mut Version, last| version.purge.sweep = Some(Sweep { next: after(last), ..sweep });
         for audits in 1.. {
-            let Audit { span, has_deleted, .. } = self.audit(first)?;
+            let Audit { span, has_deleted, dead_in, .. } = self.audit(first)?;
             if has_deleted {
+                // These files must be emptied in any case. To leave that would rewrite the same rows again.
+                self.empty_in_sweep(&mut collector.emptying, dead_in);
+                self.relocated.extend(&collector.emptying);
                 self.take(self.merge_of_all(span), pass)?;
             } else if let Some(next) = after(span.last).filter(|&it| audits < MAX_AUDITS_A_STEP && is_due(it))
             {

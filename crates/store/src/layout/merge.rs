@@ -1,6 +1,8 @@
 //! Merging runs. The same code compacts a store's own runs and reads out a span for a copy or a
 //! comparison, which is why those agree however each replica's runs happen to lie.
 
+use std::collections::BTreeMap;
+
 use std::cmp::Ordering;
 
 use lattice::{Kind, Place};
@@ -36,6 +38,8 @@ pub struct Passed {
     pub tables: Vec<(u64, u64)>,
     /// Those of all tables, without their blobs.
     pub rows: u64,
+    /// Those of each file of blobs, by its number.
+    pub blobs: BTreeMap<u64, u64>,
 }
 
 impl Passed {
@@ -43,6 +47,9 @@ impl Passed {
     fn add(&mut self, row: &Cursor) -> Result<()> {
         let (key_bytes, cell) = (row.key().stored_bytes(), row.cell()?);
         self.rows += key_bytes + cell.stored_bytes();
+        if let Cell::Blob(blob) = cell {
+            *self.blobs.entry(blob.file.number()).or_default() += blob.length;
+        }
         match self.tables.iter_mut().rfind(|(table, _)| *table == row.table_number()) {
             Some((_, sum)) => *sum += key_bytes + cell.length(),
             None => self.tables.push((row.table_number(), key_bytes + cell.length())),
