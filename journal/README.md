@@ -89,6 +89,7 @@ Begin with the first two.
 |---|---|
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [simulation](simulation.md) | The whole cluster from a seed |
+| [ageing-a-store](ageing-a-store.md) | Four weeks in ten seconds, and a second rewrite that they showed |
 | [crashes-at-each-operation](crashes-at-each-operation.md) | Tests that miss no sync of the store, nor its guard against a race |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
 | [an-honest-benchmark](an-honest-benchmark.md) | Replayed users, an archive that nobody read, and runs too short |

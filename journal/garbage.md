@@ -17,7 +17,7 @@ expires keys. "Enough" falls from 45% to 5% as the room below full runs out, and
 
 **For deleted data, a sweep audits all places** and merges those where anything at all has died. Each store begins at its own point of the
 period, and goes at an even pace. Tables that have lost a span are then rewritten. Only after that is the use of each file of blobs
-known exactly, so those go last.
+known exactly, so those go last, apart from what the sweep [moves on its way](ageing-a-store.md).
 
 **Open files are a cache**, of at most 32,768 and a quarter of the limit on descriptors. Joining alone would not do: 64 MB files reach the
 limit on mappings at 4 TB. Files under 16 MB are joined as well, to keep the manifest and the footers small.

@@ -92,6 +92,8 @@ struct MemoryFolder {
 #[derive(Default)]
 struct Device {
     volume: Volume,
+    /// They are [`SIZES`] unless a test has chosen others.
+    sizes: Option<Sizes>,
     counts: DiskCounts,
     /// It fails everything from the first write after this many more.
     writes_left: Option<u64>,
@@ -137,6 +139,12 @@ impl MemoryDisk {
         let mut folder = lock(&self.folder);
         folder.directory = Arc::new(Mutex::new(directory));
         folder.account();
+    }
+
+    /// Has the next engine that opens it write with these sizes.
+    #[cfg(test)]
+    pub(crate) fn set_sizes(&self, sizes: Sizes) {
+        lock(&self.folder().device).sizes = Some(sizes);
     }
 
     /// What it holds now, synced or not.
@@ -273,7 +281,8 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn open(&self) -> Result<(Arc<dyn Folder>, Sizes)> {
-        Ok((Arc::new(self.folder()), SIZES))
+        let sizes = lock(&self.folder().device).sizes.unwrap_or(SIZES);
+        Ok((Arc::new(self.folder()), sizes))
     }
 
     fn sync(&self) -> Result<()> {

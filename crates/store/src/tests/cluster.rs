@@ -232,7 +232,11 @@ impl Cluster {
     }
 
     pub fn limit_copies(&mut self, copy_rate: u64) {
-        let settings = Settings { copy_rate, ..self.map().settings };
+        self.set(Settings { copy_rate, ..self.map().settings });
+    }
+
+    /// Asks the controller for these settings.
+    pub fn set(&mut self, settings: Settings) {
         let command = Box::new(Command::Edit(Edit::Settings(settings.into())));
         self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: 0, command });
     }

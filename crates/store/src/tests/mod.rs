@@ -1,5 +1,6 @@
 //! Stores are judged against `model`, which keeps every op and folds them all for each read.
 
+mod ageing;
 mod cluster;
 mod crashes;
 mod damage;
