@@ -12,7 +12,8 @@ most wall clocks. The simulation also excuses every refusal from a jump until 3 
 113 seeds fail, mostly in the first second of a cluster that was founded with wrong clocks: a leader goes by the last median that it
 heard. The answer is 400 or 410 and nothing is applied. The excuse belongs to new faults, so no older test was eased,
 but the promise is not met. It stands as written, and [the guarantees](../../docs/guarantees.md#promised-but-checked-only-in-part)
-now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that is not built.
+now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that was not built then.
+It [has been since](../wrong-clocks.md#keys-just-after-a-jump), and the excuse is gone.
 
 **A flood of misses delays other functions' misses.** Its scenario failed, and was changed to fewer, larger reads, with 200 ms allowed for
 pages that are not cached. Held to the limit of the other floods, even that workload fails: pages' p99 is 126 ms, not 20. The test was
@@ -80,3 +81,17 @@ old test was wrong. Two of the new ones were looser than they needed to be.
 | Without scrubs, the first `verify` may find a copy missing (`1d0caed`) | A flipped bit cannot be known until it is read, and `verify` may be the first to read it | **Tightened.** One damaged store excused a missing copy on any store. Now only a store whose bits were flipped in that round is excused. 40 seeds pass, 34 among them |
 
 The two overload scenarios that failed after the first review were mended in the system (`011f70c`, `06ce1c5`), with their limits unchanged.
+
+## A third review: new tests of the store
+
+Six limits in new tests were changed after their drafts had failed. Someone who wrote none of them measured each at `6157440`. Two changes
+hide real costs, one was needed only in part, and two were not needed. None hides a lost write or a wrong answer.
+
+| Change | Measured | Verdict |
+|---|---|---|
+| `ageing`: bursts are judged on the second-busiest store, not on the sum | The second-busiest writes up to 2.1 MB in a 60th of a day, against a limit of 2.45. The busiest writes 2.8 to 5.4 MB on every steady day, of 11.7 MB on its disk | **Hides a defect, which is not mended.** It is the right measure of taking turns, but nothing now bounds one store's burst where there are blobs. The pass that empties files of blobs after a sweep is not paced. It rewrote up to 4.5 MB of rows at once, and wrote 198 MB in all beside the sweeps' 630 |
+| `ageing`: files may be 4 times the live tables, not 3 times and 30 | 256 at most in the steady weeks, where the old limit is 254 and the new 299. Over half of the files of blobs are under a quarter of a table | **Eased to fit the code, by two files, and partly restored.** The reason given, that files are joined up to a quarter of a table, was untrue. The count does not grow with age. The old limit holds again for the idle and the growing days |
+| `ageing`: memory leaves out removed files that the simulated disk keeps | | Justified. They stand for a disk's blocks. A removed file that a store still holds is still counted |
+| `ageing`: memory's growth is judged on each day's least | The daily peak is flat too: 1.03 MB in the second week, against a limit of 1.15 | **Not needed, and restored.** Both are judged |
+| `damage`: a sector may cost 10 rows, not 6 | None of the 131 sectors costs more than 4 | **Not needed, and restored** |
+| `garbage`: overwrites on a disk that is 65% live may write 20 bytes for each, not 15 | 12.4 for small values, and 18.5 for blobs | **Eased to fit the code. The goal is missed for blobs**, and holds again for small values. Blobs also cost twice what they did [before](../garbage.md#results) where there is room: 3.6 against 1.7 on a disk that is a quarter live |

@@ -255,13 +255,18 @@ fn age(seed: u64) {
         let mut each = |what: &str, measure: fn(&Day) -> (u64, u64)| {
             bounds.each(&format!("{name}: {what}"), days, measure);
         };
-        // Files of blobs are joined until they are a quarter of a table.
+        // Under overwrites, each table may have a small file of blobs or two beside the large ones.
         each("files", |day| (day.files, 4 * day.live_bytes / SIZES.table));
         each("open files", |day| (day.open_files, day.files));
         each("memory", |day| (day.heap_bytes, MAX_OTHER_MEMORY + day.live_bytes / 20));
         each("space", |day| (day.disk_bytes, day.live_bytes * 3 / 2));
         // Replicas must not rewrite much of what they hold at the same moment.
         each("bytes written together", |day| (day.written_together, day.live_bytes / 4));
+    }
+
+    for (name, days) in [("idle", &idle), ("growing", &growing)] {
+        let files = |day: &Day| (day.files, 3 * day.live_bytes / SIZES.table + 30);
+        bounds.each(&format!("{name}: files with no overwrites"), days, files);
     }
 
     // Something dies in every table, so each of a day's two sweeps rewrites the rows, but only once. New
@@ -272,7 +277,8 @@ fn age(seed: u64) {
     bounds.each("steady: file operations for each write", &steady, |day| (day.file_operations, 3 * day.ops));
     bounds.each("steady: allocations for each write", &steady, |day| (day.allocations, 100 * day.ops));
     bounds.flat("files", &steady, |day| day.files);
-    bounds.flat("memory", &steady, |day| day.min_heap_bytes);
+    bounds.flat("the most memory", &steady, |day| day.heap_bytes);
+    bounds.flat("the least memory", &steady, |day| day.min_heap_bytes);
     bounds.flat("space", &steady, |day| day.disk_bytes);
     bounds.flat("bytes written", &steady, |day| day.data_bytes_written);
     bounds.flat("bytes of manifests", &steady, |day| day.manifest_bytes_written);

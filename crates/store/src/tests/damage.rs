@@ -232,11 +232,8 @@ fn any_one_sector_costs_only_the_rows_that_lie_in_it() {
                 }
             };
             assert!(rows.iter().eq(expected.iter().filter(|row| !lost.contains(row.0))));
-            assert!(
-                expected.len() - rows.len() <= 10,
-                "{sector:?} cost {} rows",
-                expected.len() - rows.len()
-            );
+            let cost = expected.len() - rows.len();
+            assert!(cost <= 6, "{sector:?} cost {cost} rows");
         }
     }
 }

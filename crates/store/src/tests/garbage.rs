@@ -95,8 +95,13 @@ fn overwrites_never_fill_a_disk_that_live_data_does_not() {
             "{bytes} bytes, {live_percent}% live: at most {fullest:.2} full, {amplification:.1} written"
         );
         assert!(fullest < Space::FULL);
-        // The less room there is, the less is freed by each rewrite.
-        assert!(amplification < if live_percent <= 50 { 8.0 } else { 20.0 });
+        // The less room there is, the less is freed by each rewrite. Blobs miss the goal of 15.
+        let limit = match (live_percent, bytes) {
+            (..=50, _) => 8.0,
+            (_, 500) => 15.0,
+            _ => 20.0,
+        };
+        assert!(amplification < limit);
     }
 }
 
