@@ -1,8 +1,5 @@
 //! Hours of steady writes, over which nothing that a write costs or leaves behind may grow.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
-
 use causal::View;
 use hence_ledger::{Counts, MemoryDisk, Tuning};
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
@@ -15,29 +12,6 @@ const BURST: u64 = 256;
 const BURSTS_AN_HOUR: u64 = 360;
 /// How many receipts a member holds once it is an hour old.
 const LIVE: f64 = (BURST * BURSTS_AN_HOUR) as f64;
-
-thread_local! {
-    /// The bytes that this thread has allocated and not freed. A test's whole cluster is on its thread.
-    static HEAP: Cell<isize> = const { Cell::new(0) };
-}
-
-struct CountingAllocator;
-
-// SAFETY: every call is passed on to the system's allocator unchanged.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        HEAP.set(HEAP.get() + layout.size() as isize);
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        HEAP.set(HEAP.get() - layout.size() as isize);
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 /// What a stretch of writes cost, and what was left after it. Each figure is for one member.
 #[derive(Debug)]
@@ -54,7 +28,8 @@ struct Wear {
 struct Ageing {
     script: Script,
     next_key: u64,
-    heap_at_start: isize,
+    /// The bytes that have been allocated since the start, and not freed.
+    heap_bytes: i64,
 }
 
 impl Ageing {
@@ -70,7 +45,13 @@ impl Ageing {
         let mut script = Script::new(nodes, tuning);
         script.edit(|map| (map.settings.tick, map.settings.suspect_after) = (millis(500), seconds(3)));
         script.wait(seconds(10));
-        Ageing { script, next_key: 0, heap_at_start: HEAP.get() }
+        Ageing { script, next_key: 0, heap_bytes: 0 }
+    }
+
+    /// Counts the memory that `work` takes and frees. The whole cluster is on the test's thread.
+    fn measured(&mut self, work: impl FnOnce(&mut Ageing)) {
+        let heap = allocation_counter::measure(|| work(self));
+        self.heap_bytes += heap.bytes_current;
     }
 
     /// Keys are of every kind in turn. Some writes have a guard of their own, and some share one.
@@ -110,13 +91,13 @@ impl Ageing {
         let written = |this: &Ageing| this.total(|disk| disk.counts().bytes_written);
         let (written_before, (counts_before, steps_before)) = (written(self), self.leaders_work());
         let bursts = BURSTS_AN_HOUR * minutes / 60;
-        (0..bursts).for_each(|_| self.burst());
+        (0..bursts).for_each(|_| self.measured(Ageing::burst));
 
         let (writes, (counts, steps)) = ((bursts * BURST) as f64, self.leaders_work());
         let on_disks = self.total(|disk| disk.bytes() as u64);
         Wear {
             files: self.total(|disk| disk.files() as u64) / 3.0,
-            memory_bytes: ((HEAP.get() - self.heap_at_start) as f64 - on_disks) / 3.0,
+            memory_bytes: (self.heap_bytes as f64 - on_disks) / 3.0,
             disk_bytes: on_disks / 3.0,
             written_a_write: (written(self) - written_before) / 3.0 / writes,
             reads_a_write: (counts.reads - counts_before.reads) as f64 / writes,
@@ -147,10 +128,10 @@ fn hours_of_writes_cost_and_leave_no_more_than_the_first() {
     hours.iter().for_each(expect_bounded);
     let [_, early, .., late] = &hours[..] else { unreachable!() };
     assert!(late.memory_bytes < 1.05 * early.memory_bytes && late.disk_bytes < 1.05 * early.disk_bytes);
-    ageing.expect_receipt(59);
+    ageing.measured(|it| it.expect_receipt(59));
 
     // Once the writes stop, their receipts go, and so does the memory that they took.
-    ageing.script.wait(seconds(4500));
+    ageing.measured(|it| it.script.wait(seconds(4500)));
     let left = ageing.write_for(1);
     let grown = |wear: &Wear| wear.memory_bytes - young.memory_bytes;
     assert!(left.files < 20.0 && grown(&left) < grown(late) / 5.0, "{young:?}, and then {left:?}");
@@ -161,14 +142,16 @@ fn a_member_that_joins_or_restarts_after_an_hour_leads_as_cheaply() {
     let mut ageing = Ageing::new(4);
     ageing.write_for(60);
     let first_members = ageing.script.members();
-    ageing.script.destroy(first_members[0]);
-    ageing.script.wait(seconds(60));
-    for node in &first_members[1..] {
-        ageing.script.kill(*node);
-        ageing.script.start(*node);
-        ageing.script.wait(seconds(30));
-    }
-    ageing.expect_receipt(50);
+    ageing.measured(|ageing| {
+        ageing.script.destroy(first_members[0]);
+        ageing.script.wait(seconds(60));
+        for node in &first_members[1..] {
+            ageing.script.kill(*node);
+            ageing.script.start(*node);
+            ageing.script.wait(seconds(30));
+        }
+        ageing.expect_receipt(50);
+    });
     expect_bounded(&ageing.write_for(2));
     assert_eq!(ageing.script.audit(), Vec::<String>::new());
 }
