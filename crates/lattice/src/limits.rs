@@ -6,10 +6,12 @@ pub const MAX_NAME_BYTES: usize = 1024;
 pub const MAX_WRITE_BYTES: usize = 8 << 20;
 /// How deeply a value's arrays and objects may nest.
 pub const MAX_JSON_DEPTH: usize = 1000;
+/// The weight of a write to one key, apart from its id, its field and its value.
+const WRITE_OVERHEAD: usize = 17;
 
 /// The longest JSON that a request can write to the key `id`. `field` is empty unless the key is a map.
 pub fn max_value_bytes(id: &str, field: &str) -> usize {
-    MAX_WRITE_BYTES.saturating_sub(17 + id.len() + field.len())
+    MAX_WRITE_BYTES.saturating_sub(WRITE_OVERHEAD + id.len() + field.len())
 }
 
 #[cfg(test)]

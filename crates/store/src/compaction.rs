@@ -48,7 +48,7 @@ const MAX_RUNS: usize = 48;
 /// The part of some bytes that may be dead before they are rewritten, on a full disk and on a roomy one.
 const MIN_GARBAGE: f64 = 0.05;
 const MAX_GARBAGE: f64 = 0.45;
-/// On a roomy disk, each fold earns audits that come to nothing this many tables to read.
+/// On a roomy disk, audits that find too little may read this many tables for each fold.
 const AUDITED_TABLES_A_FOLD: f64 = 0.0625;
 /// An audit ends after this many tables' worth of rows.
 const MAX_AUDITED_TABLES: u64 = 2;
@@ -56,7 +56,7 @@ const MAX_AUDITED_TABLES: u64 = 2;
 const MAX_AUDITS_A_STEP: usize = 16;
 /// A file of blobs is small if it takes more than this many to match a table.
 const SMALL_FILES_A_TABLE: u64 = 4;
-/// Files of blobs are emptied at most this part of the store at a time, which is the room that that takes.
+/// At most this part of the store's bytes is being moved out of files of blobs, and so is on the disk twice.
 const MAX_RELOCATED: f64 = 0.125;
 
 /// What the rest of the store asks of compaction.
@@ -75,8 +75,9 @@ pub struct Limits {
 impl Limits {
     /// The limits for a store whose disk, if it has been measured, is as `space` says.
     pub fn new(fold: u64, purge_after: Duration, space: Option<Space>, node: NodeId) -> Limits {
-        // A span may hold more garbage than the disk has room left, as the average span holds half as much.
-        // It is rounded, so that limits seldom change.
+        // `room` is how much the store may grow before it is full. A span is rewritten when its garbage reaches
+        // the limit, so on average it holds half of that, and the limit may be more than the room. It is rounded,
+        // as a change of limits wakes the compactor.
         let room = space.map_or(f64::MAX, |space| Space::FULL / space.share() - 1.0);
         let garbage = ((1.5 * room / MIN_GARBAGE).round() * MIN_GARBAGE).clamp(MIN_GARBAGE, MAX_GARBAGE);
         // Multiples of the golden ratio keep nodes with consecutive ids far apart.

@@ -1,9 +1,8 @@
 //! Merging runs. The same code compacts a store's own runs and reads out a span for a copy or a
 //! comparison, which is why those agree however each replica's runs happen to lie.
 
-use std::collections::BTreeMap;
-
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use lattice::{Kind, Place};
 

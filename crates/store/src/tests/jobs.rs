@@ -143,7 +143,7 @@ impl Held {
         let staged = version.staging.as_ref().map(|staging| Staged {
             progress: staging.progress.clone(),
             prepared_spans: staging.prepared_spans.clone(),
-            runs: staging.runs.iter().chain([&staging.prepared]).map(|run| hashes(run).unwrap()).collect(),
+            runs: staging.all_runs().map(|run| hashes(run).unwrap()).collect(),
         });
         let rows = exported(engine, Span::ALL.into()).unwrap();
         let damage = engine.take_damage();
