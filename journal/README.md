@@ -93,7 +93,7 @@ Begin with the first two.
 | [crashes-at-each-operation](crashes-at-each-operation.md) | Tests that miss no sync of the store, nor its guard against a race |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
 | [an-honest-benchmark](an-honest-benchmark.md) | Replayed users, an archive that nobody read, and runs too short |
-| [second-readings](second-readings.md) | Reprieves, the engine's short cuts and two changes to the ledger, checked by another |
+| [second-readings](second-readings.md) | Reprieves, the engine's short cuts and three late changes, checked by another |
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |

@@ -28,6 +28,6 @@ from the moment that an audit finds a dead value in it. Only the tables that it 
 
 **What is left.**
 
-- What remains of that second pass is not paced.
+- What remains of that second pass is not paced, and still rewrites up to 4.5 MB at once. No limit [covers that](runs/changed-fault-tests.md#a-third-review-new-tests-of-the-store).
 - An idle store still writes its whole manifest at each fold: here 0.7 MB a day, and in proportion to its number of files.
 - The limit on open files is the real disk's, so `tests/garbage.rs` checks it.

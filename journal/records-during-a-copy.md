@@ -9,7 +9,7 @@ reads stop for 17 s. A fan-out also counted in full for each of the eight copies
 |---|---|
 | Give the copy up, and begin again | It may never end |
 | Commit what has come, and ask for less | It cannot cut below one id, and a large id that is written to all the time is the likely case |
-| Follow the ledgers again from the snapshot | Ledgers could not trim past a slow copy, and a store would need a second stream from each |
+| Follow the ledgers again from the snapshot | Ledgers could not trim past a slow copy, and a store would need a second stream from each. It has since got one, for [rows that are read again](damage-and-lost-keys.md#reading-again) |
 | Fold the records at once | A fold reads the rows of sets, maps and versions, which have not come |
 | **Spill them to a file, and replay that over the rows** | Chosen. It is the only one that was built |
 

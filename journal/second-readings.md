@@ -32,13 +32,16 @@ assertions and AddressSanitizer on. Nine folders (promises, async functions, `sl
 a collection at every allocation, and tripped no assertion. This was done once, by hand, and not for later changes to the short cuts.
 The engine's `ENABLE_DUMPS` must be off for it: the short cut that frees a string leaves it on a debugging list.
 
-## Two late changes to the ledger
+## Three late changes
 
-These had landed unread, and were read later by someone who had not written them. Neither could give a wrong value or apply a write twice.
+These had landed unread, and were read later by someone who had not written them. None could give a wrong value or apply a write twice.
 
 **2a57c0c, never moving onto a slow disk.** It does what it says, but had no test. It now has one, which fails without it. It also removed the
 only way in which a slow newcomer was ever taken. So a ledger with a full or draining member, and only a slow node to go to, stayed
 where it was, and went on refusing writes if the member was full. A slow newcomer is now taken when it is the last that could relieve such a member.
+
+**ca8cceb, a removed agent dismisses its executors.** It dismissed them all as soon as it saw the map, though it is assigned each slot until
+a successor serves. Where the other machines were busy, that left slots empty for seconds. It now hands them over as a drained one does, and has tests.
 
 **6c8ca2c, calling a key early only on a recent date.** It had three faults, and has been [replaced](wrong-clocks.md#keys-just-after-a-jump).
 

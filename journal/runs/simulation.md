@@ -16,7 +16,7 @@ Every run used seeds that no earlier run had. Each failure was fixed before the 
 | **6c8ca2c** | **50,000** | 47000000 | **None** |
 
 The three changes to the simulation itself were each reviewed by someone who had not written them. The fixes in 3edec2d and ca8cceb have only their seeds as tests, and the
-second changes its seed's course before the fault that had shown it.
+second changes its seed's course before the fault that had shown it. It [has since been replaced](../second-readings.md#three-late-changes), with tests.
 
 ## Removing each rule
 
