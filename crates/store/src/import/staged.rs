@@ -215,3 +215,32 @@ impl Union {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lattice::{Family, Span};
+
+    use super::*;
+    use crate::engine::{Engine, MemoryDisk};
+
+    #[test]
+    fn a_read_error_at_any_row_of_a_merge_is_returned() {
+        let disk = MemoryDisk::default();
+        let engine = Engine::open(&disk, 0).unwrap();
+        // Each run has the same rows, in a table each, so every step reads all of them.
+        let slice = |place| {
+            let (place, mut writer) = (Place(place), engine.writer());
+            writer.push(RowKey::new(place, b"id", Family(0)), Cell::Inline(b"1")).unwrap();
+            writer.finish(&Span { first: place, last: place }.into()).unwrap()
+        };
+        let runs = [0, 1, 2].map(|id| Arc::new(Run::new(id, (0..4).flat_map(slice).collect())));
+        for good_steps in 0..3 {
+            let mut union = Union::new(&runs, &Span::ALL.into()).unwrap();
+            (0..good_steps).for_each(|_| union.advance().unwrap());
+            assert_eq!(union.place(), Some(Place(good_steps)));
+            disk.fail_reads(u64::MAX);
+            assert!(union.advance().is_err());
+            disk.fail_reads(0);
+        }
+    }
+}
