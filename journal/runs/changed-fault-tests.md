@@ -95,3 +95,22 @@ hide real costs, one was needed only in part, and two were not needed. None hide
 | `ageing`: memory's growth is judged on each day's least | The daily peak is flat too: 1.03 MB in the second week, against a limit of 1.15 | **Not needed, and restored.** Both are judged |
 | `damage`: a sector may cost 10 rows, not 6 | None of the 131 sectors costs more than 4 | **Not needed, and restored** |
 | `garbage`: overwrites on a disk that is 65% live may write 20 bytes for each, not 15 | 12.4 for small values, and 18.5 for blobs | **Eased to fit the code. The goal is missed for blobs**, and holds again for small values. Blobs also cost twice what they did [before](../garbage.md#results) where there is room: 3.6 against 1.7 on a disk that is a quarter live |
+
+## A fourth review: existing tests
+
+This covers every existing test that was changed from `a0410c8` to `6157440`, unit tests and the simulation included, by someone who wrote
+none of the changes. Two had lost something without need, and have it back.
+
+| Change | Verdict |
+|---|---|
+| `replicas_that_are_each_damaged_elsewhere…` takes back a flip that would destroy a last copy (`25c6bfa`), after it failed | Justified. Its seed, 2, has one such flip, so the old test asked for rows that no disk had. Over six seeds only six flips are taken back. That seed, the 8 s and the verdict are unchanged, and it now asserts that no range is whole. It trusts the engine to say what is unreadable, which `any_one_sector_costs_only…` bounds. Rows with no good copy have their own two tests |
+| `merging.rs` keeps repeats in its feeds, and then allows more than one round trip | **Restored.** One repeat in any of up to 40 feeds turned the check of trips off, so it seldom applied to large merges. Each case now runs both with and without its repeats |
+| `tampering.rs` declares a known family from within a native, not a new one | **Restored.** A function may no longer declare a new one, but the top level may, and nothing made one there in the middle of another. A new test does, and has a declaration refused within a native |
+| The cache server's `hostile.rs` expects a refusal of another app's read, not a hang-up | As strict about what matters. The read must be refused, any message with data fails the test, and an executor with no region or another's is still cut off. Hanging up was how one function stopped its app |
+| `deploys.rs` has one `keep` for a feed, and one case fewer | Justified. An app with two no longer loads, which `an_app_that_cannot_load_says_why` checks. Both ways of keeping less are still refused |
+| The stores' rig does not check answers in spans that were given up | Justified. The list is empty unless a test gives some up |
+| The stores' tests of reads and full disks, the executor's and controllers' rigs, and the relay's `watchers` | They follow new signatures, with the same limits. The tests of shared tags and of imported JSON moved, with all their cases |
+| The simulation | Stricter: two excuses for refused keys are gone, and there are new faults. One of those, read errors, counts as damage, so a halt of that node is excused until it restarts |
+
+**The right key that was refused after a jump, above, is resolved** ([how](../wrong-clocks.md#keys-just-after-a-jump)). That replaced two of the ledger's scripted
+tests, which required a refusal with no controller and so required the fault. Their replacement was written by the author of this review, and is not covered by it.

@@ -51,19 +51,22 @@ fn check<T: Ord + Clone>(
     (entry, by): (impl Fn(&T) -> Value, Option<&str>),
 ) {
     feeds.iter_mut().for_each(|feed| feed.sort());
-    let has_repeats = feeds.iter().any(|feed| feed.windows(2).any(|pair| pair[0] == pair[1]));
+    let mut distinct = feeds.clone();
+    distinct.iter_mut().for_each(Vec::dedup);
     let mut expected = [feeds.concat(), given.clone()].concat();
     expected.sort_by(|a, b| b.cmp(a));
     expected.dedup();
     expected.truncate(limit);
 
     let entries = |all: &Vec<T>| all.iter().map(&entry).collect::<Value>();
-    let mut app = filled(feeds.iter().map(entries).collect());
-    for is_cold in [false, true] {
-        app.host.cached = is_cold.then(Default::default);
-        let merged = merge(&mut app, feeds.len(), limit, json!({ "by": by, "with": entries(&given) }));
-        assert_eq!(merged, entries(&expected));
-        assert!(has_repeats || app.host.rounds <= 1);
+    for feeds in [&distinct, &feeds] {
+        let mut app = filled(feeds.iter().map(entries).collect());
+        for is_cold in [false, true] {
+            app.host.cached = is_cold.then(Default::default);
+            let merged = merge(&mut app, feeds.len(), limit, json!({ "by": by, "with": entries(&given) }));
+            assert_eq!(merged, entries(&expected));
+            assert!(*feeds != distinct || app.host.rounds <= 1);
+        }
     }
 }
 

@@ -36,6 +36,15 @@ fn what_a_native_is_reading_may_be_pulled_away() {
     );
 }
 
+/// Only the top level may declare a new family, so only there can one be made in the middle of another.
+#[test]
+fn a_family_may_be_declared_while_another_is() {
+    let top = "const h = feed('h', { get keep() { feed('g'); feed('h', { keep: 1 }); return 1 } });";
+    let main = with_main("return h === feed('h', { keep: 1 }) && feed('g') !== h");
+    assert_eq!(App::new(&format!("{main}\n{top}")).call("main", "{}"), "true");
+    survives("registers.put(ctx, 'c', { toJSON() { try { feed('g') } catch {} return 1 } }); return 1", "1");
+}
+
 #[test]
 fn natives_may_be_entered_again() {
     let inner = "registers.put(ctx, 'b', { c: [1] }); console.log({ d: 1 }); feed('f', { keep: 3 }); registers.get(ctx, 'b');";
