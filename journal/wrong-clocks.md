@@ -71,13 +71,26 @@ That rule has since been replaced, as follows.
 A ledger's date is a heartbeat or two old, so a key made just after a jump got a 400 or 410, and the simulation excused that until 3 s
 after its faults had healed. Without the excuse, 10 of its first 39 seeds failed.
 
-A leader now refuses a key for its date only after a round in which each of the three members reads its own wall clock. If the key agrees with
-one of those, it is told to retry. That ends once no member's clock has jumped for twelve heartbeats, through which controllers that hear most nodes
-have confirmed the median. A key that agrees with no clock is refused after that one round. A forgotten key is refused at once, as before.
+We first had a leader ask its three members' own clocks before refusing. That takes one round, but left two cases:
+
+- Most clocks jump, and none of the members' do. The simulation had no such fault. With one, 9 of 300 seeds failed.
+- Seed 7158 at 2de648b, where all clocks had jumped a day ahead and the controllers died before the ledger heard. A key waited for 4.2 s, and a
+  receipt's life was 4.0. So it agreed with no member, and the leader named its fault by the old median: 400 for a key that had expired.
+
+**A key is now refused for its date only on clocks that were read after it first came,** and those also say whether it is early or late.
+
+- A heartbeat carries a moment that its controller's clock has surely passed, worked out from that controller's last pulse. So a controller
+  can tell a heartbeat's age after all, even if it waited in a socket.
+- A pulse gives the bounds within which the median lies whatever the silent machines show, and the age of the oldest reading. Those hold by
+  themselves, so one controller's word is enough. A key within them is taken: waiting for a machine that is gone would have no end.
+- The leader remembers when each misdated key first came, up to 32,768 of them, and answers `DateUnchecked` until it has newer bounds.
+- The gateway sends the request again every 250 ms for 5 s. Meanwhile it has no place in a window or a queue, which is what had kept us from
+  this design. A gateway keeps 4 MiB of those, or 256, and gives others a 503.
+
+A forgotten key is refused at once, as before. The members' clocks, and the count of twelve heartbeats, are gone.
 
 | Turned down, by reasoning | Why not |
 |---|---|
 | Take a key that agrees with one member | One fast clock could put future dates among the forgotten, and everyone would get 410 when those came |
-| Hold every such key until the median has been taken afresh | It would be exact. But each call from a device with a wrong clock would keep a place in its gateway's window for a second or more |
-
-So one case is left: most clocks jump, and those of all three members do not. The simulation's faults never do that, as only a zone or two computers lag.
+| Wait for a fixed number of heartbeats | A heartbeat can be held up for any time, and on the largest fleets twelve take 24 s |
+| Have the key wait at its executor or its ledger | It would keep its place in the gateway's window, so a few wrong clocks would hold up an app's writes |

@@ -7,10 +7,10 @@ use causal::Time;
 use wire::cadence::HEARTBEAT;
 use wire::map::{Map, NodeId, Role};
 use wire::message::admin::RoleStatus;
-use wire::message::control::{Detail, Heartbeat};
+use wire::message::control::{DateBounds, Detail, Heartbeat};
 use wire::{Moment, Peer};
 
-use crate::clocks::{Clocks, Reading};
+use crate::clocks::{self, Clocks, Reading};
 use crate::placement::{Sighting, Stores};
 
 /// A role that has missed this many heartbeats is down.
@@ -28,6 +28,16 @@ pub struct Attendee {
     /// Whether its last heartbeat showed that it needs a newer map.
     pub behind: bool,
     heard: Moment,
+}
+
+impl Attendee {
+    /// What its wall clock shows now, if the age of its heartbeat is known.
+    fn wall_clock(&self, now: Moment) -> Option<DateBounds> {
+        let Heartbeat { wall, sent_after, .. } = self.heartbeat;
+        // A later moment is from a node that has not heard this controller since it restarted.
+        let age = (sent_after <= self.heard).then(|| now.since(sent_after))?;
+        Some(DateBounds { low: wall + now.since(self.heard), high: wall + age, age })
+    }
 }
 
 pub struct Census {
@@ -128,6 +138,20 @@ impl Census {
         } else {
             Time::ZERO
         }
+    }
+
+    /// Where the median lies, going only by heartbeats that are known to have been sent lately.
+    pub fn date_bounds(&self, map: &Map, now: Moment) -> Option<DateBounds> {
+        let mut machines = BTreeMap::new();
+        for (&id, node) in &map.nodes {
+            for (&role, address) in &node.roles {
+                let newest: &mut Option<DateBounds> = machines.entry((address.ip(), &node.zone)).or_default();
+                let reading = self.attendees.get(&(role, id)).and_then(|attendee| attendee.wall_clock(now));
+                let recent = reading.filter(|reading| reading.age <= self.silence(role));
+                *newest = newest.iter().copied().chain(recent).min_by_key(|reading| reading.age);
+            }
+        }
+        clocks::median_bounds(machines.len(), machines.into_values().flatten().collect())
     }
 
     /// Each machine's wall clock, by the newest heartbeat of any node on it.

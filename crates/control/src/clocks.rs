@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use causal::Time;
-use wire::message::control::Report;
+use wire::message::control::{DateBounds, Report};
 
 /// Wall clocks this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(60);
@@ -77,10 +77,38 @@ impl<'a> Clocks<'a> {
     }
 }
 
+/// Bounds on the median of the clocks of all `machines`, from `readings` of some, if those are at least half.
+pub fn median_bounds(machines: usize, mut readings: Vec<DateBounds>) -> Option<DateBounds> {
+    let half = machines.div_ceil(2);
+    let age = readings.iter().map(|reading| reading.age).max()?;
+    readings.sort_by_key(|reading| reading.low);
+    let low = readings[readings.len().checked_sub(half)?].low;
+    readings.sort_by_key(|reading| reading.high);
+    Some(DateBounds { low, high: readings[half - 1].high, age })
+}
+
 fn distance(one: Time, other: Time) -> Duration {
     one.since(other).max(other.since(one))
 }
 
 fn offset(date: Time, from: Time) -> String {
     format!("{:.0} s {}", distance(date, from).as_secs_f64(), if date > from { "ahead" } else { "behind" })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_median_is_within_its_bounds_whatever_the_silent_machines_show() {
+        let bounds = |machines, dates: &[u64]| {
+            let reading = |&date| DateBounds { low: Time(date), high: Time(date), age: Duration::ZERO };
+            median_bounds(machines, dates.iter().map(reading).collect()).map(|it| (it.low.0, it.high.0))
+        };
+        assert_eq!(bounds(3, &[9, 1, 5]), Some((5, 5)));
+        assert_eq!(bounds(3, &[9, 1]), Some((1, 9)));
+        assert_eq!(bounds(5, &[5, 9, 5, 5]), Some((5, 5)));
+        assert_eq!(bounds(2, &[5]), Some((5, 5)));
+        assert_eq!(bounds(5, &[5, 5]), None);
+    }
 }

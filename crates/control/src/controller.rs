@@ -126,6 +126,7 @@ impl Machine for Controller {
         match (message, &mut self.office) {
             (Message::Control(Control::Map(map)), _) => self.learn(from, map, io),
             (Message::Admin(Admin::Ask { id, command }), _) => self.command(from, id, *command, io),
+            (Message::Control(Control::Pulse(pulse)), _) => self.uplink.note_clock(from, &pulse, io.now()),
             (_, None) => {}
             (Message::Control(message), Some(office)) => match message {
                 Control::Heartbeat(heartbeat) => office.heartbeat(from, heartbeat, io),

@@ -135,7 +135,8 @@ impl Office {
             attendee.sent_version = self.map.version;
             io.send(from, Control::Map(self.map.clone()).into());
         }
-        let mut pulse = Pulse { asked: sent, ..self.pulse.clone() };
+        let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
+        pulse.date_bounds = pulse.date_bounds.map(|bounds| bounds.aged(now.since(self.pulse_taken)));
         if pulse.wall > Time::ZERO {
             pulse.wall = pulse.wall + now.since(self.pulse_taken);
         }
@@ -206,6 +207,7 @@ impl Office {
         // One that is cut off knows only what the wall clocks said before, and they may have been set since.
         let is_cut_off = self.controllers_up(now).count() < self.majority();
         self.pulse.wall = if is_cut_off { Time::ZERO } else { self.census.wall(map, now) };
+        self.pulse.date_bounds = self.census.date_bounds(map, now);
         self.pulse_taken = now;
         let stores = self.census.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);

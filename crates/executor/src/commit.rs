@@ -140,6 +140,7 @@ impl Executor {
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
             Verdict::KeyExpired => return self.refuse(id, Refusal::KeyExpired, io),
+            Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
         let Some(mut job) = self.remove_job(id) else { return };

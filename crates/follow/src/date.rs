@@ -8,11 +8,10 @@
 //! wide as its round trip, and it moves the date no further than it must to bring that within the interval.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use causal::Time;
-use wire::message::control::Pulse;
+use wire::message::control::{DateBounds, Pulse};
 use wire::{Moment, Peer};
 
 /// A date, and when it was heard.
@@ -28,12 +27,20 @@ impl Reading {
     }
 }
 
+#[derive(Clone, Copy)]
+struct HeardBounds {
+    bounds: DateBounds,
+    heard: Moment,
+    /// Every clock was read after this.
+    read_after: Moment,
+}
+
 #[derive(Default)]
 pub(crate) struct Date {
     votes: BTreeMap<Peer, Reading>,
     median: Option<Reading>,
-    /// The last span of time throughout which some vote has confirmed the median.
-    confirmed: Range<Moment>,
+    /// The bounds whose oldest reading is the newest.
+    bounds: Option<HeardBounds>,
 }
 
 impl Date {
@@ -42,24 +49,22 @@ impl Date {
         self.median.map(|median| median.at(now))
     }
 
-    /// For how long, without a break, controllers that hear most nodes have been giving this date.
-    pub fn confirmed_for(&self, now: Moment) -> Duration {
-        if now < self.confirmed.end { now.since(self.confirmed.start) } else { Duration::ZERO }
-    }
-
-    /// Takes a pulse, which [`Date::hear`] has had, from a controller that hears most nodes. If it agrees with
-    /// the median it confirms that for `life`, timed from when it was asked for.
-    pub fn confirm(&mut self, pulse: &Pulse, life: Duration, now: Moment) {
-        let agrees =
-            self.at(now).is_some_and(|date| (pulse.wall - life..pulse.wall + 2 * life).contains(&date));
-        if pulse.wall > Time::ZERO && agrees && now < pulse.asked + life {
-            let start = if now < self.confirmed.end { self.confirmed.start } else { now };
-            self.confirmed = start..self.confirmed.end.max(pulse.asked + life);
-        }
+    /// Bounds on the date, from wall clocks that were all read after `moment`, if there are any yet.
+    pub fn bounds_since(&self, moment: Moment, now: Moment) -> Option<DateBounds> {
+        let newest = self.bounds.filter(|newest| newest.read_after > moment)?;
+        Some(newest.bounds.aged(now.since(newest.heard)))
     }
 
     /// Takes the date in one controller's pulse, if it has one. Its vote counts for `life`.
     pub fn hear(&mut self, from: Peer, pulse: &Pulse, life: Duration, now: Moment) {
+        if let Some(bounds) = pulse.date_bounds {
+            let read_after = Moment(pulse.asked.0.saturating_sub(bounds.age.as_micros() as u64));
+            if self.bounds.is_none_or(|newest| read_after > newest.read_after) {
+                // The pulse may be late, so the clocks may have gone on by as much as its round trip.
+                let bounds = DateBounds { high: bounds.high + now.since(pulse.asked), ..bounds };
+                self.bounds = Some(HeardBounds { bounds, heard: now, read_after });
+            }
+        }
         self.votes.retain(|&peer, vote| peer != from && now.since(vote.heard) <= life);
         if pulse.wall == Time::ZERO {
             return;
@@ -119,17 +124,17 @@ mod tests {
         let (mut date, thawed) = (after(&[(1, NEW), (2, NEW), (3, NEW)]), Moment(0) + 3 * LIFE);
         (1..=3).for_each(|from| date.hear(Peer::Caller(from), &pulse(NEW, Moment(0)), LIFE, thawed));
         assert_eq!(date.at(thawed), Some(NEW + 3 * LIFE));
-        date.confirm(&pulse(NEW, Moment(0)), LIFE, thawed);
-        assert_eq!(date.confirmed_for(thawed + LIFE / 2), Duration::ZERO);
     }
 
     #[test]
-    fn a_fresh_vote_that_is_outvoted_confirms_nothing() {
-        let mut date = after(&[(1, OLD), (2, OLD), (3, NEW)]);
-        date.confirm(&pulse(NEW, Moment(0)), LIFE, Moment(0));
-        assert_eq!(date.confirmed_for(Moment(0) + LIFE / 2), Duration::ZERO);
-        date.confirm(&pulse(OLD, Moment(0)), LIFE, Moment(0));
-        assert_eq!(date.confirmed_for(Moment(0) + LIFE / 2), LIFE / 2);
-        assert_eq!(date.confirmed_for(Moment(0) + LIFE), Duration::ZERO);
+    fn bounds_count_from_their_oldest_reading_however_late_they_arrive() {
+        let (mut date, asked, thawed) = (Date::default(), Moment(0) + 3 * LIFE, Moment(0) + 9 * LIFE);
+        for (from, age) in [(1, LIFE), (2, 2 * LIFE)] {
+            let date_bounds = Some(DateBounds { low: OLD, high: OLD, age });
+            date.hear(Peer::Caller(from), &Pulse { date_bounds, ..pulse(OLD, asked) }, LIFE, thawed);
+        }
+        assert_eq!(date.bounds_since(Moment(0) + 2 * LIFE, thawed), None);
+        let bounds = date.bounds_since(Moment(0) + LIFE, thawed).unwrap();
+        assert_eq!((bounds.low, bounds.high), (OLD, OLD + 6 * LIFE));
     }
 }

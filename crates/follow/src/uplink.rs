@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -5,7 +6,7 @@ use causal::Time;
 use wire::cadence::HEARTBEAT;
 use wire::flow::{Overloaded, Resource};
 use wire::map::{Map, NodeId, Role};
-use wire::message::control::{Amendment, Control, Heartbeat, Pulse, Report};
+use wire::message::control::{Amendment, Control, DateBounds, Heartbeat, Pulse, Report};
 use wire::{Address, Io, Moment, Peer};
 
 use crate::date::Date;
@@ -24,6 +25,19 @@ pub struct Identity {
     pub controllers: Vec<Address>,
 }
 
+/// When a controller's last pulse was sent, by its clock, and heard, by this node's.
+struct ControllerClock {
+    sent: Moment,
+    heard: Moment,
+}
+
+impl ControllerClock {
+    /// A moment that it has surely passed, even if it runs a little slow.
+    fn has_passed(&self, now: Moment) -> Moment {
+        self.sent + now.since(self.heard) * 63 / 64
+    }
+}
+
 /// A role's tie to the controllers: it sends heartbeats and holds the newest map.
 pub struct Uplink {
     identity: Identity,
@@ -32,6 +46,7 @@ pub struct Uplink {
     pulse: Pulse,
     pulse_from: Option<(Peer, Moment)>,
     date: Date,
+    controller_clocks: BTreeMap<Address, ControllerClock>,
     period: Duration,
     next_heartbeat: Moment,
 }
@@ -45,6 +60,7 @@ impl Uplink {
             pulse: Pulse::default(),
             pulse_from: None,
             date: Date::default(),
+            controller_clocks: BTreeMap::new(),
             period: FIRST_HEARTBEATS,
             next_heartbeat: Moment(0),
         }
@@ -78,10 +94,16 @@ impl Uplink {
         self.date.at(now)
     }
 
-    /// For how long [`Uplink::date`] has rested on recent answers from controllers that hear most nodes. It is
-    /// zero after a freeze or a cut, during which the clocks may have been set.
-    pub fn date_confirmed_for(&self, now: Moment) -> Duration {
-        self.date.confirmed_for(now)
+    /// Bounds on the date, from wall clocks that were all read after `moment`, if there are any yet.
+    pub fn date_bounds_since(&self, moment: Moment, now: Moment) -> Option<DateBounds> {
+        self.date.bounds_since(moment, now)
+    }
+
+    /// Notes a controller's clock, so that heartbeats can tell it their age. [`Uplink::receive`] does this too.
+    pub fn note_clock(&mut self, from: Peer, pulse: &Pulse, now: Moment) {
+        if let Peer::At(controller) = from {
+            self.controller_clocks.insert(controller, ControllerClock { sent: pulse.sent, heard: now });
+        }
     }
 
     /// The time between heartbeats.
@@ -98,6 +120,7 @@ impl Uplink {
         match message {
             Control::Map(map) if map.version > self.map_version() => {
                 self.identity.controllers = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+                self.controller_clocks.retain(|at, _| self.identity.controllers.contains(at));
                 self.period = map.heartbeat(self.role);
                 self.map = Some(map);
                 if self.role == Role::Gateway {
@@ -108,10 +131,8 @@ impl Uplink {
             }
             Control::Pulse(pulse) => {
                 let (now, stands) = (io.now(), self.period.max(HEARTBEAT) * PULSE_STANDS / 10);
+                self.note_clock(from, &pulse, now);
                 self.date.hear(from, &pulse, stands, now);
-                if self.map.as_ref().is_some_and(|map| 2 * pulse.down.len() < map.nodes.len()) {
-                    self.date.confirm(&pulse, stands, now);
-                }
                 if self.pulse_from.is_none_or(|(peer, heard)| peer == from || now.since(heard) > stands) {
                     if self.pulse_from.is_none_or(|(peer, _)| peer != from) {
                         // The new guide should learn that it is one without delay.
@@ -139,14 +160,23 @@ impl Uplink {
     pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Moment {
         if io.now() >= self.next_heartbeat {
             let Identity { node, pid, .. } = self.identity;
+            let sent = io.now();
             let (role, map_version, wall) = (self.role, self.map_version(), io.wall());
             let guide = match self.pulse_from {
                 Some((Peer::At(controller), _)) => Some(controller),
                 _ => None,
             };
-            let sent = io.now();
-            let heartbeat = Heartbeat { node, role, pid, map_version, wall, sent, guide, report: report() };
-            self.broadcast(Control::Heartbeat(heartbeat), io);
+            let report = report();
+            for &controller in &self.identity.controllers {
+                let sent_after = self
+                    .controller_clocks
+                    .get(&controller)
+                    .map_or(Moment::NEVER, |clock| clock.has_passed(sent));
+                let report = report.clone();
+                let heartbeat =
+                    Heartbeat { node, role, pid, map_version, wall, sent, sent_after, guide, report };
+                io.send(Peer::At(controller), Control::Heartbeat(heartbeat).into());
+            }
             self.next_heartbeat = io.now() + self.period;
         }
         self.next_heartbeat

@@ -6,12 +6,13 @@
 //!
 //! Only the gateway retries a request, and each retry goes back through its lane's queue and window.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lattice::Text;
+use wire::cadence::HEARTBEAT;
 use wire::flow::{Overloaded, Resource, Wait};
 use wire::map::CodeId;
 use wire::message::control::Demand;
@@ -39,12 +40,25 @@ const ABANDONED_WAIT: Duration = Duration::from_millis(150);
 const TRANSIT_DISCOUNT: u32 = 3;
 /// How often silences, deadlines and blocked queues are looked at.
 const WATCH_EVERY: Duration = Duration::from_millis(5);
+/// The requests that wait for their keys' dates to be checked may hold this much, counting `MIN_DEFERRED_BYTES`
+/// for a small one. Others are told to retry.
+const MAX_DEFERRED_BYTES: usize = 4 << 20;
+const MIN_DEFERRED_BYTES: usize = 16 << 10;
+
+/// A request that waits for the wall clocks to be read. It has no place in a window or a queue meanwhile.
+struct Deferred {
+    ticket: Ticket,
+    until: Moment,
+    bytes: usize,
+}
 
 #[derive(Default)]
 pub struct Router {
     pending: Table<Ticket, Pending>,
     apps: BTreeMap<Text, App>,
     executors: Executors,
+    /// The first is due first.
+    deferred: VecDeque<Deferred>,
     /// This machine, if routing is local.
     host: Option<IpAddr>,
     /// This gateway's, once the map has it.
@@ -188,7 +202,17 @@ impl Router {
                 pending.failures += 1;
                 return self.try_again(ticket);
             }
-            Err(Refusal::Unavailable) => Err(Problem::Unavailable),
+            Err(Refusal::DateUnchecked)
+                if now.since(pending.job.arrived) < PERSIST_FOR
+                    && self.deferred.iter().map(|it| it.bytes).sum::<usize>() < MAX_DEFERRED_BYTES =>
+            {
+                let bytes = pending.job.request.arguments.len().max(MIN_DEFERRED_BYTES);
+                self.executors.release(from);
+                pending.on = None;
+                lane.window.release();
+                return self.deferred.push_back(Deferred { ticket, until: now + HEARTBEAT, bytes });
+            }
+            Err(Refusal::Unavailable | Refusal::DateUnchecked) => Err(Problem::Unavailable),
             Err(Refusal::StorageFull) => Err(Problem::StorageFull),
             Err(Refusal::TimedOut) => Err(Problem::TimedOut),
             Err(Refusal::KeyReused) => Err(Problem::KeyReused),
@@ -298,6 +322,11 @@ impl Router {
             }
             if now >= self.next_expiry {
                 self.expire(now);
+            }
+        }
+        while let Some(Deferred { ticket, .. }) = self.deferred.pop_front_if(|first| first.until <= now) {
+            if let Some(pending) = self.pending.get(&ticket) {
+                lane_of(&mut self.apps, pending).queue.push(ticket, now);
             }
         }
         self.send_queued(now, io);

@@ -29,8 +29,7 @@ pub fn acknowledge(leader: Peer, batch: Batch, replica: &mut Replica, cx: &mut C
     let epoch = batch.epoch;
     replica.extend(batch, cx)?;
     let (last, reserved) = (replica.log.last, replica.marks().reserved);
-    let (health, wall) = (replica.health(cx.files), cx.io.wall());
-    cx.reply(leader, Step::Synced { epoch, last, reserved, health, wall });
+    cx.reply(leader, Step::Synced { epoch, last, reserved, health: replica.health(cx.files) });
     Ok(())
 }
 

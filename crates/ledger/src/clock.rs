@@ -1,11 +1,9 @@
 //! Cluster time as one node knows it, and a memory of how long things have been taking.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
 use wire::Moment;
-use wire::map::NodeId;
 
 /// How wrong the median of right clocks can be. Just after an outage, it may have been taken from
 /// heartbeats that were this long on the way. A larger change in it is a jump.
@@ -28,36 +26,6 @@ pub struct Clock {
     steady_since: Moment,
     /// The date as it would be had it never jumped forward.
     earliest: Option<Reading>,
-    pub members: MemberClocks,
-}
-
-/// The wall clocks of the members of the ledgers that this node has led, its own among them.
-#[derive(Default)]
-pub struct MemberClocks {
-    clocks: BTreeMap<NodeId, MemberClock>,
-    last_jump: Moment,
-}
-
-struct MemberClock {
-    last: Reading,
-    first_heard: Moment,
-}
-
-impl MemberClocks {
-    /// Takes a node's wall clock. It has jumped if it is more than `tolerance` from where it was expected.
-    pub fn hear(&mut self, node: NodeId, wall: Time, tolerance: Duration, now: Moment) {
-        let last = Reading { at: now, time: wall };
-        let clock = self.clocks.entry(node).or_insert(MemberClock { last, first_heard: now });
-        if distance(std::mem::replace(&mut clock.last, last).aged(now), wall) > tolerance {
-            self.last_jump = now;
-        }
-    }
-
-    /// What a node's wall clock shows, and for how long it has been known with no member's clock jumping.
-    pub fn read(&self, node: NodeId, now: Moment) -> Option<(Time, Duration)> {
-        let clock = self.clocks.get(&node)?;
-        Some((clock.last.aged(now), now.since(clock.first_heard.max(self.last_jump))))
-    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -151,11 +119,7 @@ impl Clock {
 }
 
 fn agree(one: Time, other: Time) -> bool {
-    distance(one, other) <= MAX_DATE_ERROR
-}
-
-fn distance(one: Time, other: Time) -> Duration {
-    one.since(other).max(other.since(one))
+    one.since(other).max(other.since(one)) <= MAX_DATE_ERROR
 }
 
 /// The last multiple of `tick` at or before `time`.

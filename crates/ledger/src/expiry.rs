@@ -10,24 +10,22 @@
 //! time, which does not jump with them. A client that agrees with either is served.
 //!
 //! The median is always a little old, and the clocks may have jumped since. So a key that agrees with
-//! neither opinion is refused only after a round in which every member has read its own wall clock.
-//! If the key agrees with one of those, it is told to retry until the median has had time to follow.
+//! neither opinion is refused only once half of all wall clocks have been read since it first came, and
+//! disagree with it too. Until then it is told to come again.
 
 use std::time::Duration;
 
 use causal::{Time, rules};
-use wire::Dates;
-use wire::map::{Member, NodeId, Role};
 use wire::message::append::{Issued, Verdict};
 use wire::message::replicate::{Horizon, Stretch};
+use wire::{Dates, Moment, Table};
 
 use crate::clock::MAX_DATE_ERROR;
 use crate::context::Context;
 use crate::replica::Replica;
 
-/// The median follows a jump within this many of the slowest heartbeats. That allows for four that are missed
-/// before a node counts as down, and for the old votes of controllers to lapse.
-const HEARTBEATS_TO_FOLLOW: u32 = 12;
+/// Beyond this many misdated keys all are forgotten, which only starts their waits again.
+const MAX_MISDATED: usize = 1 << 15;
 
 /// Whether a key that has no receipt may have had one.
 pub fn may_be_forgotten(issued: Issued, horizon: &Horizon) -> bool {
@@ -39,35 +37,34 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon) -> bool {
         }
 }
 
-/// Why a new key with this date is not to be taken, if it is not. The client is told through [`refusal`].
-pub fn objection(date: Time, cx: &mut Context) -> Option<Verdict> {
+/// Whether a new key's date agrees with neither opinion. [`MisdatedKeys`] decides what becomes of such a key.
+pub fn is_misdated(date: Time, cx: &mut Context) -> bool {
     // Nothing here is needed for safety, so writes do not wait until the date is known.
-    let earliest = cx.clock.earliest_date(cx.now())?;
-    if date + cx.map.settings.receipt_life < earliest {
-        return Some(Verdict::KeyExpired);
-    }
+    let Some(earliest) = cx.clock.earliest_date(cx.now()) else { return false };
     let is_early = date > current(cx.date(), cx).through && !current(cx.time(), cx).contains(date);
-    is_early.then_some(Verdict::KeyFromFuture)
+    is_early || date + cx.map.settings.receipt_life < earliest
 }
 
-/// Takes a member's wall clock.
-pub fn hear_wall_clock(node: NodeId, wall: Time, cx: &mut Context) {
-    let tolerance = MAX_DATE_ERROR.min(cx.map.settings.receipt_life / 2);
-    cx.clock.members.hear(node, wall, tolerance, cx.io.now());
-}
+/// When each misdated key that has yet to be judged first came.
+#[derive(Default)]
+pub struct MisdatedKeys(Table<u128, Moment>);
 
-/// What to tell a key that met an [`objection`], once every backup has given its wall clock since then.
-pub fn refusal(date: Time, members: &[Member], cx: &mut Context) -> Verdict {
-    let now = cx.now();
-    let clocks = members.iter().filter_map(|member| cx.clock.members.read(member.node, now));
-    let mut agreeing = clocks.filter(|&(wall, _)| {
-        wall <= date + cx.map.settings.receipt_life && date <= current(wall, cx).through
-    });
-    let is_in_doubt = agreeing.any(|(_, steady_for)| {
-        steady_for.min(cx.uplink.date_confirmed_for(now))
-            < HEARTBEATS_TO_FOLLOW * cx.map.heartbeat(Role::Agent)
-    });
-    objection(date, cx).filter(|_| !is_in_doubt).unwrap_or(Verdict::NotNow)
+impl MisdatedKeys {
+    /// What to tell a misdated key, or `None` if it is to be taken, as most wall clocks may agree with it.
+    pub fn objection(&mut self, key: u128, date: Time, cx: &Context) -> Option<Verdict> {
+        if self.0.len() >= MAX_MISDATED {
+            self.0.clear();
+        }
+        let first_came = *self.0.entry(key).or_insert(cx.now());
+        let Some(bounds) = cx.uplink.date_bounds_since(first_came, cx.now()) else {
+            return Some(Verdict::DateUnchecked);
+        };
+        self.0.remove(&key);
+        if date + cx.map.settings.receipt_life < bounds.low {
+            return Some(Verdict::KeyExpired);
+        }
+        (date > current(bounds.high, cx).through).then_some(Verdict::KeyFromFuture)
+    }
 }
 
 /// Moves `horizon` past the oldest receipts, as far as they have had their life.

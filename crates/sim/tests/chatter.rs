@@ -14,8 +14,9 @@ use control::{Agent, AgentConfig, Controller, Launch, Launched, Launcher};
 use follow::Identity;
 use wire::map::{Manifest, Map, Node, Role};
 use wire::message::admin::{Admin, Command, Edit};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::control::Control;
-use wire::message::invoke::Bundle;
+use wire::message::invoke::{Bundle, Outcome};
 use wire::{Address, Message, Peer, Settings};
 use world::{Fate, Host, World};
 
@@ -225,4 +226,31 @@ fn a_fleet_is_quiet_and_a_lost_zone_starts_few_executors() {
 
     assert!(idle.controller.0 < 2000 && idle.machine.0 < 80 && idle.barrier < seconds(1), "{idle:?}");
     assert!((1..150).contains(&in_all));
+}
+
+#[test]
+fn a_misdated_key_is_refused_within_four_seconds_at_the_slowest_heartbeats() {
+    let mut fleet = Fleet::start();
+    fleet.world.run_for(seconds(3));
+    let date = world::GENESIS + seconds(86_400);
+    let attempt = Arc::new(Attempt {
+        claim: Claim { key: 1, fingerprint: 1, issued: Issued::Dated(date) },
+        guard: None,
+        view: Default::default(),
+        writes: Vec::new(),
+        outcome: Outcome::Returned("1".into()),
+        barrier: false,
+    });
+    let (executor, ledgers) = (fleet.world.add_probe("executor"), &fleet.hosts[5..17]);
+    let is_refused = (0..16).any(|_| {
+        for &host in ledgers {
+            let submit = Append::Submit { id: 0, ledger: 0, attempt: attempt.clone() };
+            fleet.world.send(executor, Peer::At(address(host, Role::Ledger)), submit);
+        }
+        fleet.world.run_for(seconds(1) / 4);
+        fleet.world.received(executor).iter().any(|(_, message)| {
+            matches!(message, Message::Append(Append::Verdict { verdict: Verdict::KeyFromFuture, .. }))
+        })
+    });
+    assert!(is_refused);
 }

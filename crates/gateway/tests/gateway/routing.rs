@@ -7,7 +7,7 @@ use wire::message::invoke::{Invoke, Refusal};
 use wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::{BUSY, Controller, Executor};
+use crate::stand_ins::{BUSY, Controller, Executor, MISDATED};
 
 /// An executor can run five requests a millisecond.
 const COST: Duration = Duration::from_micros(200);
@@ -266,4 +266,32 @@ fn a_roster_that_is_not_the_guides_is_asked_for_again() {
             |(_, message): &(_, Message)| matches!(message, Message::Invoke(Invoke::AskRoster { .. }));
         assert_eq!(rig.world.received(guide).into_iter().filter(is_asking).count(), asks);
     }
+}
+
+#[test]
+fn a_key_whose_date_is_unchecked_waits_at_the_gateway_for_its_verdict() {
+    let mut rig = Rig::new(1, COST);
+    let refuse = |rig: &mut Rig, refusal| {
+        rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.refusal = Some(refusal));
+    };
+    refuse(&mut rig, Refusal::DateUnchecked);
+    let ticket = rig.send(call("echo", None));
+    rig.run(3000);
+    assert!(rig.world.inspect::<Executor>(rig.executors[0]).unwrap().refusals <= 12);
+    refuse(&mut rig, Refusal::KeyFromFuture);
+    rig.run(300);
+    assert_eq!(rig.calls[ticket].status, Some(400));
+}
+
+#[test]
+fn a_flood_of_misdated_keys_holds_up_no_other_call_and_few_are_kept() {
+    let (mut rig, mut good, mut misdated) = (Rig::new(2, COST), Vec::new(), Vec::new());
+    for _ in 0..7000 {
+        misdated.extend([(); 5].map(|()| rig.send(Call { arguments: MISDATED, ..call("echo", None) })));
+        good.push(rig.offer(4, 1));
+    }
+    assert!(misdated.iter().filter(|&&ticket| rig.calls[ticket].status.is_none()).count() < 300);
+    rig.run(5500);
+    assert!(good.into_iter().all(|tickets| rig.slowest(tickets) < 10 * MILLISECOND));
+    assert!(misdated.iter().all(|&ticket| rig.calls[ticket].status == Some(503)));
 }

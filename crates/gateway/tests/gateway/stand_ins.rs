@@ -123,6 +123,9 @@ impl Machine for Controller {
     }
 }
 
+/// The arguments of a request whose key's date is never checked.
+pub const MISDATED: &str = "\"misdated\"";
+
 /// Runs requests one after another, each taking `cost`, and answers `delay` later.
 pub struct Executor {
     pub cost: Duration,
@@ -167,7 +170,10 @@ impl Machine for Executor {
         match message {
             Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
             Message::Invoke(Invoke::Request(request)) => {
-                if let Some(refusal) = self.refusal.or((self.queue.len() >= self.room).then_some(BUSY)) {
+                let misdated = (&*request.arguments == MISDATED).then_some(Refusal::DateUnchecked);
+                if let Some(refusal) =
+                    self.refusal.or(misdated).or((self.queue.len() >= self.room).then_some(BUSY))
+                {
                     self.refusals += 1;
                     return io.send(
                         from,

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View, assert_rule, rules};
+use causal::{Stamp, View, assert_rule, rules};
 use lattice::{Op, Origin, Record};
 use wire::Table;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
@@ -14,7 +14,7 @@ use wire::message::invoke::Outcome;
 use wire::message::replicate::{Entry, Receipt};
 
 use crate::context::Context;
-use crate::expiry;
+use crate::expiry::{self, MisdatedKeys};
 use crate::replica::Replica;
 
 pub enum Ruling {
@@ -23,8 +23,6 @@ pub enum Ruling {
     Now(Verdict),
     /// It rests on an entry of this batch, and means nothing unless that is saved (rule 3).
     OnceSaved(Verdict),
-    /// Its key has this date, which is far from the one last heard. The members' wall clocks are to be asked.
-    Misdated(Time),
 }
 
 /// A batch in the making.
@@ -37,8 +35,14 @@ pub struct PendingBatch {
 }
 
 impl PendingBatch {
-    pub fn judge(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
-        let ruling = match self.weigh(attempt, replica, cx)? {
+    pub fn judge(
+        &self,
+        attempt: &Attempt,
+        misdated: &mut MisdatedKeys,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<Ruling> {
+        let ruling = match self.weigh(attempt, misdated, replica, cx)? {
             _ if rules::holds(4) && !replica.has_all_receipts() => Ruling::Now(Verdict::NotNow),
             Ruling::OnceSaved(verdict) if !rules::holds(3) => Ruling::Now(verdict),
             ruling => ruling,
@@ -50,7 +54,13 @@ impl PendingBatch {
         Ok(ruling)
     }
 
-    fn weigh(&self, attempt: &Attempt, replica: &mut Replica, cx: &mut Context) -> io::Result<Ruling> {
+    fn weigh(
+        &self,
+        attempt: &Attempt,
+        misdated: &mut MisdatedKeys,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<Ruling> {
         let Attempt { claim, guard, view, .. } = attempt;
         if let Some(&index) = self.claims.get(&claim.key) {
             return Ok(Ruling::OnceSaved(repeat(claim, self.entries[index].receipt())));
@@ -64,9 +74,10 @@ impl PendingBatch {
             return Ok(Ruling::Now(Verdict::KeyExpired));
         }
         if let Issued::Dated(date) = claim.issued
-            && expiry::objection(date, cx).is_some()
+            && expiry::is_misdated(date, cx)
+            && let Some(verdict) = misdated.objection(claim.key, date, cx)
         {
-            return Ok(Ruling::Misdated(date));
+            return Ok(Ruling::Now(verdict));
         }
 
         // Rule 8: stores keep one of a member's concurrent inserts once they are older than their

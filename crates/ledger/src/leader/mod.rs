@@ -32,6 +32,7 @@ use wire::{Moment, Peer, Room};
 use crate::clock::{Timings, on_tick};
 use crate::context::Context;
 use crate::detector::Detector;
+use crate::expiry::MisdatedKeys;
 use crate::replica::Replica;
 use crate::reprieve::Pledges;
 use crate::{backup, expiry};
@@ -55,8 +56,7 @@ pub struct Leader {
     queue: VecDeque<Submission>,
     queued_bytes: usize,
     round: Option<Round>,
-    /// Those whose keys' dates are to be judged when the round has brought the backups' wall clocks.
-    misdated: Vec<(Asker, Time)>,
+    misdated: MisdatedKeys,
     handover: Option<Handover>,
     /// Newcomers that have been or will be proposed. Nothing is saved without them.
     joint_members: Vec<Member>,
@@ -145,7 +145,7 @@ impl Leader {
             queue: VecDeque::new(),
             queued_bytes: 0,
             round,
-            misdated: Vec::new(),
+            misdated: MisdatedKeys::default(),
             // Only a new epoch lets the joint members go.
             handover: reprieved.then(|| Handover::new(epoch.members.clone())),
             joint_members,
@@ -221,10 +221,6 @@ impl Leader {
         }
         replica.mark_saved(replica.log.last, cx)?;
         round.verdicts.into_iter().for_each(|(asker, verdict)| tell_saved(asker, verdict, replica, cx));
-        expiry::hear_wall_clock(cx.me.node, cx.io.wall(), cx);
-        for (asker, date) in self.misdated.drain(..) {
-            asker.tell(expiry::refusal(date, &self.epoch.members, cx), cx.io);
-        }
         Ok(())
     }
 
@@ -388,7 +384,7 @@ impl Leader {
 
     fn commit(&mut self, detector: &Detector, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
         let (pending, verdicts) = self.gather(replica, cx)?;
-        if pending.entries.is_empty() && self.misdated.is_empty() && cx.now() < self.next_renewal(cx) {
+        if pending.entries.is_empty() && cx.now() < self.next_renewal(cx) {
             return Ok(());
         }
         self.last_began = cx.now();
@@ -437,10 +433,9 @@ impl Leader {
             && let Some(Submission { asker, attempt, bytes }) = self.queue.pop_front()
         {
             self.queued_bytes -= bytes;
-            match pending.judge(&attempt, replica, cx)? {
+            match pending.judge(&attempt, &mut self.misdated, replica, cx)? {
                 Ruling::Now(verdict) => tell_saved(asker, verdict, replica, cx),
                 Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
-                Ruling::Misdated(date) => self.misdated.push((asker, date)),
                 // Rule 26. This comes after judging, so that a retry is still told its first outcome.
                 Ruling::Accept if rules::holds(26) && !room.admits(&attempt.writes) => {
                     asker.tell(Verdict::StorageFull, cx.io);
@@ -481,8 +476,7 @@ impl Leader {
         pledges.closed = self.closed;
         let in_flight = self.round.into_iter().flat_map(|round| round.verdicts).map(|(asker, _)| asker);
         let waiting = self.queue.into_iter().map(|submission| submission.asker);
-        let misdated = self.misdated.into_iter().map(|(asker, _)| asker);
-        in_flight.chain(misdated).chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));
+        in_flight.chain(waiting).for_each(|asker| asker.tell(Verdict::NotNow, cx.io));
         self.publisher.resign(cx);
     }
 }

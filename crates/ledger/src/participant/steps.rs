@@ -11,7 +11,6 @@ use wire::message::replicate::{Batch, Health, Piece, Standing, Step, Terms};
 use super::{Duty, Participant};
 use crate::backup::{self, Backup};
 use crate::context::Context;
-use crate::expiry;
 use crate::replica::is_in_order;
 
 /// How long a member that was sealed by another leaves the recovery to it.
@@ -52,9 +51,8 @@ impl Participant {
                     backup.expect_within(timeout, cx.now());
                 }
             }
-            Step::Synced { epoch, last, reserved, health, wall } => {
+            Step::Synced { epoch, last, reserved, health } => {
                 if let (true, Duty::Leading(leader)) = (self.is_in(epoch), &mut self.duty) {
-                    expiry::hear_wall_clock(node, wall, cx);
                     leader.synced(node, (last, reserved), health, &mut self.replica, cx)?;
                 }
             }

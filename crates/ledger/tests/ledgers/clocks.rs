@@ -192,13 +192,14 @@ fn first_verdict(script: &mut Script, key: u64, date: Time) -> Verdict {
 #[test]
 fn a_key_with_the_new_date_is_told_to_retry_until_the_ledger_has_heard_of_a_jump() {
     for error in [DAY, -DAY] {
-        // Two of the three members may be among the few whose clocks stay behind.
-        for places in [&[0, 1, 2][..], &[0], &[2]] {
+        // Any of the members may be among the few whose clocks stay behind.
+        for places in [&[0, 1, 2][..], &[0], &[2], &[]] {
             let mut script = script();
             script.wait(seconds(5));
             set_members_clocks(&mut script, places, error);
-            let date = date(&script, error);
-            assert!(matches!(first_verdict(&mut script, 0, date), Verdict::NotNow));
+            let (date, controller) = (date(&script, error), script.controller);
+            script.world.set_wall_error(controller, error);
+            assert!(matches!(first_verdict(&mut script, 0, date), Verdict::DateUnchecked));
             set_clocks(&mut script, error);
             stamp_of(first_verdict(&mut script, 0, date));
         }
@@ -206,34 +207,38 @@ fn a_key_with_the_new_date_is_told_to_retry_until_the_ledger_has_heard_of_a_jump
 }
 
 #[test]
-fn a_key_that_agrees_with_no_clock_is_refused_at_once_even_with_no_controller() {
-    let mut script = script();
-    let controller = script.controller;
-    script.world.pause(controller);
-    script.wait(seconds(2));
-    let (tomorrow, yesterday) = (date(&script, DAY), date(&script, -DAY));
-    assert!(matches!(first_verdict(&mut script, 0, tomorrow), Verdict::KeyFromFuture));
-    assert!(matches!(first_verdict(&mut script, 1, yesterday), Verdict::KeyExpired));
-}
-
-#[test]
-fn a_key_that_agrees_only_with_a_wrong_member_is_refused_once_the_controllers_have_had_their_say() {
-    for (error, is_early) in [(DAY, true), (-DAY, false)] {
+fn a_misdated_key_is_refused_once_the_clocks_have_been_read_and_not_before() {
+    for (error, places) in [(DAY, &[][..]), (DAY, &[1]), (-DAY, &[]), (-DAY, &[1])] {
         let mut script = script();
         let controller = script.controller;
         script.world.pause(controller);
-        set_members_clocks(&mut script, &[1], error);
+        set_members_clocks(&mut script, places, error);
         let date = date(&script, error);
-        script.wait(seconds(5));
-        assert!(matches!(first_verdict(&mut script, 0, date), Verdict::NotNow));
+        for _ in 0..2 {
+            assert!(matches!(first_verdict(&mut script, 0, date), Verdict::DateUnchecked));
+            script.wait(seconds(5));
+        }
         script.world.resume(controller);
-        script.wait(seconds(1));
-        assert!(matches!(first_verdict(&mut script, 0, date), Verdict::NotNow));
-        script.wait(seconds(3));
+        script.wait(millis(300));
         match first_verdict(&mut script, 0, date) {
-            Verdict::KeyFromFuture if is_early => {}
-            Verdict::KeyExpired if !is_early => {}
+            Verdict::KeyFromFuture if error > 0 => {}
+            Verdict::KeyExpired if error < 0 => {}
             other => panic!("{other:?}"),
         }
+        // That reading says nothing of a key that comes after it.
+        assert!(matches!(first_verdict(&mut script, 1, date), Verdict::DateUnchecked));
     }
+}
+
+#[test]
+fn a_key_that_expired_while_the_date_was_stale_is_not_called_early() {
+    let mut script = script();
+    let (controller, made) = (script.controller, date(&script, DAY));
+    script.world.pause(controller);
+    script.world.set_wall_error(controller, DAY);
+    set_members_clocks(&mut script, &[0, 1, 2], DAY);
+    script.wait(seconds(LIFE + 1));
+    assert!(matches!(first_verdict(&mut script, 0, made), Verdict::DateUnchecked));
+    script.world.resume(controller);
+    assert!(!matches!(dated(&mut script, 0, made), Verdict::KeyFromFuture | Verdict::DateUnchecked));
 }

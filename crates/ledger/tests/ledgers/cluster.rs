@@ -8,7 +8,7 @@ use causal::{LedgerId, Time};
 use follow::Identity;
 use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use wire::map::{Epoch, Map, Node, NodeId, Role};
-use wire::message::control::{Amendment, Control, Pulse, Report};
+use wire::message::control::{Amendment, Control, DateBounds, Pulse, Report};
 use wire::message::replicate::{Replicate, Step};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 use world::{Fate, Host, Random, World};
@@ -63,6 +63,7 @@ impl Machine for Controller {
                     down: down.map(|(&node, _)| node).collect(),
                     wall: io.wall(),
                     asked: heartbeat.sent,
+                    date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
                     ..Pulse::default()
                 };

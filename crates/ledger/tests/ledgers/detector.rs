@@ -178,8 +178,7 @@ fn a_ledger_does_not_keep_moving_when_some_member_always_looks_slow() {
     let health = Health { whole: true, sync: millis(40), ..Health::default() };
     for _ in 0..8000 {
         let ([leader, backup, _], epoch) = (script.members(), script.epoch().number);
-        let step =
-            Step::Synced { epoch, last: Time::ZERO, reserved: Time::ZERO, health, wall: script.wall() };
+        let step = Step::Synced { epoch, last: Time::ZERO, reserved: Time::ZERO, health };
         script.tell(leader, Replicate { ledger: 0, from: backup, step });
         script.wait(millis(5));
     }

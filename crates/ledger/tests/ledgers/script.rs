@@ -130,7 +130,11 @@ impl Script {
             self.submit(self.members()[0], attempt.clone());
             for _ in 0..10 {
                 self.wait(millis(2));
-                if let Some(verdict) = self.verdicts().into_iter().find(|it| !matches!(it, Verdict::NotNow)) {
+                if let Some(verdict) = self
+                    .verdicts()
+                    .into_iter()
+                    .find(|it| !matches!(it, Verdict::NotNow | Verdict::DateUnchecked))
+                {
                     return verdict;
                 }
             }

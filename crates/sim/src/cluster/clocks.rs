@@ -1,8 +1,10 @@
 //! The computers' wall clocks, and the clients'.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::Time;
+use wire::map::NodeId;
 use world::GENESIS;
 
 use super::Cluster;
@@ -54,6 +56,34 @@ impl Cluster {
         let client_error = if clients_too { error } else { self.clocks.client_error };
         if (Some(error), client_error) != (self.clocks.common_error, self.clocks.client_error) {
             self.clocks = Clocks { common_error: Some(error), client_error, changed: self.world.now() };
+        }
+    }
+
+    /// Sets the clients' clock and all but those of `members`, if the rest are most even without the `unreliable` computers.
+    pub fn set_other_clocks(&mut self, error: i64, members: &[NodeId], unreliable: &[usize]) -> Option<()> {
+        let (map, before) = (self.map(), self.clocks.common_error?);
+        let (mut all, mut wrong, mut lagging) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for (id, entry) in &map.nodes {
+            let node = &self.nodes[self.node_with_id(*id)?];
+            let machines = entry.roles.values().map(|address| (address.ip(), &entry.zone));
+            all.extend(machines.clone());
+            if members.contains(id) || unreliable.contains(&node.computer) {
+                wrong.extend(machines);
+            }
+            lagging.extend(members.contains(id).then_some(node.host));
+        }
+        if 2 * wrong.len() >= all.len() {
+            return None;
+        }
+        self.set_all_clocks(error, true);
+        lagging.iter().for_each(|&host| self.world.set_wall_error(host, before));
+        self.lagging = lagging;
+        Some(())
+    }
+
+    pub(super) fn let_clocks_catch_up(&mut self) {
+        for host in std::mem::take(&mut self.lagging) {
+            self.clocks.common_error.into_iter().for_each(|error| self.world.set_wall_error(host, error));
         }
     }
 

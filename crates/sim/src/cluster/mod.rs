@@ -72,6 +72,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub history: Rc<RefCell<History>>,
     pub clocks: Clocks,
+    /// The hosts whose wall clocks missed the last jump. They catch up when the faults end.
+    lagging: Vec<Host>,
     plan: Plan,
     registry: registry::Memory,
     executors: Executors,
@@ -109,6 +111,7 @@ impl Cluster {
             nodes,
             history,
             clocks: Clocks::RIGHT,
+            lagging: Vec::new(),
             plan,
             registry,
             executors,
@@ -226,6 +229,7 @@ impl Cluster {
     /// Ends every fault but destruction and wrong wall clocks.
     pub fn heal(&mut self) {
         self.world.heal();
+        self.let_clocks_catch_up();
         self.restore_registry();
         self.disks().for_each(Disks::add_room);
         self.disks().for_each(|disks| disks.fail_store_reads(false));

@@ -1,6 +1,6 @@
 //! Faults of any number of wall clocks. They outlast the healing, unless they are a glitch.
 
-use super::{Action, Nemesis};
+use super::{Action, CLOCK_JUMP, Nemesis, REMOVE};
 use crate::cluster::Cluster;
 
 const HOUR: i64 = 3600;
@@ -17,6 +17,14 @@ impl Nemesis {
             self.undo(cluster, Action::CorrectClocks);
         }
         Some(())
+    }
+
+    /// Most clocks jump, and the clients', but no member of one ledger has any sign of it.
+    pub(super) fn jump_other_clocks(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let members = self.random.pick(&cluster.map().ledgers).members;
+        let members = Vec::from_iter(members.iter().map(|member| member.node));
+        let unreliable = if self.has(CLOCK_JUMP) || self.has(REMOVE) { &self.victims[..] } else { &[] };
+        cluster.set_other_clocks(self.random.pick(&ERRORS), &members, unreliable)
     }
 
     pub(super) fn scatter_clocks(&mut self, cluster: &mut Cluster) -> Option<()> {

@@ -28,9 +28,11 @@ const DESTROY: &str = "destroy";
 const CORRUPT: &str = "corrupt disk";
 const UNREADABLE: &str = "unreadable files";
 const POWER_LOSS_EVERYWHERE: &str = "power loss everywhere";
+const CLOCK_JUMP: &str = "clock jump";
+const REMOVE: &str = "remove a node";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 39] = [
+const KINDS: [(&str, Fault); 40] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
@@ -50,8 +52,9 @@ const KINDS: [(&str, Fault); 39] = [
     (ROT, Nemesis::rot_disks),
     ("read errors", Nemesis::fail_store_reads),
     (DESTROY, Nemesis::destroy),
-    ("clock jump", Nemesis::jump_clocks),
+    (CLOCK_JUMP, Nemesis::jump_clocks),
     ("all clocks jump together", Nemesis::jump_all_clocks),
+    ("all clocks jump but a ledger's", Nemesis::jump_other_clocks),
     ("all clocks jump apart", Nemesis::scatter_clocks),
     ("restart with other clocks", Nemesis::restart_with_other_clocks),
     ("partition", Nemesis::partition),
@@ -69,7 +72,7 @@ const KINDS: [(&str, Fault); 39] = [
     ("deploy", |_, cluster| cluster.deploy()),
     ("join a node", Nemesis::join),
     ("drain a node", |nemesis, cluster| cluster.toggle_draining(nemesis.any_node(cluster))),
-    ("remove a node", Nemesis::remove),
+    (REMOVE, Nemesis::remove),
 ];
 
 enum Action {

@@ -81,6 +81,8 @@ pub enum Verdict {
     KeyReused,
     KeyExpired,
     KeyFromFuture,
+    /// The key's date looks wrong, but the wall clocks may just have jumped. Send it again after a heartbeat.
+    DateUnchecked,
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.

@@ -1,6 +1,7 @@
 //! Nodes report to every controller, and get the map from whichever has a newer one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{LedgerId, Time};
 use lattice::{Span, Text};
@@ -73,6 +74,9 @@ pub struct Heartbeat {
     pub wall: Time,
     /// When it was sent, by the sender's clock. The pulse that answers it says this back.
     pub sent: crate::Moment,
+    /// A moment that the receiving controller's own clock had passed when `wall` was read. It tells the
+    /// controller how old the heartbeat can be. It is `Moment::NEVER` until that controller has been heard from.
+    pub sent_after: crate::Moment,
     /// The controller whose pulse it goes by. A gateway gets its rosters from that one alone.
     pub guide: Option<crate::Address>,
     pub report: Report,
@@ -162,6 +166,24 @@ pub struct RangeReport {
     pub operations_per_second: u32,
 }
 
+/// Where the median of the wall clocks lies, whatever the machines that have not been heard from show.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DateBounds {
+    /// At least half of all clocks have reached this.
+    pub low: Time,
+    /// At least half of all clocks have not passed this.
+    pub high: Time,
+    /// None of them was read longer ago than this.
+    pub age: Duration,
+}
+
+impl DateBounds {
+    /// The same readings, `elapsed` later.
+    pub fn aged(self, elapsed: Duration) -> DateBounds {
+        DateBounds { low: self.low + elapsed, high: self.high + elapsed, age: self.age + elapsed }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
     /// Nodes that this controller has not heard from lately. A hint, never a proof.
@@ -170,6 +192,10 @@ pub struct Pulse {
     pub wall: Time,
     /// When the heartbeat that this answers was sent. `wall` was read between then and the pulse's arrival.
     pub asked: crate::Moment,
+    /// When this was sent, by the controller's clock.
+    pub sent: crate::Moment,
+    /// What the wall clocks that were read lately show, if those are at least half of all.
+    pub date_bounds: Option<DateBounds>,
     /// No store needs the records up to here, so ledgers may drop them.
     pub trim: Time,
     /// Every replica of every range is whole, and synced up to here. Zero if one is not.

@@ -138,6 +138,8 @@ pub enum Refusal {
     KeyExpired,
     /// A UUIDv7 key whose time is far ahead of the cluster's.
     KeyFromFuture,
+    /// The key's date cannot be judged until the wall clocks have been read again. It is to wait at its gateway.
+    DateUnchecked,
     /// The cluster has no room for the request's writes.
     StorageFull,
     /// There is no room for the request now. It is to wait at its gateway.

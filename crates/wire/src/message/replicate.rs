@@ -43,8 +43,6 @@ pub enum Step {
         last: Time,
         reserved: Time,
         health: Health,
-        /// Its wall clock, which may know of a jump before the controllers do.
-        wall: Time,
     },
 
     /// Asks for a `Standing`.
