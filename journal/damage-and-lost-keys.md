@@ -23,7 +23,7 @@ The options were reasoned about, and only the last was built.
 | **Freeze the rows with their time, and replay the ledgers over them** | |
 
 It needs no log of its own, as ledgers already trim nothing while a range has no whole replica. Otherwise they wait
-`--repair-after-s` for rows that are set aside, as for a store that is down. It does need a second stream from each
+for rows that are set aside, as for a store that is down. It does need a second stream from each
 ledger, which no commit waits for. What is read again is rewritten, which also moves it off the doubtful sectors. A store cannot tell
 an error that will pass from one that will not, so it does not try to: a bad checksum is tried again too.
 
@@ -48,9 +48,22 @@ treat as they do an import's. Every replica empties the spans even if it has a g
 That also drops the writes made to those ids since the damage. Keeping them would leave a counter or a set with only its latest changes,
 and would need all replicas to agree on where those begin.
 
+## What a review found
+
+| Fault | Cause | Now |
+|---|---|---|
+| One store's reads fail for long, and then both other disks are lost | Ledgers waited only `--repair-after-s` for its rows | They wait until the rows are replaced. So that one bad disk cannot fill the logs, placement replaces such a replica |
+| All replicas restart with read errors between an import's vote and its record | Prepared tables that did not open counted as never staged, and the record then left no replica whole | The store does not start until it can read them, as with its manifest |
+| Read errors after the registry was restored from an old copy | Only whole spans counted as strays, so set-aside rows were swept | They are strays too |
+| Rows are set aside where older ones could not be brought up to date | The span was marked as hopeless, and not the rows | The mark has the rows' time. This was found by reading |
+
 ## Not done
 
 - Lost ids cannot be listed, only tested: the index holds hashes.
 - Ledgers do not trim until an operator acts.
 - A table that is gone costs its whole span. If each replica loses a different recent table, their spans overlap though every row has a copy.
-- A prepared import whose tables do not open at a start counts as never staged, even if the error would pass.
+  Replicas fold at different times, so one's table cannot stand in for another's, and the ledgers have trimmed its records. A second list of
+  each table's ids would narrow the loss to the ids that all three tables had, at the cost of another file for each table. That was not built.
+  The operator is told the files' names, and `hence storage recover` does not erase such spans without a flag of its own.
+- A store with nothing whole does not note an import's time. If a discard then came between that record and a repeat of it, the store would
+  lay the import over the emptied spans, and its peers would not. This was found by reading, and has no test.

@@ -94,7 +94,7 @@ pub fn period(map: &Map) -> Duration {
 ///
 /// A replica that is down holds it back, since its disk may come back and the records be its only
 /// way to catch up. One that is up and has no copy does not, as long as another is whole: no log would
-/// make up for the rows that it lacks.
+/// make up for the rows that it lacks. Rows that it has set aside count like those of a disk that is down.
 pub fn trim(map: &Map, stores: &Stores) -> Time {
     lowest(map, stores, |seen, node, range| seen.released(node, range))
 }

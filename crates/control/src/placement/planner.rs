@@ -1,6 +1,6 @@
 //! Choosing which moves to begin.
 //!
-//! A replica moves because it must (its store is gone, draining or full), because it shares a failure
+//! A replica moves because it must (its store is gone, failing, draining or full), because it shares a failure
 //! domain needlessly, or because the move lowers the higher [utilization](super::cost) of the two
 //! stores. In every case it goes to the store that keeps the most failure domains and then has the
 //! lowest utilization, among those whose disks have room for it beside the copies already on their way.
@@ -168,6 +168,9 @@ impl<'a> Planner<'a> {
         for &node in range.replicas.iter().chain(&range.leaving).chain(joiners) {
             let Some(store) = self.stores.get_mut(&node) else { continue };
             let is_whole = self.seen.durable(node, range).is_some();
+            if self.seen.is_failing(node, range) {
+                store.duty = Duty::Draining;
+            }
             if planned.contains(&node) {
                 store.demand = store.demand + demand;
                 store.committed += if is_whole { 0.0 } else { demand.bytes };
@@ -277,7 +280,7 @@ impl<'a> Planner<'a> {
         range.joining.push(Move { from, to, source, after: self.seen.map.version });
     }
 
-    /// Replaces replicas that are gone, draining or full, or that share a failure domain needlessly.
+    /// Replaces replicas that are gone, failing, draining or full, or that share a failure domain needlessly.
     fn repair(&mut self, range: &mut Range, index: usize) {
         let seen = self.seen;
         let mut replicas = range.replicas.clone();
@@ -286,7 +289,8 @@ impl<'a> Planner<'a> {
             let nodes = planned(range);
             let spread = seen.map.zones(&nodes);
             let is_draining = seen.draining(from) && !self.brought_in.contains(&from);
-            let least = match seen.gone(from) || is_draining || self.must_shed(from, range) {
+            let is_lost = seen.gone(from) || seen.is_failing(from, range);
+            let least = match is_lost || is_draining || self.must_shed(from, range) {
                 _ if !nodes.contains(&from) => continue,
                 true => LEAST_ZONES,
                 false if spread < COPIES && range.joining.is_empty() && seen.up(from) => spread + 1,

@@ -84,6 +84,17 @@ impl<'a> Sightings<'a> {
         self.report(node, range)?.released
     }
 
+    /// Whether `node` has held back trimming for long with rows of the range that it can neither read nor replace,
+    /// though another replica is whole. It is then replaced, like a store that is gone.
+    pub fn is_failing(&self, node: NodeId, range: &Range) -> bool {
+        let (Some(released), None) = (self.released(node, range), self.durable(node, range)) else {
+            return false;
+        };
+        // Replicas fold at different moments, less than a history apart.
+        let limit = released + self.map.settings.history + self.map.settings.repair_after;
+        range.replicas.iter().any(|&other| self.durable(other, range) > Some(limit))
+    }
+
     /// `None` unless `node` is up and has measured its disk.
     pub fn space(&self, node: NodeId) -> Option<Space> {
         self.sighting(node)?.space

@@ -80,6 +80,17 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
         let names = Vec::from_iter(lost.unheard.iter().map(|node| status.map.nodes[node].name.as_str()));
         text += &format!(" on the stores that are up, but there may be one on {}", names.join(", "));
     }
+    if !lost.files.is_empty() {
+        let name = |(node, file): &(_, String)| {
+            format!("{file} on {}", status.map.nodes.get(node).map_or("a store", |node| &node.name))
+        };
+        let examples = Vec::from_iter(lost.files.iter().take(3).map(name)).join(", ");
+        text += &format!(
+            ". That counts every id in the span of {} tables that do not open (such as {examples}), though most may \
+             have sound rows in other files",
+            lost.files.len()
+        );
+    }
     (!lost.is_empty()).then_some(text)
 }
 

@@ -29,6 +29,10 @@ pub fn list(cluster: &Cluster, mut ids: Vec<String>) -> Result<()> {
     } else if ids == ["-"] {
         ids = std::io::stdin().lines().collect::<Result<_, _>>()?;
     }
+    for (node, file) in &lost.files {
+        let node = status.map.nodes.get(node).map_or("a store", |node| &node.name);
+        eprintln!("{node} cannot open {file}, or a file of large values that it refers to");
+    }
     ids.iter().filter(|id| lost.contains(id)).for_each(print);
     match lost_keys(&status, &lost) {
         Some(summary) => eprintln!(
@@ -44,12 +48,18 @@ fn print_spans(lost: &Lost) {
 }
 
 /// Gives up what has no good copy. It returns once no request can see those keys as they were.
-pub fn give_up(cluster: &Cluster, without_down_stores: bool) -> Result<()> {
+pub fn give_up(cluster: &Cluster, without_down_stores: bool, without_missing_files: bool) -> Result<()> {
     let (status, lost) = confirmed(cluster, without_down_stores)?;
     let Some(summary) = lost_keys(&status, &lost) else {
         print("No id is known to be lost, so nothing was given up");
         return Ok(());
     };
+    if !lost.files.is_empty() && !without_missing_files {
+        bail!(
+            "nothing was given up: {summary}. Put back one store's files or mend its disk, which loses nothing. To \
+             erase the sound rows in those spans too, add --without-missing-files"
+        );
+    }
     eprintln!("{summary}. They are being given up:");
     print_spans(&lost);
     let time = append(cluster, Write::discard(lost.spans().into()), status.frontier)?;

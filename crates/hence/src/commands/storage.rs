@@ -42,6 +42,9 @@ pub enum Storage {
         /// Go on although stores are down, and so give up whatever only they can read
         #[arg(long)]
         without_down_stores: bool,
+        /// Go on although whole files do not open, and so erase every id in their spans, which may be all ids
+        #[arg(long)]
+        without_missing_files: bool,
     },
 }
 
@@ -55,7 +58,9 @@ impl Storage {
                 if keep { Ok(()) } else { nodes.iter().try_for_each(|name| super::up::remove(dir, name)) }
             }
             Storage::Lost { ids } => super::lost::list(&cluster, ids),
-            Storage::Recover { without_down_stores } => super::lost::give_up(&cluster, without_down_stores),
+            Storage::Recover { without_down_stores, without_missing_files } => {
+                super::lost::give_up(&cluster, without_down_stores, without_missing_files)
+            }
             Storage::Fill { id } => {
                 let node = node_named(&cluster.status()?.map, &id)?;
                 cluster.edit(Edit::Drain { node, draining: false }).map(drop)

@@ -99,6 +99,59 @@ fn an_operator_sees_what_is_lost_gives_it_up_and_goes_on() {
 }
 
 #[test]
+fn what_only_a_down_store_can_read_is_given_up_if_asked_and_leaves_memos_and_that_store() {
+    // A ledger needs three nodes to go on.
+    let options = BRISK.replace("--storage 3", "--storage 4");
+    let (cluster, _) = Cluster::serving_with(&format!("{options} --scrub-rest-s 1"));
+    let source = "import { memo, mutation, query, register } from 'hence';
+        const notes = register<string>('notes');
+        const length = memo<string, number>(async (ctx, id) => ((await notes.get(ctx, id)) ?? '').length);
+        export const put = mutation(async (ctx, { id, text }: { id: string; text: string }) => notes.put(ctx, id, text));
+        export const measure = query(async (ctx, { id }: { id: string }) => length.get(ctx, id));";
+    let mut client = cluster.deploy(&cluster.write_app("notes", source));
+    client.call("put", json!({"id": "note", "text": format!("a long note{}", ".".repeat(1489))})).ok();
+    let mut replicas = eventually("the stores have it", || {
+        let mut stores = Vec::from_iter(cluster.nodes("store").into_iter().zip(store_folders(&cluster)));
+        stores.retain(|(_, folder)| !find(folder, "a long note").is_empty());
+        (stores.len() == 3).then_some(stores)
+    });
+    let measure = || client.stranger().call("measure", json!({"id": "note"})).ok();
+    (0..10).for_each(|_| assert_eq!(measure(), 1500));
+
+    let (down, _) = replicas.remove(0);
+    down.kill();
+    replicas.iter().for_each(|(_, folder)| assert!(flip(folder, "a long note") > 0));
+    eventually("it is missed", || (cluster.run("storage lost note") == "note").then_some(()));
+    assert!(cluster.refuses("storage recover").contains("--without-down-stores"));
+    cluster.run("storage recover --without-down-stores");
+    (0..10).for_each(|_| assert_eq!(measure(), 0));
+
+    cluster.run(&format!("node start {}", down.id));
+    (0..10).for_each(|_| assert_eq!(measure(), 0));
+    cluster.wait_until_whole();
+    cluster.run("verify");
+}
+
+#[test]
+fn the_spans_of_files_that_do_not_open_are_not_given_up_unasked() {
+    let (cluster, mut client, folders) = with_victim();
+    // A store that is running would write the rows afresh from the file that it has open.
+    let stores = cluster.nodes("store");
+    stores.iter().for_each(|node| node.kill());
+    let tables = Vec::from_iter(folders.iter().flat_map(|it| find(it, "value of victim")).map(|it| it.0));
+    tables.iter().for_each(|path| fs::rename(path, path.with_extension("gone")).unwrap());
+    stores.iter().for_each(|node| _ = cluster.run(&format!("node start {}", node.id)));
+    eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
+    let refusal = cluster.refuses("storage recover");
+    assert!(refusal.contains(tables[0].file_name().unwrap().to_str().unwrap()), "{refusal}");
+
+    let mut own = tables.iter().filter(|path| path.starts_with(&folders[0]));
+    own.try_for_each(|path| fs::rename(path.with_extension("gone"), path)).unwrap();
+    cluster.wait_until_whole();
+    assert_ne!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
+}
+
+#[test]
 fn deleted_data_leaves_every_disk_of_an_idle_cluster() {
     let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --purge-after-s 20"));
     let large = format!("a secret{}", ".".repeat(42_000));

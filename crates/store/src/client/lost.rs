@@ -1,6 +1,6 @@
 //! Which keys have no good copy, by what the stores last told a controller.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lattice::{Place, Span};
 use wire::map::{NodeId, Role};
@@ -18,16 +18,21 @@ pub struct Lost {
     pub unheard: Vec<NodeId>,
     /// How many times each of the others has tried again to read what it has set aside.
     pub rereads: BTreeMap<NodeId, u64>,
+    /// The tables that do not open and cover some of these places, by store. A table counts with its whole span, so
+    /// most of the ids there may have sound rows in other files.
+    pub files: BTreeSet<(NodeId, String)>,
 }
 
 impl Lost {
     /// A place counts if some store that is to hold it is up, and every store that is up lacks it.
     pub fn of(status: &Status) -> Lost {
         let (mut missing, mut rereads, mut whole) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        let mut files = Vec::new();
         for store in status.roles.iter().filter(|role| role.role == Role::Store && role.up) {
             if let (Some(report), Detail::Store(ranges)) = (&store.report.missing, &store.report.detail) {
                 missing.insert(store.node, Spans::from_iter(report.spans.iter().copied()));
                 rereads.insert(store.node, report.rereads);
+                files.extend(report.files.iter().map(|file| (store.node, file)));
                 whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
             }
         }
@@ -38,8 +43,11 @@ impl Lost {
             spans.extend(lacking.reduce(|a, b| a.intersection(&b)).unwrap_or_default().iter());
         }
         let stores = status.map.with_role(Role::Store).map(|(node, _)| node);
+        let spans = Spans::from_iter(spans).difference(&whole.into_iter().collect());
+        files.retain(|(_, file)| spans.overlaps(file.span));
         Lost {
-            spans: Spans::from_iter(spans).difference(&whole.into_iter().collect()),
+            spans,
+            files: files.into_iter().map(|(node, file)| (node, file.name.clone())).collect(),
             unheard: stores.filter(|node| !missing.contains_key(node)).collect(),
             rereads,
         }

@@ -46,8 +46,8 @@ pub trait Folder: Send + Sync {
     /// Frees a little of the space that is kept back for the manifest. Returns whether there was any.
     fn shrink_ballast(&self) -> bool;
 
-    /// Reads all of a file, or returns [`Fault::Unavailable`] if the disk fails any part of that.
-    fn read_whole(&self, name: &str) -> Result<Bytes>;
+    /// Reads what a file has of an extent, or returns [`Fault::Unavailable`] if the disk fails any part of that.
+    fn read_exactly(&self, name: &str, extent: Range<u64>) -> Result<Bytes>;
 
     /// Reads what the device holds, whatever is cached. A file that is gone, or does not open, reads as empty.
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes>;

@@ -1,12 +1,13 @@
 //! The manifest: one file that holds a [`Version`] twice, and is replaced whole by each commit.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causal::Time;
 use lattice::Span;
 use serde::{Deserialize, Serialize};
+use wire::message::control::MissingFile;
 
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
@@ -119,7 +120,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         return save(&Version::default(), shared).map(|()| (Version::default(), None));
     };
     // One copy is enough. But if the disk fails the reads of both, they may be sound all the same.
-    let (bytes, failure) = match folder.read_whole(NAME) {
+    let (bytes, failure) = match folder.read_exactly(NAME, 0..file.length()) {
         Err(fault @ Fault::Unavailable(_)) => (file.read(0..file.length())?, fault),
         bytes => (bytes?, Fault::Unreadable("both copies of its manifest are damaged".into())),
     };
@@ -134,8 +135,17 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
 
     let mut opener = Opener { shared, claims: BTreeMap::new(), blob_files: BTreeMap::new() };
     let mut tables = BTreeMap::new();
+    // An import that was voted for may be committed, and nothing could then send its rows again. So the store does
+    // not start without them while the disk fails their reads.
+    let prepared = manifest.staging.iter().flat_map(|staging| &staging.prepared.slices);
+    let prepared = BTreeSet::from_iter(prepared.map(|(number, ..)| *number));
     for &address in &manifest.tables {
-        tables.extend(opener.table(address)?.map(|table| (address.number, Arc::new(table))));
+        let table = if prepared.contains(&address.number) {
+            opener.table(address)?
+        } else {
+            opener.table_if_available(address)?
+        };
+        tables.extend(table.map(|table| (address.number, Arc::new(table))));
     }
     let mut version = Version {
         checkpoint: manifest.checkpoint,
@@ -184,8 +194,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     Ok((version, damage))
 }
 
-/// Opens the runs that were set aside, and returns them with the spans of the tables that do not open.
-pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Spans)> {
+/// Opens the runs that were set aside, and returns them with the tables that do not open.
+pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Vec<MissingFile>)> {
     let claims = kept.files.iter().map(|claim| (claim.number, claim.clone())).collect();
     let mut opener = Opener { shared, claims, blob_files: BTreeMap::new() };
     let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), Vec::new());
@@ -194,16 +204,16 @@ pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Spans)> {
         for &(address, span) in closed {
             let table = match tables.entry(address.number) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(opener.table(address)?.map(Arc::new)),
+                Entry::Vacant(entry) => entry.insert(opener.table_if_available(address)?.map(Arc::new)),
             };
             match table {
                 Some(table) => slices.push(Slice { table: table.clone(), span, share: 1.0, table_width: 0 }),
-                None => lost.push(span),
+                None => lost.push(MissingFile { name: file_name(address.number), span }),
             }
         }
         runs.push(Run::new(0, slices));
     }
-    Ok((runs, lost.into_iter().collect()))
+    Ok((runs, lost))
 }
 
 impl ListedRun {
@@ -254,18 +264,30 @@ impl Opener<'_> {
         self.claims.entry(number).or_insert_with(listed).clone()
     }
 
-    /// `None` if the file is missing, or the disk fails to open it.
+    /// `None` if the file is missing.
     fn file(&mut self, number: u64) -> Result<Option<DataFile>> {
-        match self.shared.folder.open(&file_name(number)) {
+        let handle = self.shared.folder.open(&file_name(number))?;
+        Ok(handle.map(|handle| DataFile { handle, claim: self.claim(number) }))
+    }
+
+    /// Like [`Opener::table`], but an error in reading gives `None` too.
+    fn table_if_available(&mut self, address: TableAddress) -> Result<Option<Table>> {
+        match self.table(address) {
             Err(Fault::Unavailable(_)) => Ok(None),
-            handle => Ok(handle?.map(|handle| DataFile { handle, claim: self.claim(number) })),
+            table => table,
         }
     }
 
+    /// `None` if it is missing or damaged, or a file of its blobs is missing.
     fn table(&mut self, address: TableAddress) -> Result<Option<Table>> {
         let Some(file) = self.file(address.number)? else { return Ok(None) };
-        let footers = file.handle.read(address.footer_offset..address.length)?;
-        let Some((footer, is_sound)) = take_either::<Footer>(footers) else { return Ok(None) };
+        let extent = address.footer_offset..address.length;
+        let mut footer = take_either::<Footer>(file.handle.read(extent.clone())?);
+        if footer.is_none() {
+            // That read gives zeroes for an error, and this one reports it.
+            footer = take_either(self.shared.folder.read_exactly(&file.name(), extent)?);
+        }
+        let Some((footer, is_sound)) = footer else { return Ok(None) };
         let mut blob_files = Vec::new();
         for &(number, _) in &footer.blobs {
             if !self.blob_files.contains_key(&number) {

@@ -100,6 +100,7 @@ struct Device {
     is_failing: bool,
     /// How many of the next reads fail.
     failing_reads: u64,
+    fails_to_open_data: bool,
     cache_probes: u64,
     hook: Option<Hook>,
 }
@@ -204,6 +205,11 @@ impl MemoryDisk {
     /// Zero ends that.
     pub fn fail_reads(&self, count: u64) {
         lock(&self.folder().device).failing_reads = count;
+    }
+
+    /// While this is set, opening a table or a file of blobs fails with a read error.
+    pub fn fail_opens(&self, failing: bool) {
+        lock(&self.folder().device).fails_to_open_data = failing;
     }
 
     /// The sectors of all its files, in order.
@@ -351,6 +357,9 @@ impl Folder for MemoryFolder {
 
     fn open(&self, name: &str) -> Result<Option<Box<dyn File>>> {
         self.begin(Operation::Open, name)?;
+        if lock(&self.device).fails_to_open_data && file_number(name).is_some() {
+            return Err(Fault::Unavailable("simulated error in opening a file".into()));
+        }
         let inode = lock(&self.directory).names().get(name).cloned();
         Ok(inode.map(|inode| self.handle(name, inode)))
     }
@@ -378,15 +387,22 @@ impl Folder for MemoryFolder {
         false
     }
 
-    fn read_whole(&self, name: &str) -> Result<Bytes> {
+    fn read_exactly(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
+        let file = self.open(name)?;
+        let sectors = extent.start as usize / SECTOR_BYTES..(extent.end as usize).div_ceil(SECTOR_BYTES);
+        let is_bad = |file: &Inode| lock(file).unreadable.iter().any(|sector| sectors.contains(sector));
         let fails = lock(&self.device).failing_reads > 0
-            || lock(&self.directory).names().get(name).is_some_and(|file| !lock(file).unreadable.is_empty());
-        let bytes = self.read_from_device(name, 0..u64::MAX)?;
+            || lock(&self.directory).names().get(name).is_some_and(is_bad);
+        let bytes = file.map_or(Ok(Bytes::new()), |file| file.read(extent))?;
         if fails { Err(Fault::Unavailable("simulated read error".into())) } else { Ok(bytes) }
     }
 
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
-        self.open(name)?.map_or(Ok(Bytes::new()), |file| file.read(extent))
+        match self.open(name) {
+            Ok(None) | Err(Fault::Unavailable(_)) => Ok(Bytes::new()),
+            Ok(Some(file)) => file.read(extent),
+            Err(fault) => Err(fault),
+        }
     }
 
     fn free_bytes(&self) -> Result<u64> {

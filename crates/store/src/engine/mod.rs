@@ -53,6 +53,7 @@ pub use set_aside::SetAside;
 pub use staging::{Imports, Staging};
 use table::IndexCache;
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
+use wire::message::control::MissingFile;
 pub use writer::RunWriter;
 
 use crate::spans::Spans;
@@ -259,9 +260,9 @@ impl Engine {
         RunWriter::new(self.shared.clone(), memory::scratch(), self.sizes)
     }
 
-    /// Opens afresh the runs of rows that were set aside, newest first. It also returns the spans in which some
-    /// table does not open.
-    pub fn reopen(&self, kept: &SetAside) -> Result<(Vec<Run>, Spans)> {
+    /// Opens afresh the runs of rows that were set aside, newest first. It also returns the tables that do
+    /// not open.
+    pub fn reopen(&self, kept: &SetAside) -> Result<(Vec<Run>, Vec<MissingFile>)> {
         manifest::reopen(kept, &self.shared)
     }
 

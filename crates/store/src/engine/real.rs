@@ -206,10 +206,11 @@ impl Folder for RealFolder {
         self.ballast.shrink()
     }
 
-    fn read_whole(&self, name: &str) -> Result<Bytes> {
+    fn read_exactly(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
         let read = |file: fs::File| {
-            let mut bytes = vec![0; file.metadata()?.len() as usize];
-            file.read_exact_at(&mut bytes, 0).map(|()| bytes.into())
+            let mut bytes =
+                vec![0; extent.end.min(file.metadata()?.len()).saturating_sub(extent.start) as usize];
+            file.read_exact_at(&mut bytes, extent.start).map(|()| bytes.into())
         };
         fs::File::open(self.path.join(name)).and_then(read).map_err(read_fault)
     }

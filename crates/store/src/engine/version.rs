@@ -231,6 +231,11 @@ impl Version {
         self.set_aside.iter().flat_map(|kept| kept.spans.iter()).collect()
     }
 
+    /// The part of those that was whole, and so can be brought up to date if it is read again.
+    pub fn recoverable(&self) -> Spans {
+        self.set_aside.iter().filter(|kept| kept.base.is_some()).flat_map(|kept| kept.spans.iter()).collect()
+    }
+
     /// Drops all that it has in `spans`, which are then not whole.
     pub fn remove(&mut self, spans: &Spans) {
         self.set_aside.iter_mut().for_each(|kept| kept.remove(spans));

@@ -104,7 +104,7 @@ impl Replica {
             None => (Time::ZERO, spans(map, |range| range.replicas.contains(&node))),
         };
         let given = spans(map, |range| range.involves(node));
-        let strays = whole.intersection(&given.complement());
+        let strays = whole.union(&version.recoverable()).difference(&given);
         let mut replica = Replica {
             node,
             map: map.clone(),
@@ -177,7 +177,8 @@ impl Replica {
     pub fn adopt(&mut self, map: Arc<Map>) {
         let given = spans(&map, |range| range.involves(self.node));
         // A replica that is replaced stays on as `leaving` for a while. If it did not, the map may be a restored one.
-        let dropped = self.needed.intersection(&self.whole()).intersection(&given.complement());
+        let own = self.whole().union(&self.engine.version().recoverable()).union(self.writer.damaged());
+        let dropped = self.needed.intersection(&own).difference(&given);
         if let Some(history) = self.history.as_ref().filter(|_| !dropped.is_empty()) {
             self.strays = self.strays.union(&dropped);
             self.strays_found = history.frontier();
@@ -504,14 +505,16 @@ impl Replica {
         let disk_bytes = version.file_bytes as f64;
         let whole: f64 =
             newest.into_iter().flat_map(|newest| newest.whole.iter()).map(|span| span.fraction()).sum();
-        // Rows that are set aside need the records since, if they can be read again. Ledgers wait for them as long
-        // as they would for a store that is down.
-        let set_aside = version.set_aside.iter().filter_map(|kept| kept.base).min().unwrap_or(Time::MAX);
-        let released = |base: Time| set_aside.clamp(base - self.map.settings.repair_after, base);
-        let released = newest.filter(|_| self.advanced.is_some()).map(|newest| released(newest.base));
+        // Rows that are set aside need the records since, if they can be read again. Ledgers wait for them as they
+        // would for a store that is down: until it has caught up, or has been replaced.
+        let released = |span: Span, base: Time| {
+            let set_aside = version.set_aside.iter().filter(|kept| kept.spans.overlaps(span));
+            set_aside.filter_map(|kept| kept.base).fold(base, Time::min)
+        };
         let lasting = newest.map(|newest| lasting(newest, &self.map, &version)).unwrap_or_default();
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
             let newest = newest.filter(|_| self.advanced.is_some());
+            let released = newest.map(|newest| released(span, newest.base));
             // Places are hashes, so bytes are spread evenly over them but for the odd huge key.
             let sound: f64 = newest.map_or(0.0, |_| lasting.within(span).map(Span::fraction).sum());
             let bytes = ((disk_bytes - version.staged_bytes as f64) * sound / whole) as u64;
@@ -551,6 +554,7 @@ impl Replica {
             Box::new(Missing {
                 spans: spans.iter().take(MAX_MISSING_SPANS).collect(),
                 rereads: self.rereader.rounds,
+                files: self.rereader.unopened().take(MAX_MISSING_SPANS).cloned().collect(),
             })
         });
         let damaged = self.damaged.iter().count();

@@ -7,6 +7,7 @@
 //!
 //! A peer's copy is asked for at the same time, and whichever comes first is taken.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use causal::Time;
 use follow::Follower;
 use lattice::{Record, Span};
 use wire::map::Map;
+use wire::message::control::MissingFile;
 use wire::{Io, Moment};
 
 use super::copy::Copy;
@@ -51,8 +53,11 @@ pub struct Rereader {
     tried: Spans,
     /// What could not be recovered at the last try.
     unreadable: Spans,
-    /// The part of that whose later records the ledgers no longer have. It is not tried again.
-    expired: Spans,
+    /// Where rows from this time or before cannot be brought up to date. They are not tried again, but rows that
+    /// are set aside there later are.
+    expired: BTreeMap<Time, Spans>,
+    /// The tables that did not open at the last try.
+    unopened: BTreeSet<MissingFile>,
 }
 
 #[derive(Default)]
@@ -88,7 +93,15 @@ pub struct Reread {
     id: u64,
     /// `None` if the new tables could not be written.
     rows: Option<Recovered>,
-    unreadable: Spans,
+    unread: Unread,
+}
+
+/// What a job could not read.
+#[derive(Default)]
+struct Unread {
+    spans: Spans,
+    /// The tables that are to blame for some of that, as they do not open.
+    files: Vec<MissingFile>,
 }
 
 impl Rereader {
@@ -97,10 +110,17 @@ impl Rereader {
         &self.unreadable
     }
 
+    /// The tables that did not open at the last try, in order.
+    pub fn unopened(&self) -> impl Iterator<Item = &MissingFile> {
+        self.unopened.iter()
+    }
+
     /// Forgets what it knows of all but the spans that are still damaged.
     pub fn restrict(&mut self, damaged: &Spans) {
         self.unreadable = self.unreadable.intersection(damaged);
-        self.expired = self.expired.intersection(damaged);
+        self.expired.values_mut().for_each(|spans| *spans = spans.intersection(damaged));
+        self.expired.retain(|_, spans| !spans.is_empty());
+        self.unopened.retain(|file| damaged.overlaps(file.span));
     }
 
     /// The follower of the replay under way.
@@ -109,14 +129,16 @@ impl Rereader {
     }
 
     /// Takes a worker's outcome.
-    pub fn finished(&mut self, Reread { id, rows, unreadable }: Reread) {
+    pub fn finished(&mut self, Reread { id, rows, unread }: Reread) {
         let State::Working(awaited, spans) = &self.state else { return };
         if *awaited != id {
             return;
         }
         let readable = rows.as_ref().map_or_else(|| spans.clone(), |rows| rows.spans.clone());
-        self.tried = self.tried.union(&readable).union(&unreadable);
-        self.unreadable = self.unreadable.difference(&readable).union(&unreadable);
+        self.tried = self.tried.union(&readable).union(&unread.spans);
+        self.unreadable = self.unreadable.difference(&readable).union(&unread.spans);
+        self.unopened.retain(|file| !readable.overlaps(file.span));
+        self.unopened.extend(unread.files);
         self.state = rows.filter(|rows| !rows.spans.is_empty()).map_or(State::Idle, |rows| {
             let (follower, through) = (Follower::replay(rows.time, rows.spans.iter().collect()), rows.time);
             State::Replaying(Box::new(Replay { rows, follower, records: Vec::new(), weight: 0, through }))
@@ -148,7 +170,7 @@ impl Rereader {
 
     /// Starts on more of what is set aside, or else ends the round.
     fn read_next(&mut self, store: &Situation, workers: &mut Workers, now: Moment) {
-        let wanted = (store.lacking)().difference(&self.tried).difference(&self.expired);
+        let wanted = (store.lacking)().difference(&self.tried);
         let version = store.engine.version();
         let mut all = version.set_aside.iter().filter(|kept| kept.spans.iter().any(|it| wanted.overlaps(it)));
         let Some(first) = all.next() else {
@@ -159,17 +181,25 @@ impl Rereader {
         };
         let alike = Vec::from_iter(all.filter(|kept| kept.base == first.base).chain([first]).cloned());
         let spans = Spans::from_iter(alike.iter().flat_map(|kept| kept.spans.iter())).intersection(&wanted);
-        match first.base {
-            Some(base) => {
-                self.run(spans.clone(), store, workers, move |engine| read(engine, &alike, &spans, base))
-            }
-            None => self.expire(&spans),
+        let expired = |base| self.expired.range(base..).flat_map(|(_, spans)| spans.iter()).collect();
+        let useless = first.base.map_or_else(|| spans.clone(), |base| spans.intersection(&expired(base)));
+        self.pass_over(&useless);
+        let spans = spans.difference(&useless);
+        if let Some(base) = first.base.filter(|_| !spans.is_empty()) {
+            self.run(spans.clone(), store, workers, move |engine| read(engine, &alike, &spans, base));
         }
     }
 
-    fn expire(&mut self, spans: &Spans) {
-        self.expired = self.expired.union(spans);
+    fn pass_over(&mut self, spans: &Spans) {
+        self.tried = self.tried.union(spans);
         self.unreadable = self.unreadable.union(spans);
+    }
+
+    /// Notes that rows from `time` cannot be brought up to date in `spans`.
+    fn expire(&mut self, spans: &Spans, time: Time) {
+        let expired = self.expired.entry(time).or_default();
+        *expired = expired.union(spans);
+        self.pass_over(spans);
     }
 
     fn replay(
@@ -214,25 +244,25 @@ impl Rereader {
             Some((BulkChange::Import(id), _)) => {
                 let staging = version.staging.as_ref().filter(|staging| staging.import == id);
                 let prepared = staging.map(|staging| staging.prepared_spans.clone()).unwrap_or_default();
-                self.expire(&rows.spans.difference(&prepared));
+                self.expire(&rows.spans.difference(&prepared), rows.time);
                 rows.spans = rows.spans.intersection(&prepared);
                 rows.imports.push((id, time));
                 imported = staging.map(|staging| staging.prepared.within(&rows.spans));
             }
             Some((BulkChange::Discard(spans), _)) => {
-                self.expire(&rows.spans.intersection(&spans));
+                self.expire(&rows.spans.intersection(&spans), rows.time);
                 rows.spans = rows.spans.difference(&spans);
             }
             None if has_arrived => return rows.into_copy(&records, &(store.lacking)(), io),
             None if is_trimmed => {
-                self.expire(&rows.spans);
+                self.expire(&rows.spans, rows.time);
                 return None;
             }
             None => {}
         }
         let spans = rows.spans.clone();
         self.run(spans, store, workers, move |engine| {
-            rows.fold(engine, records, imported, time).map(|rows| (rows, Spans::default()))
+            rows.fold(engine, records, imported, time).map(|rows| (rows, Unread::default()))
         });
         None
     }
@@ -242,14 +272,14 @@ impl Rereader {
         spans: Spans,
         store: &Situation,
         workers: &mut Workers,
-        job: impl FnOnce(&Engine) -> Result<(Recovered, Spans)> + Send + 'static,
+        job: impl FnOnce(&Engine) -> Result<(Recovered, Unread)> + Send + 'static,
     ) {
         let (id, engine) = (store.engine.new_run_id(), store.engine.clone());
         self.state = State::Working(id, spans);
         workers.run(Lane::Copy, move || match job(&engine) {
-            Ok((rows, unreadable)) => Ok(Done::Reread(Reread { id, rows: Some(rows), unreadable })),
+            Ok((rows, unread)) => Ok(Done::Reread(Reread { id, rows: Some(rows), unread })),
             Err(fault @ Fault::Failed(_)) => Err(fault),
-            Err(_) => Ok(Done::Reread(Reread { id, rows: None, unreadable: Spans::default() })),
+            Err(_) => Ok(Done::Reread(Reread { id, rows: None, unread: Unread::default() })),
         });
     }
 }
@@ -291,10 +321,13 @@ impl Recovered {
 }
 
 /// Writes to new tables what can be read of `spans`, until it has filled one. It also returns what cannot be read.
-fn read(engine: &Engine, set_aside: &[SetAside], spans: &Spans, base: Time) -> Result<(Recovered, Spans)> {
+fn read(engine: &Engine, set_aside: &[SetAside], spans: &Spans, base: Time) -> Result<(Recovered, Unread)> {
     let (mut sources, mut parts, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
+    let mut files = Vec::new();
     for kept in set_aside {
-        let (own, (runs, unopened)) = (kept.spans.intersection(spans), engine.reopen(kept)?);
+        let (own, (runs, missing)) = (kept.spans.intersection(spans), engine.reopen(kept)?);
+        let unopened = Spans::from_iter(missing.iter().map(|file| file.span));
+        files.extend(missing.into_iter().filter(|file| own.overlaps(file.span)));
         unreadable.extend(own.intersection(&unopened).iter());
         parts.extend(own.difference(&unopened).iter().map(|span| (span, sources.len())));
         sources.push(runs);
@@ -311,7 +344,8 @@ fn read(engine: &Engine, set_aside: &[SetAside], spans: &Spans, base: Time) -> R
     }
     let spans = Spans::from_iter(readable);
     let slices = rewriter.writer.finish(&spans)?;
-    Ok((Recovered { spans, time: base, slices, imports: Vec::new() }, unreadable.into_iter().collect()))
+    let unread = Unread { spans: unreadable.into_iter().collect(), files };
+    Ok((Recovered { spans, time: base, slices, imports: Vec::new() }, unread))
 }
 
 /// Writes rows in order, and goes round those that are damaged.

@@ -182,6 +182,11 @@ impl Writer {
         self.damaged = self.damaged.union(spans);
     }
 
+    /// The damage that has yet to be set aside on the disk.
+    pub fn damaged(&self) -> &Spans {
+        &self.damaged
+    }
+
     /// Has any old rows of these spans swept, as a copy of them has begun to arrive.
     pub fn supersede(&mut self, spans: &Spans) {
         self.superseded = self.superseded.union(&self.engine.version().occupied().intersection(spans));

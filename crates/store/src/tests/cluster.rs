@@ -28,7 +28,7 @@ pub struct Ledger {
     pub stalled: bool,
     /// It closes times, but makes up no records.
     pub is_idle: bool,
-    /// Each is published in a record of its own, which has seen no other. The model does not know of them.
+    /// Each is published in a record of its own, which has seen no other. The model knows only of discards.
     pub extra_writes: Vec<Write>,
     records: VecDeque<Arc<Record>>,
     /// By the follower, and whether it is a replay.
@@ -64,7 +64,10 @@ impl Machine for Ledger {
                 self.closed = self.closed + TICK;
                 self.records.extend(self.extra_writes.pop().map(|write| {
                     let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
-                    Arc::new(Record { origin, writes: vec![write] })
+                    let record = Record { origin, writes: vec![write] };
+                    let discarded = record.discarded().unwrap_or_default();
+                    self.model.discards.extend(discarded.iter().map(|&span| (self.closed, span)));
+                    Arc::new(record)
                 }));
             }
             self.trimmed = self.trimmed.max(self.uplink.pulse().trim);
@@ -102,8 +105,6 @@ impl Machine for Ledger {
 pub struct Cluster {
     pub world: World,
     pub stores: Vec<(Host, MemoryDisk)>,
-    /// The model still has the keys in these spans, so no answer for them is checked.
-    pub given_up: Vec<Span>,
     registry: registry::Memory,
     controller: Address,
     controller_host: Host,
@@ -153,7 +154,6 @@ impl Cluster {
 
         let mut cluster = Cluster {
             stores: hosts[..stores].iter().map(|&host| (host, MemoryDisk::default())).collect(),
-            given_up: Vec::new(),
             registry: registry::Memory::new(map),
             controller,
             controller_host: hosts[stores],
@@ -274,9 +274,7 @@ impl Cluster {
                     let (snapshot, want, _) = &self.asked[id as usize];
                     if let Ok(fill) = &results[0] {
                         assert!(fill.through <= self.ledger().closed);
-                        if !self.given_up.iter().any(|span| span.contains(Place::of(&want.key.id))) {
-                            self.ledger().model.check(want, *snapshot, fill);
-                        }
+                        self.ledger().model.check(want, *snapshot, fill);
                         self.asked[id as usize].2 = true;
                     }
                 }

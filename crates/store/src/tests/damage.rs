@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lattice::{Family, Key, Kind, Op, Place, Selector, Value, Write};
+use causal::Time;
+use lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
 use wire::Message;
+use wire::map::{Map, NodeId};
 use wire::message::read::Want;
 use wire::message::survey::Survey;
 use world::Fate;
 
 use super::cluster::Cluster;
 use super::rows::{exported, open, put, write};
-use crate::engine::{Cell, Engine, Fault, RowKey, Run, Staging};
+use crate::engine::{Cell, Disk, Engine, Fault, RowKey, Run, Staging};
 use crate::spans::Spans;
 use crate::{Lookup, Lost, MemoryDisk, SectorFault};
 
@@ -50,6 +52,36 @@ fn restart(cluster: &mut Cluster, store: usize, meanwhile: impl FnOnce(&MemoryDi
 
 fn corrupt(cluster: &mut Cluster, store: usize, id: &str) {
     restart(cluster, store, |disk| assert!(disk.corrupt_text(format!("value of {id}.").as_bytes()) > 0));
+}
+
+/// Prepares an import that deletes the register `deleted`, on the disk of a store that is not running.
+fn prepare_deletion(disk: &MemoryDisk, id: Time) {
+    let (engine, all) = (open(disk), Spans::default().complement());
+    let (mut writer, head) = (engine.writer(), RowKey::head(Place::of("deleted"), family(), "deleted"));
+    writer.push(head.resetting(), Cell::Tombstone).unwrap();
+    let prepared = Arc::new(Run::new(engine.new_run_id(), writer.finish(&all).unwrap()));
+    let staging = Staging { prepared, prepared_spans: all, ..Staging::new(id, 0) };
+    engine.commit(|version| version.staging = Some(staging)).unwrap();
+}
+
+/// Starts the stores that are down. One stops by itself if it cannot read its manifest or an import for long.
+fn start_all(cluster: &mut Cluster) {
+    cluster.world.take_halts();
+    for store in 0..cluster.stores.len() {
+        if !cluster.world.is_up(cluster.stores[store].0) {
+            cluster.start(store);
+        }
+    }
+}
+
+/// While `failing`, every read of a data file fails. The manifest can still be read.
+fn fail_data_reads(disk: &MemoryDisk, failing: bool) {
+    disk.remove_hook();
+    disk.fail_reads(0);
+    if failing {
+        let own = disk.clone();
+        disk.before_each_operation(move |_, name| own.fail_reads(u64::from(name.ends_with(".data"))));
+    }
 }
 
 fn assert_whole(cluster: &mut Cluster) {
@@ -144,13 +176,7 @@ fn rows_that_are_read_again_get_an_import_that_took_effect_meanwhile() {
     let id = cluster.ledger().closed;
     for store in 0..3 {
         restart(&mut cluster, store, |disk| {
-            let (engine, all) = (open(disk), Spans::default().complement());
-            let (mut writer, head) =
-                (engine.writer(), RowKey::head(Place::of("deleted"), family(), "deleted"));
-            writer.push(head.resetting(), Cell::Tombstone).unwrap();
-            let prepared = Arc::new(Run::new(engine.new_run_id(), writer.finish(&all).unwrap()));
-            let staging = Staging { prepared, prepared_spans: all, ..Staging::new(id, 0) };
-            engine.commit(|version| version.staging = Some(staging)).unwrap();
+            prepare_deletion(disk, id);
             assert!(disk.corrupt_text(b"value of deleted.") > 0);
         });
     }
@@ -326,7 +352,6 @@ fn what_has_no_good_copy_is_listed_and_can_be_given_up() {
     // One store misses the record, and has its good copy again when it comes back.
     cluster.world.kill(cluster.stores[2].0);
     assert!(cluster.stores[2].1.corrupt_text(b"walue of lost.") > 0);
-    cluster.given_up = lost.spans();
     cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::discard(lost.spans().into())]);
     cluster.run(seconds(1));
     cluster.start(2);
@@ -342,4 +367,220 @@ fn what_has_no_good_copy_is_listed_and_can_be_given_up() {
     cluster.run(seconds(5));
     assert_eq!(cluster.map().holdings(1), 0);
     assert_eq!((has_value(&mut cluster, "lost"), cluster.problems()), (Some(true), Vec::new()));
+}
+
+#[test]
+fn rows_that_were_unreadable_for_long_still_come_back_if_both_other_disks_are_lost() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(3));
+    cluster.world.set_filter(|envelope| match envelope.message {
+        Message::Survey(Survey::Begin { .. }) => Fate::Break,
+        _ => Fate::Deliver,
+    });
+    cluster.stores[0].1.fail_reads(u64::MAX);
+    cluster.run(5 * cluster.map().settings.repair_after);
+    (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.world.set_filter(|_| Fate::Deliver);
+    cluster.stores[0].1.fail_reads(0);
+    cluster.run(seconds(8));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_store_that_goes_on_failing_its_reads_is_replaced_so_that_ledgers_trim() {
+    for seed in 0..3 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 4, 4);
+        cluster.run(seconds(3));
+        cluster.stores[0].1.fail_reads(u64::MAX);
+        cluster.run(seconds(25));
+        assert!(cluster.ledger().closed.since(cluster.ledger().trimmed) < seconds(10), "the ledger trims");
+        cluster.stores[0].1.fail_reads(0);
+        cluster.run(seconds(5));
+        assert_whole(&mut cluster);
+    }
+}
+
+/// Each disk fails for many times `repair_after`, and they begin and end at different times.
+#[test]
+fn long_read_errors_on_every_store_with_restarts_and_an_import_lose_nothing() {
+    for seed in super::faults::seeds(3) {
+        println!("seed {seed}");
+        let stores = 3 + seed as usize % 3;
+        let mut cluster = Cluster::with_scrub_rest(seed, stores, stores, seconds(1));
+        let mut random = cluster.world.random().fork();
+        put_extra(&mut cluster, &["deleted", "sound"]);
+        let (id, imports_at) = (cluster.ledger().closed, random.below(20));
+        (0..stores).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+        for step in 0..20 {
+            let store = random.below(stores);
+            let disk = cluster.stores[store].1.clone();
+            match random.below(8) {
+                _ if step == 10 => cluster.stores.iter().for_each(|(_, disk)| fail_data_reads(disk, true)),
+                0 | 1 => fail_data_reads(&disk, true),
+                2 => fail_data_reads(&disk, false),
+                3 => disk.fail_opens(random.one_in(2)),
+                4 => (0..stores).for_each(|store| restart(&mut cluster, store, |_| {})),
+                _ => restart(&mut cluster, store, |_| {}),
+            }
+            if step == imports_at {
+                cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::import(id)]);
+            }
+            cluster.run(random.millis(0..4000));
+        }
+        for (_, disk) in &cluster.stores {
+            fail_data_reads(disk, false);
+            disk.fail_opens(false);
+        }
+        start_all(&mut cluster);
+        cluster.run(seconds(10));
+        assert_whole(&mut cluster);
+        assert_eq!(["deleted", "sound"].map(|id| has_value(&mut cluster, id)), [Some(false), Some(true)]);
+    }
+}
+
+#[test]
+fn data_files_that_no_store_can_open_for_a_while_cost_nothing() {
+    for imports in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        put_extra(&mut cluster, &["deleted", "sound"]);
+        let id = cluster.ledger().closed;
+        for store in 0..3 {
+            restart(&mut cluster, store, |disk| {
+                imports.then(|| prepare_deletion(disk, id));
+                disk.fail_opens(true);
+            });
+        }
+        cluster.with_ledger(|ledger| ledger.extra_writes.extend(imports.then(|| Write::import(id))));
+        assert!(cluster.run(seconds(10)) > 0);
+        cluster.stores.iter().for_each(|(_, disk)| disk.fail_opens(false));
+        start_all(&mut cluster);
+        cluster.run(seconds(6));
+        assert_eq!(["deleted", "sound"].map(|id| has_value(&mut cluster, id)), [Some(!imports), Some(true)]);
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn rows_that_a_restored_map_does_not_list_outlast_read_errors() {
+    let mut cluster = Cluster::new(1, 3, 6);
+    let old = cluster.map();
+    (3..6).for_each(|store| cluster.drain(store, false));
+    cluster.run(seconds(1));
+    (0..3).for_each(|store| cluster.drain(store, true));
+    cluster.run(seconds(12));
+    assert_eq!([1, 2, 3].map(|node| cluster.map().holdings(node)), [0; 3]);
+    cluster.stores.iter().for_each(|(_, disk)| fail_data_reads(disk, true));
+    let version = cluster.map().version + 1000;
+    cluster.restore_registry(Map { version, ..old }, 6);
+    cluster.run(seconds(3));
+    cluster.stores.iter().for_each(|(_, disk)| fail_data_reads(disk, false));
+    cluster.run(seconds(15));
+    assert_whole(&mut cluster);
+}
+
+/// The record comes, once or often, while ranges are copied and split, stores are down and an import takes effect.
+#[test]
+fn every_replica_gives_up_the_same_rows_whatever_else_goes_on() {
+    for seed in super::faults::seeds(8) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3, 6);
+        let mut random = cluster.world.random().fork();
+        put_extra(&mut cluster, &["deleted"]);
+        let (id, imports_at) = (cluster.ledger().closed, random.below(40));
+        (0..6).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+        cluster.limit_copies(random.pick(&[0, 100_000]));
+        let (mut spans, wiped) = (Spans::default(), random.below(6));
+        for step in 0..40 {
+            let (store, mut writes) = (random.below(6), Vec::new());
+            match random.below(12) {
+                0..3 => cluster.drain(store, random.one_in(3)),
+                3 => cluster.world.kill(cluster.stores[store].0),
+                4 => restart(&mut cluster, store, |_| {}),
+                5 => start_all(&mut cluster),
+                6 if step > imports_at + 10 => restart(&mut cluster, wiped, MemoryDisk::wipe),
+                6 | 7 => cluster.stores[store].1.fail_reads(random.below(500) as u64),
+                choice => {
+                    if choice > 8 {
+                        let span = |_| {
+                            let first = (random.below(256) as u64) << 56;
+                            let last = first.saturating_add(1 << random.within(54..63));
+                            Span { first: Place(first), last: Place(last) }
+                        };
+                        spans = (0..3).map(span).collect();
+                    }
+                    writes.push(Write::discard(spans.iter().collect()));
+                }
+            }
+            writes.extend((step == imports_at).then(|| Write::import(id)));
+            cluster.with_ledger(|ledger| ledger.extra_writes.extend(writes));
+            cluster.run(random.millis(0..300));
+        }
+        cluster.stores.iter().for_each(|(_, disk)| disk.fail_reads(0));
+        cluster.limit_copies(0);
+        start_all(&mut cluster);
+        cluster.run(seconds(12));
+        assert_whole(&mut cluster);
+        assert_eq!(has_value(&mut cluster, "deleted"), Some(false));
+    }
+}
+
+#[test]
+fn a_store_that_comes_back_with_rows_that_were_given_up_never_serves_them() {
+    // It is either still a replica and is sent the record, or has been replaced and the record is trimmed.
+    for stores in [3, 4] {
+        let mut cluster = Cluster::new(2, 3, stores);
+        put_extra(&mut cluster, &["lost", "sound"]);
+        cluster.world.kill(cluster.stores[2].0);
+        (0..2).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+        (0..2).for_each(|store| corrupt(&mut cluster, store, "lost"));
+        (3..stores).for_each(|store| cluster.drain(store, false));
+        cluster.run(seconds(5));
+        let lost = Lost::of(&cluster.status());
+        assert_eq!((lost.contains("lost"), &lost.unheard[..]), (true, &[3][..]));
+        cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::discard(lost.spans().into())]);
+        let given_up = cluster.ledger().closed;
+        cluster.run(seconds(8));
+        assert_eq!(cluster.ledger().trimmed > given_up, stores == 4);
+
+        cluster.start(2);
+        for _ in 0..20 {
+            assert_eq!(has_value(&mut cluster, "lost"), Some(false));
+        }
+        cluster.run(seconds(6));
+        assert_whole(&mut cluster);
+        (0..2).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+        cluster.run(seconds(6));
+        assert_eq!(["lost", "sound"].map(|id| has_value(&mut cluster, id)), [Some(false), Some(true)]);
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn replicas_that_each_lack_another_table_name_them_and_keep_everything_until_one_is_back() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["sound"]);
+    cluster.stores.clone().iter().for_each(|&(host, _)| cluster.world.kill(host));
+    let mut removed = Vec::new();
+    for store in 0..3 {
+        restart(&mut cluster, store, |disk| {
+            let version = open(&disk.fork()).version();
+            let covering = version.slices().filter(|slice| slice.span.contains(Place::of("sound")));
+            let names = Vec::from_iter(covering.map(|slice| slice.table.file.name()));
+            let (folder, name) = (disk.open().unwrap().0, names[store % names.len()].clone());
+            folder.rename(&name, "elsewhere").unwrap();
+            removed.push((store as NodeId + 1, name));
+        });
+    }
+    cluster.run(seconds(12));
+    let lost = Lost::of(&cluster.status());
+    assert!(lost.contains("sound") && has_value(&mut cluster, "sound").is_none());
+    assert_eq!(Vec::from_iter(lost.files), removed);
+
+    for (store, (_, name)) in removed.iter().enumerate() {
+        cluster.stores[store].1.open().unwrap().0.rename("elsewhere", name).unwrap();
+    }
+    cluster.run(seconds(6));
+    assert_eq!(has_value(&mut cluster, "sound"), Some(true));
+    assert_whole(&mut cluster);
 }

@@ -2,7 +2,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use causal::{Stamp, Time, View};
-use lattice::{Count, Elements, Family, Json, Key, Kind, Op, Origin, Record, Selector, Text, Value, Write};
+use lattice::{
+    Count, Elements, Family, Json, Key, Kind, Op, Origin, Place, Record, Selector, Span, Text, Value, Write,
+};
 use wire::message::read::{Fill, Want};
 use world::Random;
 
@@ -14,6 +16,8 @@ pub struct Model {
     ids: usize,
     ops: BTreeMap<Key, Vec<(Op, Origin)>>,
     stamps: Vec<Stamp>,
+    /// The spans that were given up, each with the time of that.
+    pub discards: Vec<(Time, Span)>,
 }
 
 /// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
@@ -31,7 +35,7 @@ pub fn family(kind: Kind) -> Family {
 
 impl Model {
     pub fn new(random: Random, ids: usize) -> Model {
-        Model { random, ids, ops: BTreeMap::new(), stamps: Vec::new() }
+        Model { random, ids, ops: BTreeMap::new(), stamps: Vec::new(), discards: Vec::new() }
     }
 
     fn id(&mut self) -> Text {
@@ -110,7 +114,9 @@ impl Model {
         if let Value::Feed(feed) = &mut value {
             feed.widen(u32::MAX);
         }
-        let ops = self.ops.get(key).into_iter().flatten();
+        let applies = |(time, span): &&(Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
+        let emptied = self.discards.iter().rfind(applies).map_or(Time::ZERO, |(time, _)| *time);
+        let ops = self.ops.get(key).into_iter().flatten().skip_while(|(_, it)| it.stamp.time() <= emptied);
         ops.take_while(|(_, origin)| origin.stamp.time() <= snapshot)
             .for_each(|(op, origin)| value.apply(op, origin));
         value

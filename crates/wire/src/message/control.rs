@@ -113,6 +113,15 @@ pub struct Missing {
     pub spans: Vec<Span>,
     /// How many times the store has tried to read again all that it has set aside.
     pub rereads: u64,
+    /// The tables to blame for some of the spans, in order.
+    pub files: Vec<MissingFile>,
+}
+
+/// A table that does not open. Nothing says which ids it had, so the store can vouch for none in its span.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MissingFile {
+    pub name: String,
+    pub span: Span,
 }
 
 /// How much a store has lately done, and how busy that has kept it.
