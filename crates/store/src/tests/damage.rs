@@ -392,9 +392,16 @@ fn a_store_that_goes_on_failing_its_reads_is_replaced_so_that_ledgers_trim() {
         println!("seed {seed}");
         let mut cluster = Cluster::new(seed, 4, 4);
         cluster.run(seconds(3));
+        // It gets no copies either, or some would replace its rows without a read.
+        let failing = cluster.stores[0].0;
+        cluster.world.set_filter(move |envelope| match envelope.message {
+            Message::Survey(Survey::Begin { .. }) if envelope.from == failing.address(1) => Fate::Break,
+            _ => Fate::Deliver,
+        });
         cluster.stores[0].1.fail_reads(u64::MAX);
         cluster.run(seconds(25));
         assert!(cluster.ledger().closed.since(cluster.ledger().trimmed) < seconds(10), "the ledger trims");
+        cluster.world.set_filter(|_| Fate::Deliver);
         cluster.stores[0].1.fail_reads(0);
         cluster.run(seconds(5));
         assert_whole(&mut cluster);
