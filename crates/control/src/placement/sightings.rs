@@ -112,20 +112,23 @@ impl<'a> Sightings<'a> {
     }
 
     /// What the range asks of each store, as its whole copies tell. Its bytes are the least that any
-    /// reports, because a store counts in what it has yet to compact or sweep.
+    /// reports, because a store counts in what it has yet to compact or sweep. If no copy is whole, they are those of
+    /// the largest part.
     pub fn demand(&self, range: &Range) -> Demand {
         let reports = range.replicas.iter().filter_map(|&node| self.report(node, range));
+        let part_of = |report: &RangeReport| range.span.fraction() / report.span.fraction();
         let (mut bytes, mut operations, mut count) = (f64::INFINITY, 0.0, 0.0_f64);
         for report in reports.filter(|report| report.durable.is_some()) {
-            let part = range.span.fraction() / report.span.fraction();
+            let part = part_of(report);
             bytes = bytes.min(report.bytes as f64 * part);
             operations += f64::from(report.operations_per_second) * part;
             count += 1.0;
         }
-        Demand {
-            bytes: if count > 0.0 { bytes } else { 0.0 },
-            operations: operations / count.max(1.0),
-            width: range.span.fraction(),
+        if count == 0.0 {
+            let parts =
+                range.replicas.iter().chain(&range.leaving).filter_map(|&node| self.report(node, range));
+            bytes = parts.map(|report| report.bytes as f64 * part_of(report)).fold(0.0, f64::max);
         }
+        Demand { bytes, operations: operations / count.max(1.0), width: range.span.fraction() }
     }
 }

@@ -72,6 +72,7 @@ impl Model {
                 span: range.span,
                 durable: self.has(node, range.span).then_some(self.now),
                 released: self.has(node, range.span).then_some(self.now),
+                is_damaged: false,
                 bytes: (self.bytes * range.span.fraction()) as u64,
                 operations_per_second: (self.operations.0 * range.span.fraction() + hot) as u32,
             }
@@ -442,5 +443,26 @@ fn small_ranges_are_repaired_as_many_at_a_time_as_their_bytes_allow() {
         while !model.round() {}
         assert_eq!(model.moves_by(|joining| joining.to).values().sum::<usize>(), at_once);
         assert_eq!(model.moves_by(|joining| joining.source).len(), 2);
+    }
+}
+
+#[test]
+fn a_range_with_no_whole_copy_moves_only_to_a_store_with_room_for_it() {
+    for (disk, has_room) in [(DISK, true), (1e6, false)] {
+        let mut model = Model::new(3, 3);
+        model.bytes = 0.1 * DISK;
+        model.settle();
+        model.add(4, 0, false);
+        model.disks.insert(4, disk);
+        model.map.nodes.get_mut(&3).unwrap().draining = true;
+        let damage = |report| RangeReport { durable: None, is_damaged: true, ..report };
+        let reports = [1, 2, 3, 4].map(|node| Vec::from_iter(model.reports(node).into_iter().map(damage)));
+        let sighting = |(node, ranges): (NodeId, _)| {
+            let (silent, map_version, space) = (Duration::ZERO, model.map.version, Some(model.space(node)));
+            (node, Sighting { silent, map_version, ranges, space, effort: None })
+        };
+        let stores = (1..).zip(reports.iter().map(Vec::as_slice)).map(sighting).collect();
+        improve(&mut model.map, &stores);
+        assert_eq!(model.holds(4) > 0.0, has_room);
     }
 }

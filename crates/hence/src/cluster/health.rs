@@ -115,7 +115,7 @@ pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
     let copies: Vec<_> = (ready(Role::Store).map(|store| &store.report.detail))
         .flat_map(|detail| if let Detail::Store(ranges) = detail { &ranges[..] } else { &[] })
         // A damaged copy serves the rest of its range, and what is lost has a warning of its own.
-        .filter(|copy| copy.durable.is_some() || copy.bytes > 0)
+        .filter(|copy| copy.durable.is_some() || copy.is_damaged)
         .collect();
     let held = |range: &wire::map::Range| copies.iter().any(|copy| copy.span.contains(range.span.first));
 

@@ -14,6 +14,8 @@ mod controllers;
 mod credentials;
 mod errand;
 mod health;
+#[cfg(test)]
+pub mod tests;
 mod tuning;
 
 use std::io::{ErrorKind, Write};

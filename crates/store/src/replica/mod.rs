@@ -512,6 +512,7 @@ impl Replica {
             set_aside.filter_map(|kept| kept.base).fold(base, Time::min)
         };
         let lasting = newest.map(|newest| lasting(newest, &self.map, &version)).unwrap_or_default();
+        let sound_or_damaged = lasting.union(&self.damaged);
         let ranges = self.load.sample(now).map(|(span, operations_per_second)| {
             let newest = newest.filter(|_| self.advanced.is_some());
             let released = newest.map(|newest| released(span, newest.base));
@@ -523,6 +524,7 @@ impl Replica {
                 span,
                 durable: newest.map(|newest| newest.base),
                 released,
+                is_damaged: bytes > 0 && newest.is_none() && sound_or_damaged.covers(span),
                 bytes,
                 operations_per_second,
             }
@@ -589,6 +591,7 @@ impl Replica {
             span,
             released: durable,
             durable,
+            is_damaged: false,
             bytes: 0,
             operations_per_second: 0,
         }));

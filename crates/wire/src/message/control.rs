@@ -171,6 +171,8 @@ pub struct RangeReport {
     /// The store will never ask a ledger for the range's records up to here: it has synced them, or
     /// must get them in a copy anyway. `None` until it knows whether the ledgers can bring it up to date.
     pub released: Option<Time>,
+    /// Whether the copy would be whole but for damage. One that is still being made is not.
+    pub is_damaged: bool,
     pub bytes: u64,
     pub operations_per_second: u32,
 }
