@@ -80,12 +80,12 @@ pub fn run(args: Args) -> Result<()> {
     if summary.failures.is_empty() {
         return Ok(());
     }
+    let failures = summary.failures.join("; ");
+    if matches!(args.step, Some(Step::Merge { .. })) {
+        bail!("the run failed: {failures}");
+    }
     let name = format!("hence-bench-{}-{}.json", report.run.start_ms, args.drivers.driver.index);
     let kept = std::env::temp_dir().join(name);
     report.write(&kept)?;
-    bail!(
-        "the run failed: {}. Its report, for `merge`, is in {}",
-        summary.failures.join("; "),
-        kept.display()
-    )
+    bail!("the run failed: {failures}. Its report, for `merge`, is in {}", kept.display())
 }

@@ -22,7 +22,10 @@ fn a_failed_run_says_why_and_keeps_its_report() {
     let complaint = fails(run.env("TMPDIR", cluster.scratch.path()));
     assert!(complaint.contains("p99 of reads"), "{complaint}");
     let report = complaint.split_whitespace().last().unwrap();
-    let table = cluster.command(&format!("bench merge {report} --read-ms 0")).output().unwrap().stdout;
+    let written = || std::fs::metadata(report).unwrap().modified().unwrap();
+    let (before, mut merge) = (written(), cluster.command(&format!("bench merge {report} --read-ms 0")));
+    let table = merge.env("TMPDIR", cluster.scratch.path()).output().unwrap().stdout;
+    assert_eq!(written(), before, "a merge that fails must leave its files alone");
     let table = String::from_utf8(table).unwrap();
     assert!(table.lines().last().unwrap().starts_with("FAIL: p99 of reads"), "{table}");
 }
