@@ -64,5 +64,6 @@ and 1.3 µs for each KB loaded against 0.9.
 ## What is left
 
 - Places are hashes, so a few deletes for each table reach them all. A busy store still rewrites its rows twice in `purge_after`.
-- Adding to a set or a map replaces its head, which counts as a death.
+- Adding to a set or a map is no death, as the audit compares the old head's elements with the new one's. But it counts as one
+  when the elements move out of the head, which happens once, and so does writing a large collection's element again unchanged.
 - On a large store the draw may take some folds to find a deleted key that is a small part of it.

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use causal::Time;
-use lattice::{Adds, Elements, Json, Op, Text, Value};
+use lattice::{Adds, Elements, Json, Kind, Op, Text, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -226,6 +226,19 @@ pub fn without_inserts(head: &[u8]) -> Vec<u8> {
         .for_each(|number| put_number(&mut names, number));
     pairs(packed).for_each(|(name, _)| put_chunk(&mut names, name));
     names
+}
+
+/// Whether an older head of a set or a map holds nothing that a newer one lacks. It errs towards false.
+pub fn is_within(kind: Kind, older: Cell, newer: Cell) -> bool {
+    fn elements(head: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut packed = Packed(head);
+        let _sizes = [packed.number(), packed.number()];
+        pairs(packed)
+    }
+    let (Cell::Inline(older), Cell::Inline(newer)) = (older, newer) else { return false };
+    let mut newer = elements(newer);
+    // Both are in order. What a set holds for a member is only stamps.
+    elements(older).all(|(name, value)| newer.any(|it| it.0 == name && (kind == Kind::Set || it.1 == value)))
 }
 
 /// Writes the rows for a key's deltas, which are in order of stamp. Returns the elements that a later

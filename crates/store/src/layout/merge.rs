@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use lattice::{Kind, Place};
 
+use super::collection;
 use super::feed::{FragmentWriter, Growth, take_entry};
 use super::scalar::Number;
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, RunCursor, Sink, Slice};
@@ -26,7 +27,7 @@ pub struct Merger {
     feed: FragmentWriter,
     pub passed: Passed,
     /// Whether it has dropped anything that was deleted, overwritten or trimmed. Adding up the parts of a
-    /// counter, or joining those of a feed, is none of those.
+    /// counter, joining those of a feed, or replacing the head of a set or a map that has only grown, is none of those.
     pub has_dropped: bool,
 }
 
@@ -133,8 +134,16 @@ impl Merger {
         let mut rows = self.sources.iter().rev().filter_map(|&index| self.runs[index].current.as_ref());
         let newest = rows.clone().next().expect("there is a source");
         let key = RowKey { resets, ..newest.key() };
-        let adds_up = matches!(key.family.kind(), Kind::Feed | Kind::Counter);
-        self.has_dropped |= self.sources.len() > 1 && !adds_up;
+        for older in rows.clone().skip(1) {
+            self.has_dropped = self.has_dropped
+                || match (key.family.kind(), key.part) {
+                    (Kind::Feed | Kind::Counter, _) => false,
+                    (kind @ (Kind::Set | Kind::Map), None) => {
+                        !collection::is_within(kind, older.cell()?, newest.cell()?)
+                    }
+                    _ => true,
+                };
+        }
         match key.family.kind() {
             Kind::Feed if key.part.is_some() => return Err(Fault::Malformed),
             Kind::Feed => {

@@ -157,6 +157,36 @@ fn a_purge_rewrites_only_where_something_has_died() {
 }
 
 #[test]
+fn adding_to_a_set_or_a_map_is_no_death_but_removing_and_overwriting_are() {
+    let field = |name: &str, json: Option<&str>| Op::AssignField(name.into(), json.map(Into::into));
+    let deaths = [
+        (Kind::Set, "secret", Op::Remove("secret".into())),
+        (Kind::Map, "secret", field("secret", None)),
+        (Kind::Map, "1234567", field("secret", Some("7654321"))),
+    ];
+    // The elements are in the head, or have moved out of it, or never were there.
+    for (before, after) in [(1, 1), (1, 100), (100, 1)] {
+        for (kind, dead, death) in deaths.clone() {
+            let mut rig = Rig::new(Duration::from_secs(DAY));
+            let add = |name: &str, json| {
+                let op = if kind == Kind::Set { Op::Insert(name.into()) } else { field(name, Some(json)) };
+                ("key".to_string(), op)
+            };
+            let others = |from, count| (from..from + count).map(|it: u32| add(&format!("{it:60}"), "0"));
+            rig.second(kind, others(0, before).chain([add("secret", "1234567")]));
+            rig.second(kind, others(before, after));
+            let written: u64 = rig.idle(DAY).iter().sum();
+            assert!(written == 0 || after > 1, "{written} bytes for a {kind:?} of {before}");
+            assert!(rig.disk.holds(dead.as_bytes()));
+            rig.second(kind, [("key".into(), death)]);
+            rig.second(kind, others(1000, after));
+            rig.idle(DAY - 1);
+            assert!(!rig.disk.holds(dead.as_bytes()), "{dead} in a {kind:?} of {before} and {after}");
+        }
+    }
+}
+
+#[test]
 fn purges_are_spread_over_time_and_stores_take_turns() {
     let busiest_second = |node| {
         let mut rig = Rig { node, ..Rig::new(Duration::from_secs(DAY)) };
