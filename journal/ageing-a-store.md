@@ -19,6 +19,10 @@ be flat: the second week may have a tenth more than the first.
 Those files came from recent merges of tiers, so their values were spread over all places. A sweep now moves a file's blobs as it goes,
 from the moment that an audit finds a dead value in it. Only the tables that it had passed by then are rewritten again.
 
+**That second pass is paced.** At full speed it wrote up to 5.4 MB in a 60th of a day, which the test missed while it bounded only the second-busiest
+store. The bytes left to rewrite now fall evenly to nothing by a third of `purge_after` from the sweep's start. A fixed rate could miss the
+deadline, as a table may be rewritten for several batches of files. The test bounds the busiest store, which writes 2.3 MB against a limit of 2.45.
+
 **What we got wrong.**
 
 - We first had a sweep empty the files that only the audited span refers to. That gave 30 MB, as those files were never the cost.
@@ -28,6 +32,7 @@ from the moment that an audit finds a dead value in it. Only the tables that it 
 
 **What is left.**
 
-- What remains of that second pass is not paced, and still rewrites up to 4.5 MB at once. No limit [covers that](runs/changed-fault-tests.md#a-third-review-new-tests-of-the-store).
+- Merges of tiers are not paced, and nor is the second pass after a restart or on a disk that is short of room. The day of the load
+  has a burst of 5.2 MB and the next one of 4.0 MB, which no limit covers.
 - An idle store still writes its whole manifest at each fold: here 0.7 MB a day, and in proportion to its number of files.
 - The limit on open files is the real disk's, so `tests/garbage.rs` checks it.

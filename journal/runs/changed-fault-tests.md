@@ -89,7 +89,7 @@ hide real costs, one was needed only in part, and two were not needed. None hide
 
 | Change | Measured | Verdict |
 |---|---|---|
-| `ageing`: bursts are judged on the second-busiest store, not on the sum | The second-busiest writes up to 2.1 MB in a 60th of a day, against a limit of 2.45. The busiest writes 2.8 to 5.4 MB on every steady day, of 11.7 MB on its disk | **Hides a defect, which is not mended.** It is the right measure of taking turns, but nothing now bounds one store's burst where there are blobs. The pass that empties files of blobs after a sweep is not paced. It rewrote up to 4.5 MB of rows at once, and wrote 198 MB in all beside the sweeps' 630 |
+| `ageing`: bursts are judged on the second-busiest store, not on the sum | The second-busiest writes up to 2.1 MB in a 60th of a day, against a limit of 2.45. The busiest writes 2.8 to 5.4 MB on every steady day, of 11.7 MB on its disk | **Hid a defect, which has since been [mended](../ageing-a-store.md).** The same limit is now on the busiest store, which writes 2.3 MB. The pass that empties files of blobs after a sweep was not paced. It rewrote up to 4.5 MB of rows at once, and wrote 198 MB in all beside the sweeps' 630 |
 | `ageing`: files may be 4 times the live tables, not 3 times and 30 | 256 at most in the steady weeks, where the old limit is 254 and the new 299. Over half of the files of blobs are under a quarter of a table | **Eased to fit the code, by two files, and partly restored.** The reason given, that files are joined up to a quarter of a table, was untrue. The count does not grow with age. The old limit holds again for the idle and the growing days |
 | `ageing`: memory leaves out removed files that the simulated disk keeps | | Justified. They stand for a disk's blocks. A removed file that a store still holds is still counted |
 | `ageing`: memory's growth is judged on each day's least | The daily peak is flat too: 1.03 MB in the second week, against a limit of 1.15 | **Not needed, and restored.** Both are judged |

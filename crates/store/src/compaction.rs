@@ -14,7 +14,7 @@
 //! - **Age.** Twice in `purge_after`, at times of its own, a store that has changed begins a **sweep**. It
 //!   audits all places at an even pace, and merges the spans in which anything at all has died. Then it
 //!   rewrites the tables that have been cut, and finishes emptying the files of blobs that hold a dead
-//!   value. That is how deleted data leaves the disk.
+//!   value, at an even pace too. That is how deleted data leaves the disk.
 //! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
 //!   are largely dead.
 //!
@@ -104,6 +104,28 @@ pub struct Collector {
     fold: u64,
     /// Files of blobs in which a sweep has found a dead value, and which it empties on its way.
     emptying: BTreeSet<u64>,
+    /// Without it, files of blobs are emptied at full speed.
+    pace: Option<Pace>,
+}
+
+/// Spreads the emptying of the files of blobs that a sweep has left over the time that remains for it.
+struct Pace {
+    /// When the sweep was due to begin.
+    sweep_start: Time,
+    /// When it took its last step.
+    sweep_end: Time,
+    /// The most bytes that there have been to rewrite since.
+    bytes: f64,
+}
+
+impl Pace {
+    /// Whether a step is due, with this many bytes left to rewrite.
+    fn is_due(&mut self, left: f64, now: Time, purge_after: Duration) -> bool {
+        // All must be done half of `purge_after` after the sweep's start, and the rest of that is slack.
+        let end = self.sweep_start + purge_after / 3;
+        self.bytes = self.bytes.max(left);
+        left * end.since(self.sweep_end).as_secs_f64() >= self.bytes * end.since(now).as_secs_f64()
+    }
 }
 
 /// Has a worker take steps while there are any.
@@ -190,6 +212,7 @@ pub fn step(engine: &Engine, limits: Limits, collector: &mut Collector) -> Resul
     let mut planner = Planner { engine, version: &version, limits, relocated: BTreeSet::new() };
     let wasteful = planner.wasteful_blob_files();
     if !wasteful.is_empty() {
+        collector.pace = None;
         return engine.commit(|version| version.purge.blob_files.extend(wasteful)).map(|()| true);
     }
     planner.relocated = planner.blob_files_to_empty();
@@ -197,7 +220,9 @@ pub fn step(engine: &Engine, limits: Limits, collector: &mut Collector) -> Resul
     if limits.garbage < MAX_GARBAGE && version.runs.len() < MAX_RUNS / 2 {
         step = step.or_else(|| planner.table_with_relocated_blobs());
     }
-    step = step.or_else(|| planner.smallest_merge()).or_else(|| planner.table_with_relocated_blobs());
+    step = step
+        .or_else(|| planner.smallest_merge())
+        .or_else(|| planner.table_with_relocated_blobs().filter(|_| planner.are_blobs_due(collector)));
     match step {
         Some(step) => planner.take(step, |_, _| {}).map(|_| true),
         // No merge is under way, so any span of all runs may be merged.
@@ -252,6 +277,30 @@ impl Planner<'_> {
     fn table_with_relocated_blobs(&self) -> Option<Step> {
         let &first = self.relocated.first()?;
         self.rewrite(|_, slice| slice.table.blob_file(first).is_some())
+    }
+
+    /// Whether the emptying of files of blobs is behind its pace, or has none.
+    fn are_blobs_due(&self, collector: &mut Collector) -> bool {
+        let paced = collector.pace.as_mut().zip(self.version.checkpoint.as_ref());
+        paced.is_none_or(|(pace, saved)| {
+            pace.is_due(self.bytes_to_relocate(), saved.base, self.limits.purge_after)
+        })
+    }
+
+    /// About what it takes to empty all the files of blobs that are to be. They are taken a batch at a time, and a
+    /// table is rewritten once for each batch that it refers to.
+    fn bytes_to_relocate(&self) -> f64 {
+        let (usage, mut bytes, mut batches) = (self.version.blob_usage(), 0.0, BTreeMap::new());
+        for number in &self.version.purge.blob_files {
+            batches.insert(number, (bytes / self.room_to_relocate()) as u64);
+            bytes += usage[number].1 as f64;
+        }
+        for (table, share) in self.version.tables().into_values() {
+            let own =
+                BTreeSet::from_iter(table.footer.blobs.iter().filter_map(|(number, _)| batches.get(number)));
+            bytes += own.len() as f64 * share * table.file.handle.length() as f64;
+        }
+        bytes
     }
 
     /// The files of blobs that are largely dead, and are not yet to be emptied. To empty any file may take
@@ -486,6 +535,7 @@ impl Planner<'_> {
             return Ok(false);
         };
         let Some(sweep) = self.version.purge.sweep else { return self.begin_sweep(now) };
+        collector.pace = Some(Pace { sweep_start: sweep.start, sweep_end: now, bytes: 0.0 });
         let Some(mut first) = sweep.next else {
             let cut = self.version.cut_tables();
             let step = self.rewrite(|_, slice| cut.contains(&slice.table.file.number()));

@@ -118,8 +118,8 @@ struct Day {
     bytes_read: u64,
     file_operations: u64,
     allocations: u64,
-    /// The most that two stores both wrote in the same second.
-    written_together: u64,
+    /// The most that any store wrote in one second.
+    burst: u64,
 }
 
 struct Life {
@@ -182,10 +182,8 @@ impl Life {
             day.manifest_bytes_written += manifests / STORES as u64;
             day.bytes_read += read / STORES as u64;
             day.file_operations += operations / STORES as u64;
-            let mut each =
-                Vec::from_iter(data_written().iter().zip(data_before).map(|(now, then)| now - then));
-            each.sort_unstable();
-            day.written_together = day.written_together.max(each[STORES - 2]);
+            let each = data_written().into_iter().zip(data_before).map(|(now, then)| now - then);
+            day.burst = each.fold(day.burst, u64::max);
             day.allocations += heap.count_total / STORES as u64;
             *allocated += heap.bytes_current;
             let on_disks: u64 = disks.iter().map(MemoryDisk::bytes).sum();
@@ -260,8 +258,8 @@ fn age(seed: u64) {
         each("open files", |day| (day.open_files, day.files));
         each("memory", |day| (day.heap_bytes, MAX_OTHER_MEMORY + day.live_bytes / 20));
         each("space", |day| (day.disk_bytes, day.live_bytes * 3 / 2));
-        // Replicas must not rewrite much of what they hold at the same moment.
-        each("bytes written together", |day| (day.written_together, day.live_bytes / 4));
+        // No store may rewrite much of what it holds at once.
+        each("bytes written in a burst", |day| (day.burst, day.live_bytes / 4));
     }
 
     for (name, days) in [("idle", &idle), ("growing", &growing)] {
