@@ -51,11 +51,14 @@ No move lost the cache's keys. After the four at 10M, a sample of a million were
 
 **The goal of 100 ms is missed under far heavier writes.** With about 750,000 cached keys written a second, the longest read was 53 ms with no move,
 63 ms after a kill, 139 and 190 ms on going back, and 173 and 231 ms after two freezes. Keys and sums were kept. It was not profiled. The likely causes are
-the gap's changes, which are applied in one turn, and the 700 ms of records that a resting relay takes in first.
+the gap's changes, which were then applied in one turn, and the 700 ms of records that a resting relay takes in first. It has not been measured
+since the gap was cut into pieces. A read of a client's own write must still wait for all of them.
 
 An import empties every cache. The longest read was then 197 ms with 50M keys and 204 ms with 1M, so that does not come from the size.
 
 **Not measured:** a cache of 16 GB, or real machines 2 ms apart. There each piece takes a round trip more, which for 50M keys is
 another 12 s of listing. `sim/tests/large_cache.rs` moves a cache over a round trip of 60 ms.
 
-**Still one step:** the replay of the gap, which is bounded by the relay's 32 MB of recent records and not by the cache.
+**The gap is sent in pieces too.** It was one message of up to 32 MB, which is also the backlog at which a relay drops a cache. Records now wait
+in a queue, and go a tick to a message while the connection has under 1 MB unread. Ticks are where relays cut joined changes, so a cache
+can move again from the end of any piece.

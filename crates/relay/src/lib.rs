@@ -21,6 +21,7 @@ mod recent;
 mod relay;
 mod source;
 mod stores;
+mod unsent;
 mod watchers;
 
 pub use relay::Relay;

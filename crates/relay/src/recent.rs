@@ -7,7 +7,8 @@ use follow::Advance;
 use lattice::Record;
 
 const KEEP: Duration = Duration::from_secs(2);
-const MAX_BYTES: usize = 32 << 20;
+/// The most that the records may weigh.
+pub const MAX_BYTES: usize = 32 << 20;
 
 /// A record, with its stamp beside it so that a search follows no pointers.
 struct Kept {

@@ -27,6 +27,8 @@ const MAX_READS: usize = 1 << 16;
 const PUSH_LIMIT: Duration = Duration::from_secs(1);
 /// A record that puts more registers than this is loading data, and its rows are not pushed.
 const MAX_PUSHED_PUTS: usize = 8;
+/// The pause before more records are offered to a moving cache's connection.
+const REPLAY_PAUSE: Duration = Duration::from_millis(1);
 /// The pause between two steps of clearing up.
 const CLEAN_UP_PAUSE: Duration = Duration::from_millis(5);
 
@@ -115,12 +117,10 @@ impl Relay {
             self.watchers.add(peer, span, frontier, false);
             return io.send(peer, Watch::Subscribed { after: frontier, replayed: false }.into());
         };
-        let frontier = recent.frontier();
-        self.watchers.add(peer, span, frontier.max(after), true);
+        let slot = self.watchers.add(peer, span, after, true);
         // Rule 11: the cache's entries become valid past `after` only with the gap replayed.
-        let records = gap.filter(|_| rules::holds(11)).cloned().collect();
+        self.watchers.replay(slot, recent.frontier(), gap.filter(|_| rules::holds(11)));
         io.send(peer, Watch::Subscribed { after, replayed: true }.into());
-        io.send(peer, Watch::Records { frontier, records }.into());
     }
 
     fn read(
@@ -382,6 +382,9 @@ impl Machine for Relay {
             self.reads.poll(Site { map: &map, node: self.uplink.node() }, io);
             self.settle(io);
             next = next.min(self.follow(io)).min(self.source.follower.poll(&map, io));
+            if self.watchers.send_records(self.directory.settings.tick, io) {
+                next = next.min(io.now() + REPLAY_PAUSE);
+            }
             self.settle(io);
             next = next.min(self.reads.deadline()).min(self.clean_up(io));
         }

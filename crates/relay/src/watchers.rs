@@ -4,6 +4,7 @@
 //! the same 17 bytes of table however many caches hold it, and a write costs one lookup.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cache::{Interest, Shards};
 use causal::{Time, rules};
@@ -13,9 +14,14 @@ use wire::message::watch::{Row, Watch};
 use wire::{Io, Peer, Table};
 
 use crate::source::merged;
+use crate::unsent::Unsent;
 
 /// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
 const MAX_BACKLOG: usize = 32 << 20;
+/// A moving cache may begin with all the recent records to catch up on, and then fall as far behind as any other.
+const MAX_UNSENT: usize = crate::recent::MAX_BYTES + MAX_BACKLOG;
+/// Records wait while their connection has this much unread, so that answers to reads do not queue behind them.
+const MAX_RECORDS_BACKLOG: usize = 1 << 20;
 /// How many buckets of the table one step of a sweep looks at.
 const SWEEP: usize = 8192;
 /// A sweep may begin in the middle of a table, so it comes to the end of that one twice.
@@ -81,6 +87,8 @@ struct Watcher {
     forgets: u64,
     /// Whether it holds keys that it has not listed yet.
     is_listing: bool,
+    /// It gets whole records in place of changes until it has listed its keys and caught up.
+    unsent: Option<Unsent>,
     changes: Vec<Arc<Change>>,
     rows: Vec<Arc<Row>>,
 }
@@ -180,11 +188,36 @@ impl Watchers {
             frontier,
             forgets: 0,
             is_listing,
+            unsent: is_listing.then(|| Unsent::new(frontier)),
             changes: Vec::new(),
             rows: Vec::new(),
         });
         self.gather_spans();
         slot
+    }
+
+    /// Queues the records up to `frontier` that a cache has missed while it moved.
+    pub fn replay<'a>(&mut self, slot: Slot, frontier: Time, gap: impl Iterator<Item = &'a Arc<Record>>) {
+        if let Some(unsent) = self.watchers[slot].as_mut().and_then(|watcher| watcher.unsent.as_mut()) {
+            unsent.extend(frontier, gap);
+        }
+    }
+
+    /// Sends moving caches as many of their records as their connections take. Returns whether any are left.
+    pub fn send_records(&mut self, tick: Duration, io: &mut dyn Io) -> bool {
+        let mut are_left = false;
+        for watcher in self.watchers.iter_mut().flatten() {
+            let Some(unsent) = &mut watcher.unsent else { continue };
+            let room = MAX_RECORDS_BACKLOG.saturating_sub(io.backlog(watcher.peer));
+            let to_keep = unsent.bytes().saturating_sub(room);
+            while unsent.bytes() > to_keep {
+                let (frontier, records) = unsent.take_tick(tick);
+                watcher.frontier = frontier;
+                io.send(watcher.peer, Watch::Records { frontier, records }.into());
+            }
+            are_left |= unsent.bytes() > 0;
+        }
+        are_left
     }
 
     fn take_slot(&mut self) -> Slot {
@@ -290,8 +323,8 @@ impl Watchers {
         Audience(words)
     }
 
-    /// Sends every cache the frontier, and those of the changes that it watches. One that is still listing its
-    /// keys gets the records instead.
+    /// Sends every cache the frontier, and those of the changes that it watches. For one that is still moving, the
+    /// records are queued instead.
     pub fn publish(
         &mut self,
         frontier: Time,
@@ -308,16 +341,18 @@ impl Watchers {
         }
         let mut stuck = Vec::new();
         for watcher in self.watchers.iter_mut().flatten() {
-            if io.backlog(watcher.peer) > MAX_BACKLOG {
+            let changes = std::mem::take(&mut watcher.changes);
+            watcher.unsent.take_if(|unsent| unsent.bytes() == 0 && !watcher.is_listing);
+            watcher.unsent.iter_mut().for_each(|unsent| unsent.extend(frontier, records));
+            let unsent = watcher.unsent.as_ref().map(Unsent::bytes);
+            if io.backlog(watcher.peer) > MAX_BACKLOG || unsent > Some(MAX_UNSENT) {
                 stuck.push(watcher.peer);
                 continue;
             }
-            let changes = std::mem::take(&mut watcher.changes);
-            let message = if watcher.is_listing {
-                let first = records.partition_point(|record| record.stamp().time() <= watcher.frontier);
-                Watch::Records { frontier, records: records[first..].to_vec() }
-            } else {
-                Watch::Changes { frontier, changes }
+            let message = match unsent {
+                None => Watch::Changes { frontier, changes },
+                Some(0) => Watch::Records { frontier, records: Vec::new() },
+                Some(_) => continue,
             };
             watcher.frontier = watcher.frontier.max(frontier);
             io.send(watcher.peer, message.into());

@@ -35,6 +35,8 @@ struct Cluster {
     reader: Reader,
     counts: Vec<i128>,
     writes: u64,
+    /// The length of a value that is written in each tick, to a key that is not cached.
+    uncached_bytes: usize,
 }
 
 fn start_roles(world: &mut World, map: &Map, hosts: &[Host], regions: &Regions) {
@@ -110,8 +112,16 @@ impl Cluster {
             _ => None,
         });
         let leader = leader.expect("the cache is fed");
-        let mut cluster =
-            Cluster { world, home: hosts[1], leader, executor, reader, counts: vec![0; KEYS], writes: 0 };
+        let mut cluster = Cluster {
+            world,
+            home: hosts[1],
+            leader,
+            executor,
+            reader,
+            counts: vec![0; KEYS],
+            writes: 0,
+            uncached_bytes: 0,
+        };
         cluster.check();
         cluster
     }
@@ -125,12 +135,17 @@ impl Cluster {
                 let Key { family, id } = key(number);
                 Write { family, op: Op::Add(Count(1)), ids: [id].into() }
             };
+            let uncached = (self.uncached_bytes > 0).then(|| Write {
+                family: Family::new("app", "uncached", Kind::Register),
+                op: Op::Assign(Some("1".repeat(self.uncached_bytes).as_str().into())),
+                ids: ["id".into()].into(),
+            });
             self.writes += 1;
             let attempt = Arc::new(Attempt {
                 claim: Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
                 guard: None,
                 view: View::default(),
-                writes: numbers.iter().map(write).collect(),
+                writes: numbers.iter().map(write).chain(uncached).collect(),
                 outcome: Outcome::Returned("null".into()),
                 barrier: false,
             });
@@ -179,5 +194,16 @@ fn it_keeps_its_keys_when_its_relay_is_frozen_and_when_it_goes_back() {
     cluster.check();
     cluster.world.resume(cluster.home);
     cluster.write_for(Duration::from_secs(8));
+    cluster.check();
+}
+
+#[test]
+fn it_keeps_its_keys_when_the_gap_is_too_long_for_one_message() {
+    let mut cluster = Cluster::with_a_full_cache();
+    cluster.uncached_bytes = 300 << 10;
+    cluster.world.pause(cluster.home);
+    cluster.write_for(Duration::from_secs(1));
+    cluster.uncached_bytes = 0;
+    cluster.write_for(Duration::from_secs(5));
     cluster.check();
 }

@@ -34,8 +34,8 @@ pub enum Watch {
         frontier: Time,
         changes: Vec<Arc<Change>>,
     },
-    /// Takes the place of `Changes` until the relay has the last piece of the cache's list. It has every
-    /// record since the last of these, and the cache picks out the changes to its own keys.
+    /// Takes the place of `Changes` until the relay has the last piece of the cache's list, and the cache
+    /// has caught up. It has every record since the last of these, and the cache picks out the changes to its own keys.
     Records {
         frontier: Time,
         records: Vec<Arc<Record>>,
