@@ -92,7 +92,8 @@ impl<'a> Sightings<'a> {
         };
         // Replicas fold at different moments, less than a history apart.
         let limit = released + self.map.settings.history + self.map.settings.repair_after;
-        range.replicas.iter().any(|&other| self.durable(other, range) > Some(limit))
+        // One that is leaving copies nothing, so its old rows say nothing of its disk.
+        range.needs(node) && range.replicas.iter().any(|&other| self.durable(other, range) > Some(limit))
     }
 
     /// `None` unless `node` is up and has measured its disk.
