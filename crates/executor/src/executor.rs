@@ -111,7 +111,7 @@ impl Executor {
         let Some(job) = self.remove_job(id) else { return };
         let message = match job.is_request() {
             true => Invoke::Reply { id: job.ticket, reply: Err(refusal), load: self.work.ready.load() },
-            false => Invoke::Return { id: job.ticket, returned: None },
+            false => Invoke::Return { id: job.ticket, returned: Err(refusal) },
         };
         io.send(job.from, message.into());
     }

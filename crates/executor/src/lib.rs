@@ -6,7 +6,7 @@
 //!    and the session's own records above that ([`references`]).
 //! 2. [`steps`] runs its calls, in turns that [`run_queue`] shares fairly. They read the machine's cache in place through [`host`], with their own writes laid
 //!    over it ([`overlay`]). What they miss goes to the cache server in one message ([`misses`]), and a call
-//!    with an affinity goes to another executor, view and all ([`remote`]).
+//!    with an affinity goes to another executor, view and all ([`remote`]), if that one is answering ([`callees`]).
 //! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
 //!
 //! Until step 3 nothing has happened that anyone else can see, and the ledger takes only one
@@ -14,6 +14,7 @@
 
 mod admission;
 mod cache_link;
+mod callees;
 mod claim;
 mod commit;
 mod decoded;

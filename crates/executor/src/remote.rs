@@ -4,39 +4,61 @@
 //! writes. The callee holds nothing else, so if it dies or freezes the call simply goes to the next
 //! executor, or in the end runs here. Only one answer is taken.
 //!
-//! On a starved machine live callees look frozen, at every depth of a request at once. So a call that
-//! is given up is cancelled all the way down, and each further attempt is given longer. Otherwise the
-//! work would multiply with each level, and keep the machine starved.
+//! A callee that waits for a core looks frozen, at every depth of a request at once, and to begin its call
+//! again is to begin all the calls beneath it again. So an overdue callee keeps its call, which is *hedged*
+//! on one other executor, and only once that one has shown that it is quicker to answer a ping. If the first
+//! speaks after all, the hedge is cancelled. A cancellation goes all the way down.
+//!
+//! A call may itself be what freezes executors, so one that two have frozen with goes to no third.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use wire::flow::{Overloaded, Resource};
 use wire::message::invoke::{self, Invoke, Refusal, Returned, Roster};
 use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::Executor;
+use crate::callees::Callees;
 use crate::executor::SlowLane;
 use crate::job::{CallId, Job, Root, RootKind, Wake, Work};
 
-const MAX_ATTEMPTS: u8 = 3;
-const PING_AFTER: Duration = Duration::from_millis(30);
-const FROZEN_AFTER: Duration = Duration::from_millis(100);
-const SHUN_DEAD: Duration = Duration::from_millis(100);
-const SHUN_FROZEN: Duration = Duration::from_secs(2);
+/// A call that this many executors have lost or turned away runs here.
+const MAX_FAILURES: usize = 3;
 /// With an executor dying every second, the roster is always about to be out of date.
 const ASK_ROSTER_EVERY: Duration = Duration::from_millis(500);
 const WAIT_FOR_ROSTER: Duration = Duration::from_millis(50);
 
-struct Sent {
+#[derive(Clone, Copy)]
+struct Attempt {
     to: Address,
     at: Moment,
-    attempts: u8,
 }
 
-#[derive(Default)]
-struct Callee {
-    heard: Moment,
-    pinged: Option<Moment>,
+struct Sent {
+    first: Attempt,
+    /// There is one only while the callee of the first is overdue.
+    hedge: Option<Attempt>,
+    failures: Failures,
+}
+
+/// What became of a call's earlier attempts.
+#[derive(Clone, Default)]
+struct Failures {
+    /// The executors that have lost it or turned it away.
+    callees: Vec<Address>,
+    /// How many of those were frozen when they were lost.
+    freezes: u8,
+}
+
+impl Sent {
+    fn attempts(&self) -> impl Iterator<Item = Attempt> + use<> {
+        [Some(self.first), self.hedge].into_iter().flatten()
+    }
+
+    fn attempt_on(&self, callee: Address) -> Option<Attempt> {
+        self.attempts().find(|attempt| attempt.to == callee)
+    }
 }
 
 pub struct Remote {
@@ -48,9 +70,7 @@ pub struct Remote {
     unplaced: Vec<CallId>,
     sent: Table<CallId, Sent>,
     cancelled: Vec<(Address, CallId)>,
-    /// Executors that owe an answer.
-    callees: Table<Address, Callee>,
-    shunned: Table<Address, Moment>,
+    callees: Callees,
     start_slow_lane: Option<SlowLane>,
     slow_lane: Option<Address>,
 }
@@ -64,8 +84,7 @@ impl Remote {
             unplaced: Vec::new(),
             sent: Table::default(),
             cancelled: Vec::new(),
-            callees: Table::default(),
-            shunned: Table::default(),
+            callees: Callees::new(),
             start_slow_lane,
             slow_lane: None,
         }
@@ -73,7 +92,7 @@ impl Remote {
 
     /// The calls that are in the slow lane.
     pub fn in_slow_lane(&self) -> impl Iterator<Item = CallId> {
-        self.sent.iter().filter(|(_, sent)| Some(sent.to) == self.slow_lane).map(|(&id, _)| id)
+        self.sent.iter().filter(|(_, sent)| Some(sent.first.to) == self.slow_lane).map(|(&id, _)| id)
     }
 
     pub fn has(&self, call: CallId) -> bool {
@@ -81,7 +100,9 @@ impl Remote {
     }
 
     pub fn cancel(&mut self, call: CallId) {
-        self.cancelled.extend(self.sent.remove(&call).map(|sent| (sent.to, call)));
+        if let Some(sent) = self.sent.remove(&call) {
+            self.cancelled.extend(sent.attempts().map(|attempt| (attempt.to, call)));
+        }
     }
 
     pub fn send_cancellations(&mut self, io: &mut dyn Io) {
@@ -91,10 +112,8 @@ impl Remote {
     }
 
     pub fn heard(&mut self, from: Peer, now: Moment) {
-        if let Peer::At(address) = from
-            && let Some(callee) = self.callees.get_mut(&address)
-        {
-            *callee = Callee { heard: now, pinged: None };
+        if let Peer::At(address) = from {
+            self.callees.heard(address, now, || owes(&self.sent, address));
         }
     }
 
@@ -105,6 +124,7 @@ impl Remote {
     }
 
     pub fn learn(&mut self, roster: Arc<Roster>, work: &mut Work) {
+        self.callees.retain(|address| roster.slots.contains(&Some(address)) || owes(&self.sent, address));
         self.roster = Some(roster);
         self.unplaced.drain(..).for_each(|id| work.wake(id, Wake::Place));
     }
@@ -124,6 +144,10 @@ impl Remote {
     }
 }
 
+fn owes(sent: &Table<CallId, Sent>, callee: Address) -> bool {
+    sent.values().any(|sent| sent.attempt_on(callee).is_some())
+}
+
 impl Executor {
     /// Returns false if the call is to run here.
     pub(crate) fn place_elsewhere(&mut self, id: CallId, io: &mut dyn Io) -> bool {
@@ -133,21 +157,30 @@ impl Executor {
             self.remote.unplaced.push(id);
             return true;
         }
-        self.send_by_affinity(id, 0, io)
+        self.send_by_affinity(id, Failures::default(), io)
     }
 
-    fn send_by_affinity(&mut self, id: CallId, attempts: u8, io: &mut dyn Io) -> bool {
-        let affinity = self.work.calls.get(&id).and_then(|call| call.affinity.as_ref());
-        let Some((affinity, roster)) = affinity.zip(self.remote.roster.as_ref()) else { return false };
-        let now = io.now();
-        let usable = |to: &Address| self.remote.shunned.get(to).is_none_or(|&until| now >= until);
-        let choice = roster.choices(affinity).find(usable);
-        let Some(to) = choice.filter(|&to| to != self.remote.address && attempts < MAX_ATTEMPTS) else {
-            return false;
-        };
-        self.remote.callees.entry(to).or_default();
-        self.send_call(id, to, attempts, io);
+    fn send_by_affinity(&mut self, id: CallId, failures: Failures, io: &mut dyn Io) -> bool {
+        let choice = self.choose(id, &failures, None, io);
+        let Some(to) = choice.filter(|&to| to != self.remote.address) else { return false };
+        self.remote.callees.expect(to, io.now());
+        self.send_first(id, to, failures, io);
         true
+    }
+
+    /// Returns the best executor for a call's affinity that is not suspect and has not failed it.
+    fn choose(
+        &mut self,
+        id: CallId,
+        failures: &Failures,
+        except: Option<Address>,
+        io: &mut dyn Io,
+    ) -> Option<Address> {
+        let affinity = self.work.calls.get(&id)?.affinity.as_ref()?;
+        let roster = self.remote.roster.as_ref().filter(|_| failures.callees.len() < MAX_FAILURES)?;
+        let mut choices =
+            roster.choices(affinity).filter(|to| Some(*to) != except && !failures.callees.contains(to));
+        choices.find(|&to| self.remote.callees.check_usable(to, io))
     }
 
     pub(crate) fn send_to_slow_lane(&mut self, id: CallId, io: &mut dyn Io) {
@@ -155,15 +188,21 @@ impl Executor {
             self.remote.slow_lane = start();
         }
         match (self.remote.slow_lane, self.work.calls.get(&id)) {
-            (Some(lane), _) => self.send_call(id, lane, 0, io),
+            (Some(lane), _) => self.send_first(id, lane, Failures::default(), io),
             (None, Some(call)) => self.refuse(call.job, Refusal::Unavailable, io),
             (None, None) => {}
         }
     }
 
-    fn send_call(&mut self, id: CallId, to: Address, attempts: u8, io: &mut dyn Io) {
-        let Some(call) = self.work.calls.get(&id) else { return };
-        let Some(job) = self.work.jobs.get(&call.job) else { return };
+    fn send_first(&mut self, id: CallId, to: Address, failures: Failures, io: &mut dyn Io) {
+        if let Some(first) = self.send_call(id, to, io) {
+            self.remote.sent.insert(id, Sent { first, hedge: None, failures });
+        }
+    }
+
+    fn send_call(&self, id: CallId, to: Address, io: &mut dyn Io) -> Option<Attempt> {
+        let call = self.work.calls.get(&id)?;
+        let job = self.work.jobs.get(&call.job)?;
         let now = io.now();
         let message = invoke::Call {
             id,
@@ -177,7 +216,7 @@ impl Executor {
             time_left: job.deadline.since(now),
         };
         io.send(Peer::At(to), Invoke::Call(message).into());
-        self.remote.sent.insert(id, Sent { to, at: now, attempts: attempts + 1 });
+        Some(Attempt { to, at: now })
     }
 
     pub(crate) fn called(&mut self, from: Peer, call: invoke::Call, io: &mut dyn Io) {
@@ -187,16 +226,21 @@ impl Executor {
         self.accept(Job::new(from, id, root, scope, now, now + time_left), app == self.app, io);
     }
 
-    pub(crate) fn returned(&mut self, from: Peer, id: CallId, returned: Option<Returned>, io: &mut dyn Io) {
+    pub(crate) fn returned(
+        &mut self,
+        from: Peer,
+        id: CallId,
+        returned: Result<Returned, Refusal>,
+        io: &mut dyn Io,
+    ) {
         self.remote.heard(from, io.now());
-        let Some(&Sent { to, at, .. }) = self.remote.sent.get(&id).filter(|sent| Peer::At(sent.to) == from)
-        else {
-            return;
+        let (Peer::At(callee), Some(sent)) = (from, self.remote.sent.get(&id)) else { return };
+        let Some(Attempt { to, at }) = sent.attempt_on(callee) else { return };
+        let Returned { outcome, writes, barrier, stats, executors, spans } = match returned {
+            Ok(returned) => returned,
+            Err(refusal) => return self.attempt_failed(id, to, refusal, io),
         };
-        let Some(Returned { outcome, writes, barrier, stats, executors, spans }) = returned else {
-            self.remote.shunned.insert(to, io.now() + SHUN_DEAD);
-            return self.send_again(id, io);
-        };
+        self.remote.cancelled.extend(sent.attempts().filter(|it| it.to != to).map(|other| (other.to, id)));
         self.remote.sent.remove(&id);
         if let Some(call) = self.work.calls.get(&id).filter(|_| Some(to) == self.remote.slow_lane) {
             self.slow.returned(&call.function, io.now().since(at));
@@ -223,62 +267,78 @@ impl Executor {
         self.finish_call(id, outcome, writes, io);
     }
 
-    fn send_again(&mut self, id: CallId, io: &mut dyn Io) {
-        let Some(sent) = self.remote.sent.remove(&id) else { return };
-        if Some(sent.to) == self.remote.slow_lane {
-            if let Some(call) = self.work.calls.get(&id) {
-                self.refuse(call.job, Refusal::Unavailable, io);
+    /// Goes on without one attempt. Only what is the callee's own trouble is tried on another executor. Any
+    /// other refusal goes up to the gateway, or each level of a chain would multiply the tries.
+    fn attempt_failed(&mut self, id: CallId, callee: Address, refusal: Refusal, io: &mut dyn Io) {
+        let Some(job) = self.work.calls.get(&id).map(|call| call.job) else { return };
+        let Some(mut sent) = self.remote.sent.remove(&id) else { return };
+        let no_room = Refusal::Overloaded(Overloaded { node: callee, resource: Resource::Memory });
+        let is_own_trouble = refusal == Refusal::Unavailable || refusal == no_room;
+        sent.failures.callees.push(callee);
+        sent.failures.freezes += u8::from(self.remote.callees.overdue_since(callee, io.now()).is_some());
+        if let Some(other) = sent.attempts().find(|attempt| attempt.to != callee) {
+            self.remote.sent.insert(id, Sent { first: other, hedge: None, ..sent });
+            if !is_own_trouble {
+                self.refuse(job, refusal, io);
             }
-        } else if !self.send_by_affinity(id, sent.attempts, io) {
+        } else if !is_own_trouble || Some(callee) == self.remote.slow_lane {
+            self.refuse(job, refusal, io);
+        } else if sent.failures.freezes > 1 {
+            // No caller or gateway tries again after this refusal.
+            self.refuse(job, Refusal::TimedOut, io);
+        } else if !self.send_by_affinity(id, sent.failures, io) {
             self.work.wake(id, Wake::Start);
         }
     }
 
     pub(crate) fn lost_callee(&mut self, peer: Peer, io: &mut dyn Io) {
-        if let Peer::At(address) = peer {
-            self.give_up_on(address, SHUN_DEAD, io);
+        let Peer::At(address) = peer else { return };
+        for id in self.calls_where(|sent| sent.attempt_on(address).is_some()) {
+            self.remote.callees.lost(address);
+            self.attempt_failed(id, address, Refusal::Unavailable, io);
         }
     }
 
-    fn give_up_on(&mut self, address: Address, shun: Duration, io: &mut dyn Io) {
-        self.remote.callees.remove(&address);
-        self.remote.shunned.insert(address, io.now() + shun);
-        let owed = self.remote.sent.iter().filter(|(_, sent)| sent.to == address).map(|(&id, _)| id);
-        for id in owed.collect::<Vec<_>>() {
-            self.send_again(id, io);
+    fn calls_where(&self, test: impl Fn(&Sent) -> bool) -> Vec<CallId> {
+        self.remote.sent.iter().filter(|(_, sent)| test(sent)).map(|(&id, _)| id).collect()
+    }
+
+    /// Hedges a call whose callee is overdue, and cancels the hedge of one whose callee has spoken.
+    fn review_hedge(&mut self, id: CallId, io: &mut dyn Io) {
+        let Some(sent) = self.remote.sent.get_mut(&id) else { return };
+        if let Some(hedge) = sent.hedge {
+            if self.remote.callees.has_spoken_since(sent.first.to, hedge.at) {
+                sent.hedge = None;
+                io.send(Peer::At(hedge.to), Invoke::Cancel(id).into());
+            }
+            return;
+        }
+        let overdue = self.remote.callees.overdue_since(sent.first.to, io.now());
+        let Some(since) = overdue.filter(|_| sent.failures.freezes == 0) else { return };
+        let failures = sent.failures.clone();
+        // A call cannot run here and elsewhere at once, so this executor is the last resort.
+        let Some(to) = self.choose(id, &failures, Some(self.remote.address), io) else {
+            self.remote.cancel(id);
+            return self.work.wake(id, Wake::Start);
+        };
+        if self.remote.callees.has_spoken_since(to, since) {
+            let hedge = self.send_call(id, to, io);
+            self.remote.sent.entry(id).and_modify(|sent| sent.hedge = hedge);
+        } else {
+            self.remote.callees.ping(to, io);
         }
     }
 
     pub(crate) fn patrol_remote(&mut self, io: &mut dyn Io) {
-        let (now, remote) = (io.now(), &mut self.remote);
-        remote.shunned.retain(|_, until| now < *until);
-        if remote.roster_asked.is_some_and(|asked| now.since(asked) > WAIT_FOR_ROSTER) {
-            remote.unplaced.drain(..).for_each(|id| self.work.wake(id, Wake::Place));
+        let now = io.now();
+        if self.remote.roster_asked.is_some_and(|asked| now.since(asked) > WAIT_FOR_ROSTER) {
+            self.remote.unplaced.drain(..).for_each(|id| self.work.wake(id, Wake::Place));
         }
-
-        let mut owing = Table::default();
-        for sent in remote.sent.values() {
-            let (since, attempts) = owing.entry(sent.to).or_insert((sent.at, sent.attempts));
-            (*since, *attempts) = (sent.at.min(*since), sent.attempts.min(*attempts));
+        let is_overdue = |sent: &Sent| self.remote.callees.overdue_since(sent.first.to, now).is_some();
+        for id in self.calls_where(|sent| sent.hedge.is_some() || is_overdue(sent)) {
+            self.review_hedge(id, io);
         }
-        remote.callees.retain(|address, _| owing.contains_key(address));
-        let (mut frozen, longest_wait) =
-            (Vec::new(), (self.link.settings.request_limit / 8).max(FROZEN_AFTER));
-        for (&address, callee) in &mut remote.callees {
-            let (since, attempts) = owing[&address];
-            let patience = (FROZEN_AFTER * u32::from(attempts).pow(3)).min(longest_wait);
-            match callee.pinged {
-                Some(pinged) if now.since(pinged) > patience => frozen.push(address),
-                None if now.since(callee.heard.max(since)) > PING_AFTER => {
-                    callee.pinged = Some(now);
-                    io.send(Peer::At(address), Invoke::Ping.into());
-                }
-                _ => {}
-            }
-        }
-        for address in frozen {
-            io.close(Peer::At(address));
-            self.give_up_on(address, SHUN_FROZEN, io);
-        }
+        let owing = self.remote.sent.values().flat_map(Sent::attempts).map(|attempt| attempt.to).collect();
+        self.remote.callees.watch(&owing, io);
     }
 }

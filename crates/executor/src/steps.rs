@@ -123,7 +123,7 @@ impl Executor {
                 executors.push(self.remote.address);
                 let returned =
                     Returned { outcome, writes, barrier: job.run.barrier, stats, executors, spans };
-                Invoke::Return { id, returned: Some(returned) }
+                Invoke::Return { id, returned: Ok(returned) }
             }
         };
         io.send(job.from, message.into());

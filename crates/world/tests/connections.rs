@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hence_world::{Fate, Host, Probe, World};
-use wire::message::invoke::Invoke;
+use wire::message::invoke::{Invoke, Refusal};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Table};
 
 const MOMENT: Duration = Duration::from_millis(10);
@@ -90,7 +90,7 @@ struct Counting {
 impl Counting {
     fn count(&mut self, to: Peer, io: &mut dyn Io) {
         let id = self.sent.entry(to).or_default();
-        io.send(to, Invoke::Return { id: *id, returned: None }.into());
+        io.send(to, Invoke::Return { id: *id, returned: Err(Refusal::Unavailable) }.into());
         *id += 1;
     }
 }

@@ -1,6 +1,8 @@
-//! Tests of one executor by itself.
+//! Tests of executors without the other roles.
 
+mod callees;
 mod cancelling;
+mod chains;
 mod misses;
 mod refusals;
 mod rig;

@@ -1,10 +1,11 @@
 //! One executor, whose messages go nowhere.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Time, View};
-use hence_executor::{Config, Executor};
+use hence_executor::{Config, Executor, Log};
 use runtime::Limits;
 use wire::map::CodeId;
 use wire::message::invoke::{Bundle, Invoke, Request, Roster};
@@ -16,7 +17,7 @@ pub const CALLER: Peer = Peer::Caller(1);
 pub const CODE: CodeId = CodeId(1);
 pub const FRONTIER: Time = Time(1);
 
-fn address(port: u16) -> Address {
+pub fn address(port: u16) -> Address {
     ([10, 0, 0, 1], port).into()
 }
 
@@ -58,21 +59,33 @@ impl Io for Outbox {
 
 /// An executor that has the code, a roster of others and a slow lane.
 pub fn start(app: &str, limits: Limits, io: &mut Outbox) -> Executor {
+    start_among(2, 3..9, app, limits, Box::new(|_, _, _| {}), io)
+}
+
+/// An executor at `port`, whose roster has those at the ports of `roster`.
+pub fn start_among(
+    port: u16,
+    roster: Range<u16>,
+    app: &str,
+    limits: Limits,
+    log: Log,
+    io: &mut Outbox,
+) -> Executor {
     let (cache_server, bundle) = (address(1), Bundle::of(app.to_owned()));
     let (region, mut cache) = (Arc::new(cache::Region::create(0, 0).unwrap()), cache::Cache::default());
     cache.add_region(0, region.clone());
     let mut executor = Executor::new(Config {
         app: "app".into(),
-        address: address(2),
+        address: address(port),
         region,
         cache_server,
-        seed: [0; 32],
+        seed: [port as u8; 32],
         limits,
         slow_lane: Some(Box::new(|| Some(address(9)))),
-        log: Box::new(|_, _, _| {}),
+        log,
     });
     let roster =
-        Roster { app: "app".into(), version: 1, slots: (3..9).map(|port| Some(address(port))).collect() };
+        Roster { app: "app".into(), version: 1, slots: roster.map(|port| Some(address(port))).collect() };
     cache.reset(FRONTIER);
     executor.receive(CALLER, Invoke::Code(CODE, Some(bundle.into())).into(), io);
     executor.receive(CALLER, Invoke::Roster(roster.into()).into(), io);

@@ -21,10 +21,9 @@ pub enum Invoke {
         load: Load,
     },
     Call(Call),
-    /// `None` if the callee could not run it, and another should.
     Return {
         id: u64,
-        returned: Option<Returned>,
+        returned: Result<Returned, Refusal>,
     },
 
     /// Nobody waits for the call with this id any more.

@@ -1,0 +1,289 @@
+//! What a caller does about callees that are silent, lost or unable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::View;
+use hence_executor::Executor;
+use lattice::{Family, Op, Write};
+use wire::flow::{Overloaded, Resource};
+use wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Scope, Stats};
+use wire::{Machine, Peer};
+
+use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, connect_cache, start};
+
+const APP: &str = "import { mutation } from 'hence';
+    export const leaf = mutation(() => 'here');
+    export const middle = mutation((ctx) => ctx.call(leaf, {}, { affinity: 'a' }));";
+
+/// An executor in the middle of chains, and what it has told its callees and its caller.
+struct Middle {
+    executor: Executor,
+    io: Outbox,
+    /// The executors of the roster, in the order of their choice for the affinity.
+    choices: Vec<Peer>,
+    /// Those that answer no ping.
+    silent: Vec<Peer>,
+    calls: Vec<(Peer, u64)>,
+    cancels: Vec<(Peer, u64)>,
+    pings: usize,
+    roster_requests: usize,
+    returns: Vec<Result<Returned, Refusal>>,
+}
+
+impl Middle {
+    /// It has sent one call, to its first choice.
+    fn new() -> Middle {
+        let mut io = Outbox::default();
+        let executor = start(APP, runtime::Limits::default(), &mut io);
+        let mut choices = Vec::new();
+        for choice in roster(1, 3..9).choices("a").map(Peer::At) {
+            if !choices.contains(&choice) {
+                choices.push(choice);
+            }
+        }
+        let (silent, calls, cancels, returns) = Default::default();
+        let mut middle =
+            Middle { executor, io, choices, silent, calls, cancels, pings: 0, roster_requests: 0, returns };
+        middle.call(1);
+        connect_cache(&mut middle.executor, &mut middle.io);
+        middle.run(1);
+        assert_eq!(middle.callees(), middle.choices[..1]);
+        middle
+    }
+
+    /// Hands it a call whose request knows this version of the roster.
+    fn call(&mut self, roster: u64) {
+        let (view, seen) = (View::at(FRONTIER), View::default());
+        let call = Call {
+            id: self.io.now.0,
+            app: "app".into(),
+            function: "middle".into(),
+            arguments: "{}".into(),
+            scope: Scope { code: CODE, view, seen, now: FRONTIER, guard: None, roster, traced: false },
+            writes: Vec::new(),
+            depth: 1,
+            may_write: true,
+            time_left: Duration::from_secs(30),
+        };
+        self.receive(CALLER, Invoke::Call(call));
+    }
+
+    fn receive(&mut self, from: Peer, message: Invoke) {
+        self.executor.receive(from, message.into(), &mut self.io);
+    }
+
+    fn run(&mut self, millis: u32) {
+        for _ in 0..millis {
+            self.executor.poll(&mut self.io);
+            self.io.now = self.io.now + Duration::from_millis(1);
+            for (to, message) in std::mem::take(&mut self.io.sent) {
+                match message {
+                    Invoke::Call(call) => self.calls.push((to, call.id)),
+                    Invoke::Cancel(id) => self.cancels.push((to, id)),
+                    Invoke::Return { returned, .. } => self.returns.push(returned),
+                    Invoke::AskRoster { .. } => self.roster_requests += 1,
+                    Invoke::Ping if self.silent.contains(&to) => self.pings += 1,
+                    Invoke::Ping => self.receive(to, Invoke::Pong),
+                    other => panic!("it sent {other:?}"),
+                }
+            }
+        }
+    }
+
+    fn callees(&self) -> Vec<Peer> {
+        self.calls.iter().map(|&(to, _)| to).collect()
+    }
+
+    /// Answers one of the calls that it has sent.
+    fn answer(&mut self, call: usize, returned: Result<Returned, Refusal>) {
+        let (callee, id) = self.calls[call];
+        self.receive(callee, Invoke::Return { id, returned });
+    }
+
+    fn lose(&mut self, choice: usize) {
+        self.executor.lost(self.choices[choice], &mut self.io);
+    }
+
+    /// Its first choice is frozen, and its call has been hedged on the second.
+    fn hedged() -> Middle {
+        let mut middle = Middle::new();
+        middle.silent.push(middle.choices[0]);
+        middle.run(145);
+        assert_eq!(middle.callees(), middle.choices[..2]);
+        middle
+    }
+
+    fn has_run_it_here(&self) -> bool {
+        matches!(&self.returns[..], [Ok(it)] if it.outcome == Outcome::Returned("\"here\"".into()))
+    }
+}
+
+fn roster(version: u64, ports: std::ops::Range<u16>) -> Arc<Roster> {
+    Arc::new(Roster { app: "app".into(), version, slots: ports.map(|port| Some(address(port))).collect() })
+}
+
+/// An answer with one write, of this id.
+fn wrote(id: usize) -> Returned {
+    Returned {
+        outcome: Outcome::Returned("0".into()),
+        writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],
+        barrier: false,
+        stats: Stats::default(),
+        executors: Vec::new(),
+        spans: Vec::new(),
+    }
+}
+
+#[test]
+fn a_quick_call_costs_no_ping_and_a_short_pause_no_hedge() {
+    let mut middle = Middle::new();
+    middle.silent.push(middle.choices[0]);
+    middle.run(25);
+    assert_eq!(middle.pings, 0);
+    middle.run(100);
+    assert_eq!((middle.pings, middle.calls.len()), (1, 1));
+}
+
+#[test]
+fn either_attempt_may_answer_and_only_its_writes_count() {
+    for winner in 0..2 {
+        let mut middle = Middle::hedged();
+        middle.answer(winner, Ok(wrote(winner)));
+        middle.answer(1 - winner, Ok(wrote(1 - winner)));
+        middle.run(10);
+        assert!(matches!(&middle.returns[..], [Ok(it)] if it.writes == wrote(winner).writes));
+        assert_eq!(middle.cancels, [middle.calls[1 - winner]]);
+    }
+}
+
+#[test]
+fn the_hedge_is_cancelled_when_the_first_callee_speaks() {
+    let mut middle = Middle::hedged();
+    middle.silent.clear();
+    middle.run(2000);
+    assert_eq!((middle.calls.len(), &middle.cancels[..]), (2, &middle.calls[1..]));
+}
+
+#[test]
+fn a_callee_that_is_always_slow_to_answer_pings_is_soon_left_alone() {
+    let mut middle = Middle::new();
+    middle.silent.push(middle.choices[0]);
+    for _ in 0..20 {
+        middle.run(250);
+        middle.receive(middle.choices[0], Invoke::Pong);
+    }
+    assert_eq!((middle.calls.len(), middle.cancels.len()), (2, 1));
+}
+
+#[test]
+fn giving_up_a_hedged_call_cancels_both_attempts() {
+    let mut middle = Middle::hedged();
+    middle.executor.lost(CALLER, &mut middle.io);
+    middle.run(1);
+    assert_eq!(middle.cancels, middle.calls);
+}
+
+#[test]
+fn a_call_that_has_frozen_two_executors_goes_to_no_third_even_when_they_are_killed() {
+    for order in [[0, 1], [1, 0]] {
+        let mut middle = Middle::hedged();
+        middle.silent.push(middle.choices[1]);
+        for choice in order {
+            middle.run(5000);
+            middle.lose(choice);
+        }
+        middle.run(10);
+        assert_eq!(middle.calls.len(), 2);
+        assert!(matches!(middle.returns[..], [Err(Refusal::TimedOut)]));
+    }
+}
+
+#[test]
+fn executors_that_froze_together_are_not_held_against_a_call() {
+    let mut middle = Middle::new();
+    middle.silent = middle.choices[..3].to_vec();
+    middle.run(360);
+    assert_eq!(middle.callees(), [middle.choices[0], middle.choices[3]]);
+}
+
+#[test]
+fn a_call_runs_here_when_all_others_are_frozen() {
+    let mut middle = Middle::new();
+    middle.silent = middle.choices.clone();
+    middle.run(1000);
+    assert!(middle.has_run_it_here());
+    assert_eq!(middle.cancels, middle.calls);
+}
+
+#[test]
+fn a_frozen_or_lost_callee_gets_no_calls_until_it_answers_a_ping() {
+    let mut lost = Middle::new();
+    lost.silent.push(lost.choices[0]);
+    lost.lose(0);
+    for mut middle in [Middle::hedged(), lost] {
+        for is_back in [false, true] {
+            middle.silent.retain(|_| !is_back);
+            for _ in 0..2 {
+                middle.run(3000);
+                middle.call(1);
+                middle.run(1);
+            }
+            assert_eq!(middle.callees().last(), Some(&middle.choices[usize::from(!is_back)]));
+        }
+    }
+}
+
+#[test]
+fn one_freeze_does_not_make_the_next_cost_more() {
+    let mut middle = Middle::hedged();
+    middle.answer(1, Ok(wrote(1)));
+    middle.run(1500);
+    middle.receive(middle.choices[0], Invoke::Pong);
+    middle.run(10);
+    middle.call(1);
+    middle.run(146);
+    assert_eq!(middle.callees()[2..], middle.choices[..2]);
+}
+
+#[test]
+fn overload_behind_a_callee_is_passed_up_and_not_tried_again() {
+    let overload = Refusal::Overloaded(Overloaded { node: address(1), resource: Resource::Reads });
+    for refusal in [overload, Refusal::TimedOut] {
+        let mut middle = Middle::new();
+        middle.answer(0, Err(refusal));
+        middle.run(10);
+        assert_eq!(middle.calls.len(), 1);
+        assert!(matches!(middle.returns[..], [Err(it)] if it == refusal));
+    }
+}
+
+#[test]
+fn a_call_that_three_callees_cannot_take_runs_here() {
+    let mut middle = Middle::new();
+    let Peer::At(node) = middle.choices[0] else { unreachable!() };
+    middle.answer(0, Err(Refusal::Overloaded(Overloaded { node, resource: Resource::Memory })));
+    middle.run(1);
+    middle.answer(1, Err(Refusal::Unavailable));
+    middle.run(1);
+    middle.lose(2);
+    middle.run(1);
+    assert_eq!(middle.callees(), middle.choices[..3]);
+    assert!(middle.has_run_it_here());
+}
+
+#[test]
+fn a_call_waits_briefly_for_a_newer_roster_which_is_seldom_asked_for() {
+    let mut middle = Middle::new();
+    middle.call(2);
+    middle.run(20);
+    middle.receive(CALLER, Invoke::Roster(roster(2, 20..21)));
+    middle.run(1000);
+    assert_eq!(middle.callees()[1..], [Peer::At(address(20))]);
+
+    for _ in 0..10 {
+        middle.call(3);
+        middle.run(10);
+    }
+    assert_eq!((middle.calls.len(), middle.roster_requests), (12, 2));
+}
