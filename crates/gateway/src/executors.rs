@@ -235,9 +235,17 @@ impl Search<'_> {
 }
 
 impl Executors {
-    /// Returns when it was first pinged in vain, if it seems to be frozen.
-    pub fn frozen_since(&self, address: Address, now: Moment) -> Option<Moment> {
-        Some(self.known.get(&address).filter(|executor| executor.is_frozen(now))?.pings?.first)
+    /// Returns when it was first pinged in vain, if it seems to be frozen. Each of a request's `needless_hedges`
+    /// makes that take four times as long, so executors that stall by turns do not pass it back and forth.
+    pub fn frozen_since(&self, address: Address, needless_hedges: u32, now: Moment) -> Option<Moment> {
+        let executor = self.known.get(&address)?;
+        let timeout = executor.hop.timeout_after(2 * needless_hedges);
+        Some(executor.pings?.first).filter(|&first| now.since(first) >= timeout)
+    }
+
+    /// Whether it has spoken since that moment.
+    pub fn has_spoken_since(&self, address: Address, since: Moment) -> bool {
+        self.known.get(&address).and_then(|executor| executor.heard_at).is_some_and(|heard| heard > since)
     }
 
     /// Whether it has spoken since that moment, and is not overdue. If not, it is pinged.
@@ -261,6 +269,13 @@ impl Executors {
         executor.unconfirmed.push_back(id);
         executor.timed_from.get_or_insert(now);
         executor.hop.sent(now);
+    }
+
+    /// A request that was sent earlier counts on this executor again.
+    pub fn count_on(&mut self, address: Address) {
+        if let Some(executor) = self.known.get_mut(&address) {
+            executor.owed += 1;
+        }
     }
 
     /// A request no longer counts on this executor.

@@ -32,6 +32,13 @@ impl Job {
     }
 }
 
+/// An attempt that still counts, though its executor seemed frozen and the request has been hedged.
+#[derive(Clone, Copy)]
+pub struct Hedged {
+    pub on: Address,
+    pub sent: Moment,
+}
+
 pub struct Pending {
     pub job: Job,
     /// The number of its lane in its app.
@@ -42,6 +49,10 @@ pub struct Pending {
     pub on: Option<Address>,
     pub sent: Moment,
     pub failed_on: Option<Address>,
+    /// The attempt before the latest, if the latest is a hedge.
+    pub hedged: Option<Hedged>,
+    /// How many of its hedges have proved needless.
+    pub needless_hedges: u32,
     pub attempts: u32,
     /// How many executors have died with it.
     pub losses: u32,
@@ -62,6 +73,8 @@ impl Pending {
             cold_user,
             on: None,
             failed_on: None,
+            hedged: None,
+            needless_hedges: 0,
             attempts: 0,
             losses: 0,
             freezes: 0,
@@ -97,6 +110,23 @@ impl Pending {
         }
     }
 
+    /// Cancels the hedge and counts on the attempt before it again, if that one's executor has spoken since.
+    pub fn cancel_needless_hedge(&mut self, ticket: Ticket, executors: &mut Executors, io: &mut dyn Io) {
+        let Some(first) = self.hedged.take_if(|first| executors.has_spoken_since(first.on, self.sent)) else {
+            return;
+        };
+        let Some(hedge) = self.on else { return };
+        io.send(Peer::At(hedge), Invoke::Cancel(self.id(ticket)).into());
+        executors.release(hedge);
+        executors.count_on(first.on);
+        self.on = Some(first.on);
+        self.sent = first.sent;
+        self.attempts -= 1;
+        self.freezes -= 1;
+        self.failures -= 1;
+        self.needless_hedges += 1;
+    }
+
     pub fn send(
         &mut self,
         ticket: Ticket,
@@ -106,6 +136,7 @@ impl Pending {
         now: Moment,
         io: &mut dyn Io,
     ) {
+        self.hedged = self.on.map(|on| Hedged { on, sent: self.sent });
         if let Some(before) = self.on.replace(to) {
             executors.release(before);
         }

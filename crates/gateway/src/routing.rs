@@ -64,6 +64,8 @@ pub struct Router {
     /// This gateway's, once the map has it.
     address: Option<Address>,
     warm_users: WarmUsers,
+    /// The requests whose hedges may yet be cancelled.
+    hedges: Vec<Ticket>,
     next_watch: Moment,
     /// When it last asked to be polled, if it did.
     due: Option<Moment>,
@@ -174,6 +176,7 @@ impl Router {
         self.executors.replied(from, id, load, !matches!(reply, Err(Refusal::Unavailable)), now);
         let (ticket, own_address) = (id >> ATTEMPT_BITS, self.address());
         let Some(pending) = self.pending.get_mut(&ticket) else { return };
+        pending.hedged.take_if(|first| first.on == from);
         let is_latest = pending.on == Some(from) && pending.id(ticket) == id;
         let lane = lane_of(&mut self.apps, pending);
         let result = match reply {
@@ -230,7 +233,12 @@ impl Router {
 
     pub fn lost(&mut self, address: Address, now: Moment) {
         self.apps.values_mut().for_each(|app| app.reach.demote(address));
-        let was_frozen = self.executors.frozen_since(address, now).is_some();
+        for ticket in &self.hedges {
+            if let Some(pending) = self.pending.get_mut(ticket) {
+                pending.hedged.take_if(|first| first.on == address);
+            }
+        }
+        let was_frozen = self.executors.frozen_since(address, 0, now).is_some();
         if !self.executors.lost(address, now) {
             return;
         }
@@ -317,6 +325,11 @@ impl Router {
             self.next_watch = now + WATCH_EVERY;
             let late = self.due.map_or(Duration::ZERO, |due| now.since(due));
             self.lag = (self.lag + late) / 2;
+            self.hedges.retain(|&ticket| {
+                let Some(pending) = self.pending.get_mut(&ticket) else { return false };
+                pending.cancel_needless_hedge(ticket, &mut self.executors, io);
+                pending.hedged.is_some()
+            });
             if self.executors.watch(now, io) {
                 self.leave_the_frozen(now, io);
             }
@@ -369,7 +382,8 @@ impl Router {
         dropped.into_iter().for_each(|ticket| self.give_up(ticket, now));
     }
 
-    /// Hedges the requests of executors that seem to be frozen. The first attempt stays valid.
+    /// Hedges the requests of executors that seem to be frozen. The first attempt stays valid, and if its
+    /// executor speaks after all, the hedge is cancelled.
     ///
     /// A request moves only to an executor that has spoken since the first fell silent. So it is not sent
     /// round a host that has stalled as a whole, and a second freeze is likely to be its own doing.
@@ -377,11 +391,13 @@ impl Router {
         for (&ticket, pending) in &mut self.pending {
             let reach = &self.apps[&pending.job.request.app].reach;
             if pending.freezes + 1 < MAX_FREEZES
-                && let Some(since) = pending.on.and_then(|on| self.executors.frozen_since(on, now))
+                && let Some(since) =
+                    pending.on.and_then(|on| self.executors.frozen_since(on, pending.needless_hedges, now))
                 && let Some(other) = pending.choose(reach, &mut self.executors, now, io)
                 && self.executors.confirm_alive(other, since, now, io)
             {
                 pending.send(ticket, other, reach, &mut self.executors, now, io);
+                self.hedges.push(ticket);
                 pending.freezes += 1;
                 pending.failures += 1;
                 self.resent += 1;

@@ -101,6 +101,47 @@ fn executors_that_stall_by_turns_do_not_pass_a_request_back_and_forth() {
     }
 }
 
+/// Has a long request hedged. Returns its first executor, which is paused, and its second.
+fn hedge_a_long_request(rig: &mut Rig) -> (usize, usize) {
+    rig.send(call("stall", None));
+    rig.run(5);
+    let first = usize::from(rig.seen(0).is_empty());
+    rig.world.pause(rig.world.host_of(rig.executors[first]));
+    rig.run(200);
+    assert_eq!(rig.seen(1 - first).len(), 1);
+    (first, 1 - first)
+}
+
+fn cancelled(rig: &Rig, index: usize) -> &[u64] {
+    &rig.world.inspect::<Executor>(rig.executors[index]).unwrap().cancelled
+}
+
+#[test]
+fn a_hedge_is_cancelled_when_the_first_executor_turns_out_to_be_busy() {
+    let mut rig = Rig::new(2, COST);
+    let (first, second) = hedge_a_long_request(&mut rig);
+    rig.world.resume(rig.world.host_of(rig.executors[first]));
+    rig.run(10);
+    assert_eq!(cancelled(&rig, second), [rig.seen(second)[0].id]);
+    assert!(cancelled(&rig, first).is_empty());
+
+    // The request counts on the first executor again.
+    rig.world.kill(rig.world.host_of(rig.executors[first]));
+    rig.run(10);
+    assert_eq!(rig.seen(second).len(), 2);
+}
+
+#[test]
+fn a_hedge_is_kept_when_the_first_executor_is_replaced() {
+    let mut rig = Rig::new(2, COST);
+    let (first, second) = hedge_a_long_request(&mut rig);
+    let host = rig.world.host_of(rig.executors[first]);
+    rig.world.kill(host);
+    rig.world.start(host, rig.executors[first], Executor::default());
+    rig.offer(2, 1000);
+    assert!(!rig.seen(first).is_empty() && cancelled(&rig, second).is_empty());
+}
+
 /// Sends a call that freezes whichever executor gets it, and returns how many it has frozen after a while.
 fn freeze_by_call(rig: &mut Rig, millis: u32) -> Vec<usize> {
     rig.send(call("stall", None));

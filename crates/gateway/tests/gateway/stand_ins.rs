@@ -138,6 +138,8 @@ pub struct Executor {
     pub is_unaware: bool,
     pub refusals: usize,
     pub seen: Vec<Request>,
+    /// The ids of the requests that it was told to drop. It runs them all the same.
+    pub cancelled: Vec<u64>,
     queue: VecDeque<(Moment, Peer, Request, Duration)>,
 }
 
@@ -152,6 +154,7 @@ impl Default for Executor {
             is_unaware: false,
             refusals: 0,
             seen: Vec::new(),
+            cancelled: Vec::new(),
             queue: VecDeque::new(),
         }
     }
@@ -169,6 +172,7 @@ impl Machine for Executor {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
+            Message::Invoke(Invoke::Cancel(id)) => self.cancelled.push(id),
             Message::Invoke(Invoke::Request(request)) => {
                 let misdated = (&*request.arguments == MISDATED).then_some(Refusal::DateUnchecked);
                 if let Some(refusal) =
