@@ -4,14 +4,13 @@
 //! The two have different snapshots, and a fetch may be held up by keys that the joiner does not want.
 //! So a joiner that the fetch does not serve, or not promptly, then fetches for itself.
 
-use std::sync::Arc;
-
 use cache::Cache;
-use causal::{Time, rules};
+use causal::rules;
 use lattice::{Tag, Value};
-use wire::message::miss::Miss;
-use wire::message::read::{Fill, Unable, Want};
-use wire::{Peer, Table, codec};
+use subscription::Answer;
+use wire::flow::Wait;
+use wire::message::read::{Fill, Query, Unable};
+use wire::{Moment, Peer, Table, codec};
 
 /// One read's values must fit a frame.
 const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
@@ -20,9 +19,17 @@ const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
 pub struct Request {
     pub peer: Peer,
     pub id: u64,
-    pub snapshot: Time,
-    pub wants: Arc<[Want]>,
+    pub query: Query,
     pub copies: bool,
+    pub arrived: Moment,
+}
+
+/// How a request ended.
+pub struct Outcome {
+    pub request: Request,
+    pub values: Result<Vec<Option<Value>>, Unable>,
+    /// The longest that any of its fetches queued.
+    pub wait: Option<Wait>,
 }
 
 #[derive(Clone)]
@@ -39,6 +46,7 @@ struct Read {
     progress: Vec<Progress>,
     undone: usize,
     copied_bytes: usize,
+    wait: Option<Wait>,
     /// It was here at the last patrol too.
     is_old: bool,
 }
@@ -53,8 +61,7 @@ struct Waiter {
 /// One message to a relay.
 struct Fetch {
     owner: u64,
-    snapshot: Time,
-    wants: Arc<[Want]>,
+    query: Query,
     waiters: Vec<Waiter>,
 }
 
@@ -66,8 +73,8 @@ pub struct Misses {
     by_tag: Table<Tag, (u64, usize)>,
     last_id: u64,
     /// Fetches for the owner to send, and answers.
-    pub unsent: Vec<(u64, Time, Arc<[Want]>)>,
-    pub answers: Vec<(Peer, Miss)>,
+    pub unsent: Vec<(u64, Query)>,
+    pub outcomes: Vec<Outcome>,
     pub keys_read: u64,
     pub keys_fetched: u64,
 }
@@ -75,7 +82,7 @@ pub struct Misses {
 impl Read {
     /// Settles a want from the cache, or else from a fill. Returns false if neither has it.
     fn settle(&mut self, index: usize, fill: Option<&Fill>, cache: &Cache) -> bool {
-        let Request { snapshot, ref wants, copies, .. } = self.request;
+        let Request { query: Query { snapshot, ref wants, .. }, copies, .. } = self.request;
         // Rule 34: the fill may have been read for another request, at another snapshot.
         let fill = fill.filter(|fill| (fill.since..=fill.through).contains(&snapshot) || !rules::holds(34));
         let value = match (copies, fill) {
@@ -104,9 +111,10 @@ impl Misses {
 
     pub fn begin(&mut self, request: Request, cache: &Cache) {
         self.last_id += 1;
-        let (id, wants) = (self.last_id, request.wants.clone());
+        let (id, wants) = (self.last_id, request.query.wants.clone());
         let progress = vec![Progress::Joined; wants.len()];
-        let mut read = Read { request, progress, undone: wants.len(), copied_bytes: 0, is_old: false };
+        let mut read =
+            Read { request, progress, undone: wants.len(), copied_bytes: 0, wait: None, is_old: false };
         let mut own = Vec::new();
         for (index, want) in wants.iter().enumerate() {
             if read.settle(index, None, cache) {
@@ -114,7 +122,7 @@ impl Misses {
             }
             let under_way = self.by_tag.get(&want.key.tag()).and_then(|&(fetch, place)| {
                 let fetch = self.fetches.get_mut(&fetch)?;
-                (fetch.wants[place] == *want && fetch.snapshot <= read.request.snapshot)
+                (fetch.query.wants[place] == *want && fetch.query.snapshot <= read.request.query.snapshot)
                     .then_some((fetch, place))
             });
             match under_way {
@@ -138,33 +146,30 @@ impl Misses {
             return;
         }
         self.last_id += 1;
-        let Request { snapshot, ref wants, .. } = read.request;
-        let wants = match indexes.len() == wants.len() {
-            true => wants.clone(),
-            false => indexes.iter().map(|&index| wants[index].clone()).collect(),
-        };
-        let mut waiters = Vec::with_capacity(wants.len());
+        let query = read.request.query.part(&indexes);
+        let mut waiters = Vec::with_capacity(indexes.len());
         for (place, want) in indexes.into_iter().enumerate() {
             read.progress[want] = Progress::Fetching;
             waiters.push(Waiter { read: id, want, place });
-            self.by_tag.insert(wants[place].key.tag(), (self.last_id, place));
+            self.by_tag.insert(query.wants[place].key.tag(), (self.last_id, place));
         }
-        self.keys_fetched += wants.len() as u64;
-        self.unsent.push((self.last_id, snapshot, wants.clone()));
-        self.fetches.insert(self.last_id, Fetch { owner: id, snapshot, wants, waiters });
+        self.keys_fetched += query.wants.len() as u64;
+        self.unsent.push((self.last_id, query.clone()));
+        self.fetches.insert(self.last_id, Fetch { owner: id, query, waiters });
     }
 
     fn finish(&mut self, id: u64, outcome: Result<(), Unable>) {
-        let Some(Read { request, progress, .. }) = self.reads.remove(&id) else { return };
+        let Some(Read { request, progress, wait, .. }) = self.reads.remove(&id) else { return };
         let value = |progress| if let Progress::Done(value) = progress { value } else { None };
         let values = outcome.map(|()| progress.into_iter().map(value).collect());
-        self.answers.push((request.peer, Miss::Filled { id: request.id, values }));
+        self.outcomes.push(Outcome { request, values, wait });
     }
 
     /// Ends a fetch. The cache has been offered its fills.
-    pub fn fetched(&mut self, id: u64, fills: Result<Vec<Fill>, Unable>, cache: &Cache) {
-        let Some(Fetch { owner, wants, waiters, .. }) = self.fetches.remove(&id) else { return };
-        for tag in wants.iter().map(|want| want.key.tag()) {
+    pub fn fetched(&mut self, answer: Answer<u64>, cache: &Cache) {
+        let Answer { purpose: id, fills, wait } = answer;
+        let Some(Fetch { owner, query, waiters, .. }) = self.fetches.remove(&id) else { return };
+        for tag in query.wants.iter().map(|want| want.key.tag()) {
             if self.by_tag.get(&tag).is_some_and(|&(fetch, _)| fetch == id) {
                 self.by_tag.remove(&tag);
             }
@@ -175,6 +180,7 @@ impl Misses {
         let fills = fills.unwrap_or_default();
         for waiters in waiters.chunk_by(|a, b| a.read == b.read) {
             let Some(read) = self.reads.get_mut(&waiters[0].read) else { continue };
+            read.wait = Wait::longer(read.wait, wait);
             let mut unserved = Vec::new();
             for &Waiter { read: id, want, place } in waiters {
                 let is_this_fetchs = id == owner || matches!(read.progress[want], Progress::Joined);

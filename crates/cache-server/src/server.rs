@@ -3,7 +3,7 @@ use std::time::Duration;
 use cache::{Cache, Limits, Regions};
 use follow::{Identity, Uplink};
 use subscription::Subscriptions;
-use wire::flow::Resource;
+use wire::flow::{Resource, Timing};
 use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::miss::Miss;
@@ -13,7 +13,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::apps::Apps;
 use crate::lateness::Lateness;
-use crate::misses::{Misses, Request};
+use crate::misses::{Misses, Outcome, Request};
 use crate::nearest;
 
 /// An executor has one read for each of its jobs, and takes no more jobs than this.
@@ -77,23 +77,26 @@ impl CacheServer {
                 self.awaiting.extend(awaits.is_none().then_some(peer));
                 *awaits = Some(awaits.map_or(time, |earlier| earlier.min(time)));
             }
-            Miss::Read { id, snapshot, wants, copies } => {
+            Miss::Read { id, query, copies } => {
                 let executor = self.apps.executors.get_mut(&peer)?;
-                if !executor.may_read(&wants, &self.cache) {
-                    io.send(peer, Miss::Filled { id, values: Err(Unable::NotHere) }.into());
+                if !executor.may_read(&query.wants, &self.cache) {
+                    io.send(
+                        peer,
+                        Miss::Filled { id, values: Err(Unable::NotHere), timing: Timing::default() }.into(),
+                    );
                     return Some(());
                 }
                 if executor.reads >= MAX_READS_AN_EXECUTOR {
                     let why =
                         self.uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded);
-                    io.send(peer, Miss::Filled { id, values: Err(why) }.into());
+                    io.send(peer, Miss::Filled { id, values: Err(why), timing: Timing::default() }.into());
                     return Some(());
                 }
                 executor.reads += 1;
-                if snapshot > self.cache.frontier() {
-                    self.subscriptions.note_lag(snapshot, io.now());
+                if query.snapshot > self.cache.frontier() {
+                    self.subscriptions.note_lag(query.snapshot, io.now());
                 }
-                self.misses.begin(Request { peer, id, snapshot, wants, copies }, &self.cache);
+                self.misses.begin(Request { peer, id, query, copies, arrived: io.now() }, &self.cache);
                 self.send_fetches(io);
             }
             Miss::Ready(_) | Miss::Reached | Miss::Filled { .. } => return None,
@@ -123,22 +126,25 @@ impl CacheServer {
     }
 
     fn take_fetched(&mut self) {
-        for (id, fills) in self.subscriptions.answers.drain(..) {
-            self.misses.fetched(id, fills, &self.cache);
+        for answer in self.subscriptions.answers.drain(..) {
+            self.misses.fetched(answer, &self.cache);
         }
     }
 
     fn send_fetches(&mut self, io: &mut dyn Io) {
-        for (id, snapshot, wants) in self.misses.unsent.drain(..) {
-            self.subscriptions.read(id, snapshot, wants, &mut self.cache, io);
+        for (id, query) in self.misses.unsent.drain(..) {
+            self.subscriptions.read(id, query, &mut self.cache, io);
         }
     }
 
     fn send_answers(&mut self, io: &mut dyn Io) {
-        for (peer, answer) in self.misses.answers.drain(..) {
+        for Outcome { request: Request { peer, id, arrived, .. }, values, wait } in
+            self.misses.outcomes.drain(..)
+        {
             if let Some(executor) = self.apps.executors.get_mut(&peer) {
                 executor.reads -= 1;
-                io.send(peer, answer.into());
+                let timing = Timing { held: io.now().since(arrived), wait };
+                io.send(peer, Miss::Filled { id, values, timing }.into());
             }
         }
         let frontier = self.cache.frontier();

@@ -9,7 +9,7 @@ use follow::Identity;
 use hence_cache_server::CacheServer;
 use lattice::{Family, Key, Kind, Selector};
 use wire::message::miss::Miss;
-use wire::message::read::{Unable, Want};
+use wire::message::read::{Query, Unable, Want};
 use wire::{Address, Message, Peer};
 use world::World;
 
@@ -66,12 +66,7 @@ fn read(app: &str) -> Miss {
 
 fn read_of(app: &str, family: &str) -> Miss {
     let key = Key { family: Family::new(app, family, Kind::Register), id: "1".into() };
-    Miss::Read {
-        id: 1,
-        snapshot: Time(1),
-        wants: [Want { key, selector: Selector::Whole }].into(),
-        copies: true,
-    }
+    Miss::Read { id: 1, query: Query::new(Time(1), [Want { key, selector: Selector::Whole }]), copies: true }
 }
 
 #[test]

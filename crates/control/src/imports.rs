@@ -123,7 +123,7 @@ impl Committer {
 
     /// Takes a ledger's verdict, if it is on the record of the map's import.
     pub fn receive(&mut self, message: &Append, map: &Map) {
-        let (Append::Verdict { id, verdict }, Some(import)) = (message, &map.import) else { return };
+        let (Append::Verdict { id, verdict, .. }, Some(import)) = (message, &map.import) else { return };
         match verdict {
             _ if *id != import.id.0 => {}
             Verdict::Saved(stamp) => self.saved = Some((import.id, stamp.time())),

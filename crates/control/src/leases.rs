@@ -260,7 +260,7 @@ impl Leases {
     }
 
     pub fn receive(&mut self, message: Append) {
-        if let (Append::Verdict { id, verdict: Verdict::Saved(stamp) }, Probe::Sending { id: sent, .. }) =
+        if let (Append::Verdict { id, verdict: Verdict::Saved(stamp), .. }, Probe::Sending { id: sent, .. }) =
             (message, &self.probe)
             && id == *sent
         {

@@ -61,7 +61,7 @@ impl Executor {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
         }
         (job.stage, job.since) =
-            (Stage::Committing { attempt, leader: None, sent_to: None, again: now }, now);
+            (Stage::Committing { attempt, leader: None, sent_to: None, sent: now, again: now }, now);
         self.work.jobs.insert(renamed, job);
         self.submit(renamed, io);
     }
@@ -74,7 +74,7 @@ impl Executor {
         if now.since(job.since) > GIVE_UP {
             return self.refuse(id, Refusal::Unavailable, io);
         }
-        let Stage::Committing { attempt, leader, sent_to, again } = &mut job.stage else { return };
+        let Stage::Committing { attempt, leader, sent_to, sent, again } = &mut job.stage else { return };
         let Some(directory) = self.link.directory() else { return };
         let ledger = claim::ledger(attempt, directory.ledgers.len());
         let members = &directory.ledgers[usize::from(ledger)];
@@ -93,7 +93,9 @@ impl Executor {
             None => (first, Append::Submit { id, ledger, attempt }),
         };
         io.send(Peer::At(to), message.into());
-        (*sent_to, *again) = (Some(to), now + UNANSWERED.min(directory.settings.request_limit / 3));
+        *sent_to = Some(to);
+        *sent = now;
+        *again = now + UNANSWERED.min(directory.settings.request_limit / 3);
     }
 
     pub(crate) fn lost_leader(&mut self, peer: Peer, now: Moment) {
@@ -106,9 +108,16 @@ impl Executor {
         }
     }
 
-    pub(crate) fn judged(&mut self, from: Peer, id: JobId, verdict: Verdict, io: &mut dyn Io) {
+    pub(crate) fn judged(
+        &mut self,
+        from: Peer,
+        id: JobId,
+        verdict: Verdict,
+        commit_time: Duration,
+        io: &mut dyn Io,
+    ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing { attempt, leader, sent_to, again } = &mut job.stage else { return };
+        let Stage::Committing { attempt, leader, sent_to, sent, again } = &mut job.stage else { return };
         if let (Some(leader), Peer::At(member)) = (*leader, from)
             && member != leader
             && !matches!(verdict, Verdict::NotNow)
@@ -118,9 +127,9 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }
-        if let Peer::At(node) = from {
-            let wait = Wait { node, resource: Resource::Commits, time: io.now().since(job.since) };
-            wait.keep_if_worse(&mut job.run.stats.wait);
+        if let (Peer::At(node), Verdict::Saved(_)) = (from, &verdict) {
+            let time = io.now().since(*sent).saturating_sub(commit_time);
+            job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
         let (outcome, token, barrier) = match verdict {
             Verdict::Saved(stamp) => {

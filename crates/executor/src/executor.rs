@@ -163,11 +163,13 @@ impl Machine for Executor {
             Message::Invoke(message) => self.invoked(from, message, io),
             Message::Miss(message) if self.link.is_with(from) => {
                 self.link.hear(&message, io.now());
-                if let Miss::Filled { id, values } = message {
-                    self.filled(id, values, io);
+                if let Miss::Filled { id, values, timing } = message {
+                    self.filled(id, values, timing, io);
                 }
             }
-            Message::Append(Append::Verdict { id, verdict }) => self.judged(from, id, verdict, io),
+            Message::Append(Append::Verdict { id, verdict, commit_time }) => {
+                self.judged(from, id, verdict, commit_time, io)
+            }
             Message::Append(Append::Fetched(stamp, record)) => self.references.fetched(stamp, record),
             _ => {}
         }

@@ -9,6 +9,7 @@ use hence_memo::Memos;
 use lattice::{Json, Tag, Text, Write};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use wire::flow::Wait;
 use wire::map::Manifest;
 use wire::message::append::Attempt;
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Scope, Stats};
@@ -66,6 +67,7 @@ pub enum Stage {
         leader: Option<Address>,
         /// The member that owes an answer.
         sent_to: Option<Address>,
+        sent: Moment,
         again: Moment,
     },
 }
@@ -177,6 +179,11 @@ impl Job {
 }
 
 impl Run {
+    /// Notes a wait in some queue, here or elsewhere.
+    pub fn waited(&mut self, wait: Option<Wait>) {
+        self.stats.wait = Wait::longer(self.stats.wait, wait);
+    }
+
     pub fn stats(&self) -> Stats {
         Stats {
             calls: self.stats.calls,

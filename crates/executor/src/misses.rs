@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use causal::View;
 use lattice::{Key, Value};
-use wire::flow::{Resource, Wait};
+use wire::flow::{Distance, Flow, Resource, Timing};
 use wire::message::invoke::{Outcome, Refusal};
 use wire::message::miss::Miss;
-use wire::message::read::{Unable, Want};
+use wire::message::read::{Query, Unable, Want};
 use wire::message::span::Activity;
 use wire::{Io, Moment, Table};
 
@@ -26,6 +26,7 @@ struct Read {
 #[derive(Default)]
 pub struct Misses {
     reads: Table<u64, Read>,
+    distance: Distance,
 }
 
 impl Executor {
@@ -49,7 +50,8 @@ impl Executor {
             if let Some(trace) = &mut job.trace {
                 trace.open(id, run.missing.first().copied(), Activity::Miss { keys: wants.len() }, now);
             }
-            let read = Miss::Read { id, snapshot: job.scope.view.snapshot(), wants: wants.clone(), copies };
+            let (flow, snapshot) = (Flow::of(&self.app, &job.root.function), job.scope.view.snapshot());
+            let read = Miss::Read { id, query: Query { flow, snapshot, wants: wants.clone() }, copies };
             self.link.read(read, job.scope.code, manifest, io);
             self.misses.reads.insert(id, Read { job: job_id, wants, begun: now });
         }
@@ -82,15 +84,21 @@ impl Executor {
         }
     }
 
-    pub(crate) fn filled(&mut self, id: u64, values: Result<Vec<Option<Value>>, Unable>, io: &mut dyn Io) {
+    pub(crate) fn filled(
+        &mut self,
+        id: u64,
+        values: Result<Vec<Option<Value>>, Unable>,
+        timing: Timing,
+        io: &mut dyn Io,
+    ) {
         let Some(Read { job, wants, begun }) = self.misses.reads.remove(&id) else { return };
         if let Some(trace) = self.work.trace(job) {
             trace.close(id, io.now());
         }
         let run = self.work.jobs.get_mut(&job).map(|job| &mut job.run);
         let Some(run) = run.filter(|run| run.read == Some(id)) else { return };
-        let wait = Wait { node: self.link.address(), resource: Resource::Reads, time: io.now().since(begun) };
-        wait.keep_if_worse(&mut run.stats.wait);
+        let round_trip = io.now().since(begun);
+        run.waited(Some(self.misses.distance.wait(self.link.address(), Resource::Reads, round_trip, timing)));
         let values = match values {
             Ok(values) => values,
             Err(Unable::TooLarge) => return self.read_too_much(job, io),

@@ -256,9 +256,7 @@ impl Executor {
         run.stats.calls += stats.calls;
         run.stats.hits += stats.hits;
         run.stats.misses += stats.misses;
-        if let Some(wait) = stats.wait {
-            wait.keep_if_worse(&mut run.stats.wait);
-        }
+        run.waited(stats.wait);
         for executor in executors {
             if executor != self.remote.address && !run.other_executors.contains(&executor) {
                 run.other_executors.push(executor);

@@ -54,9 +54,8 @@ impl Executor {
         let call = self.work.calls.get(&id)?;
         let job = self.work.jobs.get_mut(&call.job)?;
         if matches!(wake, Wake::Place(_)) && call.caller.is_none() {
-            let wait =
-                Wait { node: self.remote.address, resource: Resource::Cpu, time: now.since(job.since) };
-            wait.keep_if_worse(&mut job.run.stats.wait);
+            let time = now.since(job.since);
+            job.run.waited(Some(Wait { node: self.remote.address, resource: Resource::Cpu, time }));
         }
         let runtime = self.programs.runtime(job.scope.code)?;
         let step = match wake {

@@ -72,7 +72,12 @@ impl Uplink {
 
     /// The answer that says that this role is short of a resource, once the map has its address.
     pub fn overloaded(&self, resource: Resource) -> Option<Overloaded> {
-        Some(Overloaded { node: self.map()?.address(self.node(), self.role)?, resource })
+        Some(Overloaded { node: self.address()?, resource })
+    }
+
+    /// Returns this role's own address, once the map has it.
+    pub fn address(&self) -> Option<Address> {
+        self.map()?.address(self.node(), self.role)
     }
 
     pub fn controllers(&self) -> &[Address] {

@@ -1,4 +1,4 @@
-//! What a gateway keeps for one app: its executors, and two lanes for each function.
+//! What a gateway keeps for one app: its executors, and a lane for each function.
 
 use std::time::Duration;
 
@@ -19,11 +19,11 @@ const DEMAND_WHILE_NONE: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct App {
     pub reach: Reach,
-    /// Each function's warm lane, and then its cold one. None is ever removed, so a request can keep
-    /// its lane's number.
+    /// None is ever removed, so a request can keep its lane's number.
     pub lanes: Vec<Lane>,
-    /// The sum of the lanes' deficits.
-    pub deficit: u64,
+    /// The calls that it holds, and those that have left a queue unserved. Without those, a queue in
+    /// which clients give up would never seem to grow.
+    pub backlog: u64,
     bytes: usize,
     /// Calls since the last report of demand, and when that was.
     calls: u32,
@@ -32,16 +32,12 @@ pub struct App {
 
 impl App {
     /// Counts a call, and returns the number of its lane.
-    pub fn lane_for(&mut self, request: &Request, is_cold: bool, now: Moment) -> usize {
+    pub fn lane_for(&mut self, function: &Text, now: Moment) -> usize {
         self.calls = self.calls.saturating_add(1);
-        let (function, is_mutation) = (&request.function, request.key.is_some());
-        let is_its = |lane: &Lane| lane.is_mutation == is_mutation && lane.function == *function;
-        let warm = self.lanes.iter().step_by(2).position(is_its).map_or(self.lanes.len(), |pair| 2 * pair);
-        if warm == self.lanes.len() {
-            self.lanes
-                .extend([false, true].map(|is_cold| Lane::new(function.clone(), is_mutation, is_cold, now)));
-        }
-        warm + usize::from(is_cold)
+        self.lanes.iter().position(|lane| lane.function == *function).unwrap_or_else(|| {
+            self.lanes.push(Lane::new(function.clone(), now));
+            self.lanes.len() - 1
+        })
     }
 
     /// Whether there is the memory to hold a request.
@@ -50,17 +46,15 @@ impl App {
     }
 
     /// Counts a request in.
-    pub fn hold(&mut self, request: &Request, lane: usize) {
+    pub fn hold(&mut self, request: &Request) {
         self.bytes += REQUEST_BYTES + request.arguments.len();
-        self.lanes[lane].deficit += 1;
-        self.deficit += 1;
+        self.backlog += 1;
     }
 
-    /// Counts a request out. One that was not served stays in the deficit.
-    pub fn release(&mut self, request: &Request, lane: usize, was_served: bool) {
+    /// Counts a request out.
+    pub fn release(&mut self, request: &Request) {
         self.bytes -= REQUEST_BYTES + request.arguments.len();
-        self.lanes[lane].deficit -= u64::from(was_served);
-        self.deficit -= u64::from(was_served);
+        self.backlog -= 1;
     }
 
     pub fn queued(&self) -> usize {

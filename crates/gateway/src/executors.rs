@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lattice::Place;
-use wire::flow::Hop;
+use wire::flow::{Distance, Hop, Resource, Timing, Wait};
 use wire::message::invoke::{Invoke, Load, Roster};
 use wire::{Address, Io, Moment, Peer, Table};
 
@@ -35,6 +35,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 struct Executor {
     hop: Hop,
+    distance: Distance,
     /// The ids of the requests that are not known to have arrived.
     unconfirmed: VecDeque<u64>,
     /// How many requests count on its answer.
@@ -63,6 +64,7 @@ impl Executor {
     fn new(now: Moment) -> Executor {
         Executor {
             hop: Hop::new(MIN_TIMEOUT),
+            distance: Distance::default(),
             unconfirmed: VecDeque::new(),
             owed: 0,
             silent_since: now,
@@ -303,6 +305,11 @@ impl Executors {
         if let Some(place) = executor.unconfirmed.iter().position(|&other| other == id) {
             executor.unconfirmed.drain(..=place);
         }
+    }
+
+    /// Returns the longest wait of a request that an executor has answered after `round_trip`.
+    pub fn wait(&mut self, address: Address, round_trip: Duration, timing: Timing) -> Option<Wait> {
+        Some(self.known.get_mut(&address)?.distance.wait(address, Resource::Cpu, round_trip, timing))
     }
 
     /// Takes the answer to a ping.

@@ -22,6 +22,7 @@ mod queue;
 mod reach;
 mod routing;
 mod trace;
+mod window;
 
 pub use call::{Call, Response, Served, Ticket};
 pub use gateway::Gateway;

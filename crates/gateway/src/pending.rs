@@ -1,6 +1,6 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
-use lattice::{Place, Text};
+use lattice::Text;
 use wire::message::invoke::{Invoke, Request};
 use wire::{Address, Io, Moment, Peer};
 
@@ -23,15 +23,6 @@ pub struct Job {
     pub deadline: Moment,
 }
 
-impl Job {
-    /// Names the user's use of the function, if the call has an affinity.
-    pub fn user(&self) -> Option<u64> {
-        let Request { app, function, .. } = &self.request;
-        let [user, app, function] = [self.affinity.as_ref()?, app, function].map(|text| Place::of(text).0);
-        Some(user ^ app.rotate_left(21) ^ function.rotate_left(42))
-    }
-}
-
 /// An attempt that still counts, though its executor seemed frozen and the request has been hedged.
 #[derive(Clone, Copy)]
 pub struct Hedged {
@@ -43,11 +34,11 @@ pub struct Pending {
     pub job: Job,
     /// The number of its lane in its app.
     pub lane: usize,
-    /// Its [`Job::user`], if that is cold. An answer will make it warm.
-    pub cold_user: Option<u64>,
     /// The executor that it counts on, or `None` while it is in its lane's queue.
     pub on: Option<Address>,
     pub sent: Moment,
+    /// The limit of its lane's window when it was sent.
+    pub window: f32,
     pub failed_on: Option<Address>,
     /// The attempt before the latest, if the latest is a hedge.
     pub hedged: Option<Hedged>,
@@ -65,12 +56,12 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn new(job: Job, lane: usize, cold_user: Option<u64>) -> Pending {
+    pub fn new(job: Job, lane: usize) -> Pending {
         Pending {
             sent: job.arrived,
             job,
             lane,
-            cold_user,
+            window: 0.0,
             on: None,
             failed_on: None,
             hedged: None,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lattice::Text;
 use wire::cadence::HEARTBEAT;
-use wire::flow::{Overloaded, Resource, Wait};
+use wire::flow::{Overloaded, Resource, Timing};
 use wire::map::CodeId;
 use wire::message::control::Demand;
 use wire::message::invoke::{Answer, IdempotencyKey, Load, Refusal, Roster};
@@ -22,9 +22,8 @@ use wire::{Address, Io, Moment, Routing, Table};
 
 use crate::app::App;
 use crate::executors::Executors;
-use crate::lane::{Lane, WarmUsers};
+use crate::lane::Lane;
 use crate::pending::{ATTEMPT_BITS, Job, Pending};
-use crate::queue::Deficit;
 use crate::{Problem, Ticket};
 
 /// A request may be what kills its executors, and must not go through the whole fleet.
@@ -35,9 +34,6 @@ const MAX_FREEZES: u32 = 2;
 const PERSIST_FOR: Duration = Duration::from_secs(5);
 /// A client that has hung up may still be listening, so only a wait longer than this is cut short.
 const ABANDONED_WAIT: Duration = Duration::from_millis(150);
-/// Time in transit counts for this much less than other waits, since some of it is distance, or other
-/// programs on the same cores, and a narrower window would not shorten that.
-const TRANSIT_DISCOUNT: u32 = 3;
 /// How often silences, deadlines and blocked queues are looked at.
 const WATCH_EVERY: Duration = Duration::from_millis(5);
 /// The requests that wait for their keys' dates to be checked may hold this much, counting `MIN_DEFERRED_BYTES`
@@ -63,7 +59,6 @@ pub struct Router {
     host: Option<IpAddr>,
     /// This gateway's, once the map has it.
     address: Option<Address>,
-    warm_users: WarmUsers,
     /// The requests whose hedges may yet be cancelled.
     hedges: Vec<Ticket>,
     next_watch: Moment,
@@ -89,9 +84,6 @@ impl Router {
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         let app = self.apps.entry(roster.app.clone()).or_default();
-        if roster.slots.len() > app.reach.all.slots.len() {
-            app.lanes.iter_mut().for_each(|lane| lane.queue.forgive());
-        }
         app.reach.follow(roster, self.host);
     }
 
@@ -126,9 +118,8 @@ impl Router {
     /// Sends a request, queues it or refuses it.
     pub fn start(&mut self, ticket: Ticket, job: Job, now: Moment, io: &mut dyn Io) {
         let no_memory = self.no_memory();
-        let cold_user = job.user().filter(|&user| !self.warm_users.touch(user));
         let app = self.apps.entry(job.request.app.clone()).or_default();
-        let number = app.lane_for(&job.request, cold_user.is_some(), now);
+        let number = app.lane_for(&job.request.function, now);
         let can_hold = app.can_hold(&job.request);
         let lane = &mut app.lanes[number];
         if !can_hold || !lane.queue.admits(lane.window.limit(), now) {
@@ -137,17 +128,17 @@ impl Router {
             let problem = if app.reach.is_empty() { Problem::NoExecutor } else { Problem::Overloaded(cause) };
             return self.finished.push((ticket, job, Err(problem)));
         }
-        let mut pending = Pending::new(job, number, cold_user);
+        let mut pending = Pending::new(job, number);
         if lane.queue.is_empty()
             && lane.has_room(now)
             && let Some(executor) = pending.choose(&app.reach, &mut self.executors, now, io)
         {
             pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
-            lane.window.acquire();
+            pending.window = lane.sent(now);
         } else {
             lane.queue.push(ticket, pending.job.arrived);
         }
-        app.hold(&pending.job.request, number);
+        app.hold(&pending.job.request);
         self.next_expiry = self.next_expiry.min(pending.job.deadline);
         self.pending.insert(ticket, pending);
     }
@@ -181,14 +172,16 @@ impl Router {
         let lane = lane_of(&mut self.apps, pending);
         let result = match reply {
             Ok(mut answer) => {
-                // Messages wait for a process that has no core where neither end has a queue that shows it.
-                let in_transit = answer.time_left.saturating_sub(pending.job.deadline.since(now));
-                let node = if in_transit > 2 * self.lag { from } else { own_address };
-                Wait { node, resource: Resource::Cpu, time: in_transit / TRANSIT_DISCOUNT }
-                    .keep_if_worse(&mut answer.stats.wait);
-                lane.answered(&answer.stats, pending.sent);
-                if let Some(user) = pending.cold_user {
-                    self.warm_users.insert(user);
+                // The executor counts from when an attempt came, and only the latest one's start is known.
+                if is_latest {
+                    let held = pending.job.deadline.since(pending.sent).saturating_sub(answer.time_left);
+                    let timing = Timing { held, wait: answer.stats.wait };
+                    answer.stats.wait = self.executors.wait(from, now.since(pending.sent), timing);
+                    // An answer also waits for this thread.
+                    if let Some(wait) = answer.stats.wait.as_mut().filter(|wait| wait.time / 2 <= self.lag) {
+                        (wait.node, wait.resource) = (own_address, Resource::Cpu);
+                    }
+                    lane.answered(&answer.stats, pending.window, now);
                 }
                 let arrived = pending.job.arrived;
                 Span::align(&mut answer.spans, pending.sent.since(arrived), now.since(arrived));
@@ -196,7 +189,7 @@ impl Router {
             }
             Err(_) if !is_latest => return,
             Err(Refusal::Overloaded(cause)) => {
-                lane.pushed_back(cause, pending.sent, now);
+                lane.pushed_back(cause, pending.window, now);
                 return self.try_again(ticket);
             }
             Err(Refusal::Unavailable)
@@ -284,11 +277,7 @@ impl Router {
             self.executors.release(executor);
             app.lanes[lane].window.release();
         }
-        let was_served = result
-            .as_ref()
-            .err()
-            .is_none_or(|problem| !matches!(problem, Problem::Overloaded(_) | Problem::TimedOut));
-        app.release(&job.request, lane, was_served);
+        app.release(&job.request);
         self.finished.push((ticket, job, result));
     }
 
@@ -297,10 +286,8 @@ impl Router {
         let no_memory = self.no_memory();
         let Some(pending) = self.pending.get(&ticket) else { return };
         let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
+        app.backlog += u64::from(pending.on.is_none());
         let lane = &mut app.lanes[pending.lane];
-        if pending.on.is_none() {
-            lane.outwaited();
-        }
         let problem = if pending.attempts == 0 && app.reach.is_empty() {
             Problem::NoExecutor
         } else if now >= pending.job.deadline {
@@ -355,10 +342,7 @@ impl Router {
     /// Sends what the windows have room for, and refuses what is no longer worth sending.
     fn send_queued(&mut self, now: Moment, io: &mut dyn Io) {
         let mut dropped = Vec::new();
-        for App { reach, lanes, deficit, .. } in self.apps.values_mut() {
-            for [warm, cold] in lanes.as_chunks_mut().0 {
-                cold.give_way_to(warm, now);
-            }
+        for App { reach, lanes, backlog, .. } in self.apps.values_mut() {
             for lane in lanes {
                 dropped.extend(std::iter::from_fn(|| lane.queue.pop_stale(now)));
                 while !lane.queue.is_empty()
@@ -370,13 +354,13 @@ impl Router {
                         dropped.push(ticket);
                     } else if let Some(to) = pending.choose(reach, &mut self.executors, now, io) {
                         pending.send(ticket, to, reach, &mut self.executors, now, io);
-                        lane.window.acquire();
+                        pending.window = lane.sent(now);
                     } else {
                         lane.queue.push(ticket, pending.job.arrived);
                         break;
                     }
                 }
-                lane.queue.observe(Deficit { lane: lane.deficit, app: *deficit }, now);
+                lane.poll(*backlog, now);
             }
         }
         dropped.into_iter().for_each(|ticket| self.give_up(ticket, now));

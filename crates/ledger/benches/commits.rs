@@ -186,11 +186,11 @@ impl Machine for Load {
                 self.pending.values_mut().for_each(|(_, again)| *again = io.now());
                 self.ageing_in_flight = 0;
             }
-            Message::Append(Append::Verdict { id: AGEING_ID, verdict }) => {
+            Message::Append(Append::Verdict { id: AGEING_ID, verdict, .. }) => {
                 self.ageing_in_flight = self.ageing_in_flight.saturating_sub(1);
                 *receipts += u64::from(matches!(verdict, Verdict::Saved(_)));
             }
-            Message::Append(Append::Verdict { id, verdict: Verdict::NotNow }) => {
+            Message::Append(Append::Verdict { id, verdict: Verdict::NotNow, .. }) => {
                 self.pending.entry(id).and_modify(|(_, again)| *again = io.now() + Duration::from_millis(10));
             }
             Message::Append(Append::Verdict { id, .. }) => {

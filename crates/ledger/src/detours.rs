@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::LedgerId;
 use wire::message::append::{Append, Attempt, Verdict};
@@ -44,10 +45,10 @@ impl Detours {
         io.send(leader, Append::Submit { id: self.last_id, ledger, attempt }.into());
     }
 
-    pub fn pass_back(&mut self, id: u64, verdict: Verdict, io: &mut dyn Io) {
+    pub fn pass_back(&mut self, id: u64, verdict: Verdict, commit_time: Duration, io: &mut dyn Io) {
         let place = self.pending.binary_search_by_key(&id, |(id, ..)| *id);
         if let Some((.., asker)) = place.ok().and_then(|place| self.pending.remove(place)) {
-            asker.tell(verdict, io);
+            asker.tell_after(commit_time, verdict, io);
         }
     }
 

@@ -165,7 +165,9 @@ impl LedgerNode {
                     None => self.append(from, Append::Submit { id, ledger, attempt }, io),
                 }
             }
-            Append::Verdict { id, verdict } => self.detours.pass_back(id, verdict, io),
+            Append::Verdict { id, verdict, commit_time } => {
+                self.detours.pass_back(id, verdict, commit_time, io)
+            }
             Append::Fetch(stamp) => {
                 let record = self.with_participant(stamp.ledger(), io, |participant, cx| {
                     participant.replica.fetch(stamp, cx.files)

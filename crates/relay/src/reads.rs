@@ -12,10 +12,11 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Time, rules};
+use causal::rules;
 use lattice::{Place, Tag};
+use wire::flow::{Timing, Wait};
 use wire::map::{Map, NodeId, Role};
-use wire::message::read::{Fill, Read, Unable, Want};
+use wire::message::read::{Fill, Query, Read, Unable, Want};
 use wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::stores::Stores;
@@ -46,10 +47,11 @@ impl Room {
 /// One read, with what its owner wants it for.
 pub struct Pending<T> {
     pub purpose: T,
-    pub wants: Arc<[Want]>,
+    pub query: Query,
     slots: Vec<Slot>,
     room: Room,
-    snapshot: Time,
+    /// The longest that any of its useful gets queued.
+    wait: Option<Wait>,
     begun: Moment,
     deadline: Moment,
     /// Whether a store has left some of it for later. A hedge would only fetch a large value twice.
@@ -184,8 +186,7 @@ impl<T> Pending<T> {
     /// A read of which stores will be asked for all that `known` does not answer.
     pub fn new(
         purpose: T,
-        snapshot: Time,
-        wants: Arc<[Want]>,
+        query: Query,
         known: impl Fn(&Want) -> Option<Fill>,
         now: Moment,
         time_left: Duration,
@@ -197,13 +198,13 @@ impl<T> Pending<T> {
             let part = if known.is_some() { Part::Known } else { Part::Alone };
             Slot { result: known.ok_or(Unable::NotHere), part, asked: 0, unanswered: 0 }
         };
-        let slots = wants.iter().map(slot).collect();
+        let slots = query.wants.iter().map(slot).collect();
         Pending {
             purpose,
-            wants,
+            query,
             slots,
             room,
-            snapshot,
+            wait: None,
             begun: now,
             deadline: now + time_left,
             is_large: false,
@@ -212,13 +213,18 @@ impl<T> Pending<T> {
 
     /// The wants that were not known at the start, with their results so far.
     pub fn fetched(&self) -> impl Iterator<Item = (&Want, &Result<Fill, Unable>)> {
-        let all = self.wants.iter().zip(&self.slots);
+        let all = self.query.wants.iter().zip(&self.slots);
         all.filter(|(_, slot)| slot.part != Part::Known).map(|(want, slot)| (want, &slot.result))
+    }
+
+    /// Accounts for the time that it has taken.
+    pub fn timing(&self, now: Moment) -> Timing {
+        Timing { held: now.since(self.begun), wait: self.wait }
     }
 
     /// Its purpose, its wants, and one result for each.
     pub fn into_parts(self) -> (T, Arc<[Want]>, Vec<Result<Fill, Unable>>) {
-        (self.purpose, self.wants, self.slots.into_iter().map(|slot| slot.result).collect())
+        (self.purpose, self.query.wants, self.slots.into_iter().map(|slot| slot.result).collect())
     }
 }
 
@@ -231,8 +237,8 @@ impl<T> Reads<T> {
     /// Starts a read. It comes back in [`Reads::finished`], however it ends.
     pub fn begin(&mut self, mut pending: Pending<T>, site: Site, io: &mut dyn Io) {
         self.next_id += 1;
-        let (read, all) = (self.next_id, 0..pending.wants.len());
-        for (index, (want, slot)) in pending.wants.iter().zip(&mut pending.slots).enumerate() {
+        let (read, all) = (self.next_id, 0..pending.query.wants.len());
+        for (index, (want, slot)) in pending.query.wants.iter().zip(&mut pending.slots).enumerate() {
             if slot.part == Part::Known {
                 continue;
             }
@@ -246,7 +252,8 @@ impl<T> Reads<T> {
                     let Flight { leader, followers } = entry.get_mut();
                     // A store may have to wait for a later snapshot, and this read should not.
                     let is_alike = |other: &Pending<T>| {
-                        other.snapshot <= pending.snapshot && other.wants[leader.index] == *want
+                        other.query.snapshot <= pending.query.snapshot
+                            && other.query.wants[leader.index] == *want
                     };
                     if self.pending.get(&leader.read).is_some_and(is_alike) {
                         slot.part = Part::Follower;
@@ -277,7 +284,7 @@ impl<T> Reads<T> {
                     let slot = &mut pending.slots[id.index];
                     slot.part = Part::Alone;
                     // Rule 43: the leader's snapshot may be another, and the key may have changed in between.
-                    let holds = |fill: &Fill| (fill.since..=fill.through).contains(&pending.snapshot);
+                    let holds = |fill: &Fill| (fill.since..=fill.through).contains(&pending.query.snapshot);
                     if let Some(fill) = fill.take().filter(|fill| !rules::holds(43) || holds(fill)) {
                         pending.room.take(&fill);
                         slot.result = Ok(fill);
@@ -306,7 +313,9 @@ impl<T> Reads<T> {
             if slot.settled() || slot.part == Part::Follower {
                 continue;
             }
-            let Some(range) = site.map.range_of(Place::of(&pending.wants[index].key.id)) else { continue };
+            let Some(range) = site.map.range_of(Place::of(&pending.query.wants[index].key.id)) else {
+                continue;
+            };
             let choose = || {
                 let untried =
                     (0..32).zip(Stores::candidates(range)).filter(|(bit, _)| slot.asked >> bit & 1 == 0);
@@ -335,10 +344,9 @@ impl<T> Reads<T> {
 
         for (store, address, slots) in groups {
             self.next_id += 1;
-            let (id, snapshot) = (self.next_id, pending.snapshot);
-            let wants = slots.iter().map(|&index| pending.wants[index].clone()).collect();
+            let (id, query) = (self.next_id, pending.query.part(&slots));
             let time_left = pending.deadline.since(now);
-            io.send(Peer::At(address), Read::Get { id, snapshot, wants, time_left }.into());
+            io.send(Peer::At(address), Read::Get { id, query, time_left }.into());
             let is_probe = self.stores.is_suspect(store);
             self.stores.sent(store, now);
             self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe });
@@ -355,7 +363,14 @@ impl<T> Reads<T> {
         }
     }
 
-    pub fn got(&mut self, id: u64, results: Vec<Result<Fill, Unable>>, site: Site, io: &mut dyn Io) {
+    pub fn got(
+        &mut self,
+        id: u64,
+        results: Vec<Result<Fill, Unable>>,
+        timing: Timing,
+        site: Site,
+        io: &mut dyn Io,
+    ) {
         let Some(get) = self.gets.remove(&id) else { return };
         let failure = results.iter().find_map(|result| match result {
             Err(Unable::Behind) => Some("is behind"),
@@ -365,10 +380,15 @@ impl<T> Reads<T> {
         if let Some(why) = failure {
             self.stores.failed(get.store, why, io.now());
         } else {
+            let round_trip = io.now().since(get.sent);
+            let wait = self.stores.wait(get.address, round_trip, timing);
             let is_needed =
-                |pending: &Pending<T>| get.slots.iter().any(|&slot| !pending.slots[slot].settled());
-            let was_first = self.pending.get(&get.read).is_some_and(is_needed);
-            self.stores.answered(get.store, io.now().since(get.sent), was_first);
+                |pending: &&mut Pending<T>| get.slots.iter().any(|&slot| !pending.slots[slot].settled());
+            let needed_by = self.pending.get_mut(&get.read).filter(is_needed);
+            self.stores.answered(get.store, round_trip, needed_by.is_some());
+            if let Some(pending) = needed_by {
+                pending.wait = Wait::longer(pending.wait, Some(wait));
+            }
         }
         self.close(get, results, site, io);
     }
@@ -391,10 +411,10 @@ impl<T> Reads<T> {
             if !slot.settled() && worth(&result) >= worth(&slot.result) {
                 if let Ok(fill) = &result {
                     assert!(
-                        !rules::holds(10) || (fill.since..=fill.through).contains(&pending.snapshot),
+                        !rules::holds(10) || (fill.since..=fill.through).contains(&pending.query.snapshot),
                         "rule 10: store {} answered a read at {:?} with a value of another snapshot",
                         get.store,
-                        pending.snapshot
+                        pending.query.snapshot
                     );
                     pending.room.take(fill);
                 }

@@ -8,10 +8,10 @@ use causal::{Stamp, Time, rules};
 use follow::{Advance, Identity, Uplink};
 use lattice::{Record, Selector, Span, Tag};
 use smallvec::SmallVec;
-use wire::flow::Resource;
+use wire::flow::{Resource, Timing};
 use wire::map::{Map, Role};
 use wire::message::control::Report;
-use wire::message::read::{Fill, Read, Unable, Want};
+use wire::message::read::{Fill, Query, Read, Unable, Want};
 use wire::message::watch::{Directory, Row, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
@@ -123,32 +123,28 @@ impl Relay {
         io.send(peer, Watch::Subscribed { after, replayed: true }.into());
     }
 
-    fn read(
-        &mut self,
-        peer: Peer,
-        id: u64,
-        snapshot: Time,
-        wants: Arc<[Want]>,
-        time_left: Duration,
-        io: &mut dyn Io,
-    ) {
+    fn read(&mut self, peer: Peer, id: u64, query: Query, time_left: Duration, io: &mut dyn Io) {
+        let wants = &query.wants;
         if self.uplink.map().is_none() || self.reads.len() >= MAX_READS {
             let why = self.uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded);
             let results = vec![Err(why); wants.len()];
-            return io.send(peer, Watch::Filled { id, watched_after: None, results }.into());
+            return io.send(
+                peer,
+                Watch::Filled { id, watched_after: None, results, timing: Timing::default() }.into(),
+            );
         }
         let watcher = self.watchers.find(peer, wants.iter().map(|want| want.key.id.as_str()));
         if let Some((slot, _)) = watcher {
             let tags: Vec<Tag> = wants.iter().map(|want| want.key.tag()).collect();
             self.watchers.prefetch(&tags[..tags.len().min(64)]);
-            self.companions.observe(&wants, &tags);
+            self.companions.observe(wants, &tags);
             tags.into_iter().for_each(|tag| self.watchers.watch(slot, tag));
         }
         self.totals.read += wants.len() as u64;
         let reader = Reader::Cache { peer, id, watched_after: watcher.map(|(_, frontier)| frontier) };
         // What the only cache misses, it will hold itself.
         let keeps = watcher.is_some() && self.watchers.peers().len() > 1;
-        self.totals.shared += self.fetch(reader, keeps, snapshot, wants, time_left, io) as u64;
+        self.totals.shared += self.fetch(reader, keeps, query, time_left, io) as u64;
     }
 
     /// Begins a read, and returns how many of its wants the relay's own cache answered.
@@ -156,19 +152,18 @@ impl Relay {
         &mut self,
         reader: Reader,
         keeps: bool,
-        snapshot: Time,
-        wants: Arc<[Want]>,
+        query: Query,
         time_left: Duration,
         io: &mut dyn Io,
     ) -> usize {
         let Some(map) = self.uplink.map() else { return 0 };
         let purpose = Purpose { reader, kept: keeps.then(|| self.hot.now()) };
-        let pending =
-            Pending::new(purpose, snapshot, wants, |want| self.hot.get(want, snapshot), io.now(), time_left);
+        let snapshot = query.snapshot;
+        let pending = Pending::new(purpose, query, |want| self.hot.get(want, snapshot), io.now(), time_left);
         if keeps {
             pending.fetched().for_each(|(want, _)| self.hot.expect(&want.key, &mut self.watchers));
         }
-        let known = pending.wants.len() - pending.fetched().count();
+        let known = pending.query.wants.len() - pending.fetched().count();
         self.reads.begin(pending, Site { map, node: self.uplink.node() }, io);
         known
     }
@@ -179,6 +174,7 @@ impl Relay {
                 self.hot.fill(&want.key, result.clone().ok(), began);
             }
         }
+        let timing = pending.timing(io.now());
         let (Purpose { reader, .. }, wants, results) = pending.into_parts();
         match reader {
             Reader::Cache { peer, id, watched_after } => {
@@ -192,7 +188,7 @@ impl Relay {
                         wants.iter().zip(&results).filter(|(_, it)| it.as_ref().is_ok_and(is_outdated));
                     self.to_push.extend(outdated.map(|(want, _)| (want.clone(), Audience::of(slot))));
                 }
-                io.send(peer, Watch::Filled { id, watched_after, results }.into());
+                io.send(peer, Watch::Filled { id, watched_after, results, timing }.into());
             }
             Reader::Push(audiences) => {
                 // The relay's own cache has added the changes that came while the stores were asked.
@@ -215,7 +211,13 @@ impl Relay {
             self.to_push.retain(|(want, _)| self.source.follows(&want.key.id) || !rules::holds(46));
             let (wants, audiences): (Vec<_>, _) = self.to_push.drain(..).unzip();
             if !wants.is_empty() && self.reads.len() < MAX_READS {
-                self.fetch(Reader::Push(audiences), true, self.hot.frontier(), wants.into(), PUSH_LIMIT, io);
+                self.fetch(
+                    Reader::Push(audiences),
+                    true,
+                    Query::new(self.hot.frontier(), wants),
+                    PUSH_LIMIT,
+                    io,
+                );
             }
         }
     }
@@ -340,9 +342,7 @@ fn is_small(fill: &Fill) -> bool {
 impl Machine for Relay {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
-            Message::Watch(Watch::Read { id, snapshot, wants, time_left }) => {
-                self.read(from, id, snapshot, wants, time_left, io)
-            }
+            Message::Watch(Watch::Read { id, query, time_left }) => self.read(from, id, query, time_left, io),
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
             Message::Watch(Watch::Subscribe { span, after }) if span.first <= span.last => {
                 self.subscribe(from, span, after, io)
@@ -352,9 +352,9 @@ impl Machine for Relay {
             Message::Watch(Watch::Probe) => {
                 io.send(from, Watch::Reached(self.source.frontier.unwrap_or_default()).into())
             }
-            Message::Read(Read::Got { id, results }) => {
+            Message::Read(Read::Got { id, results, timing }) => {
                 if let Some(map) = self.uplink.map() {
-                    self.reads.got(id, results, Site { map, node: self.uplink.node() }, io);
+                    self.reads.got(id, results, timing, Site { map, node: self.uplink.node() }, io);
                 }
             }
             Message::Publish(message) => self.source.follower.receive(message, io),

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use wire::flow::Hop;
+use wire::flow::{Distance, Hop, Resource, Timing, Wait};
 use wire::map::{Map, NodeId, Range};
-use wire::{Moment, Table};
+use wire::{Address, Moment, Table};
 
 /// A healthy store answers well within this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(5);
@@ -14,12 +14,18 @@ pub struct Stores {
     all: Hop,
     /// The stores that have been overdue, lost or unable, and have not given a prompt answer since.
     suspects: Table<NodeId, Hop>,
+    distances: Table<Address, Distance>,
     log_at: Moment,
 }
 
 impl Default for Stores {
     fn default() -> Stores {
-        Stores { all: Hop::new(MIN_TIMEOUT), suspects: Table::default(), log_at: Moment(0) }
+        Stores {
+            all: Hop::new(MIN_TIMEOUT),
+            suspects: Table::default(),
+            distances: Table::default(),
+            log_at: Moment(0),
+        }
     }
 }
 
@@ -77,6 +83,11 @@ impl Stores {
             self.suspects.remove(&store);
         }
         self.all.succeed();
+    }
+
+    /// Returns how long a get queued, at a store or on the way.
+    pub fn wait(&mut self, store: Address, round_trip: Duration, timing: Timing) -> Wait {
+        self.distances.entry(store).or_default().wait(store, Resource::Reads, round_trip, timing)
     }
 
     /// Takes a hedge from the budget, if there is one left.

@@ -30,6 +30,8 @@ pub struct Plan {
     pub network: world::Config,
     /// The longest turn of a healthy machine.
     pub turn: Duration,
+    /// What a store takes to read one key for a function.
+    pub key_cost: Duration,
     pub habits: Habits,
     /// Rounds, faults and pauses are this many times longer, so that the longest timeouts are reached.
     pub slow_motion: u32,
@@ -108,6 +110,7 @@ impl Plan {
             settings,
             tuning: ledger::Tuning::drawn(random.bits()),
             network,
+            key_cost: Duration::from_micros(random.pick(&[0, 0, 0, 600])),
             turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
             habits,
             slow_motion,

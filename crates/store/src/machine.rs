@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use causal::Time;
 use follow::{Identity, Uplink};
+use wire::flow::Flow;
 use wire::map::Role;
 use wire::message::control::{Detail, Effort, Report};
 use wire::message::read::{Read, Unable};
@@ -61,6 +62,12 @@ impl Store {
     /// A store with no threads or files, whose every choice comes from its `Io`.
     pub fn simulated(identity: Identity, disk: MemoryDisk) -> Store {
         Store::new(identity, Box::new(disk), Workers::simulated())
+    }
+
+    /// Has `charge` called for each key that it reads, so that reading takes simulated time.
+    pub fn charging(mut self, charge: impl Fn(Flow) + 'static) -> Store {
+        self.server.on_key = Some(Box::new(charge));
+        self
     }
 
     fn new(identity: Identity, disk: Box<dyn Disk>, workers: Workers) -> Store {
@@ -177,8 +184,7 @@ impl Store {
                         io,
                     );
                 }
-                Done::FoundLarge(rest) => rest.hand_to(&mut self.workers),
-                Done::Answered(to, answer) => self.server.answered(to, answer, io),
+                Done::Read(rest) => self.server.returned(rest, &mut self.workers, &self.uplink, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");
                     self.scrub.stepped(pass, map.settings.scrub_rest, now);
@@ -255,10 +261,10 @@ impl Store {
 impl Machine for Store {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match (message, &mut self.replica) {
-            (Message::Read(Read::Get { id, snapshot, wants, time_left }), replica) => {
-                let get = Get { from, id, snapshot, wants };
+            (Message::Read(Read::Get { id, query, time_left }), replica) => {
+                let get = Get::new(from, id, query, time_left, io.now());
                 match replica {
-                    Some(_) => self.server.receive(get, time_left, &self.uplink, io),
+                    Some(_) => self.server.receive(get, &self.uplink, io),
                     None => get.refuse(Unable::NotHere, io),
                 }
             }

@@ -1,7 +1,8 @@
 //! Answering `Read::Get`.
 //!
 //! The serving thread answers what it can from memory, and notes what the rest needs of the disk. A
-//! worker then has all of that read at once, and finishes the message.
+//! worker then has all of that read at once, and finishes the message. Reads wait for the thread, and
+//! then for the workers, in a [`FairQueue`] each. A long read gives up the thread after each time slice.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,66 +11,124 @@ use std::time::Duration;
 use causal::Time;
 use follow::Uplink;
 use lattice::{Place, Span};
-use wire::flow::Resource;
-use wire::message::read::{Fill, Read, Unable, Want};
-use wire::{Io, Moment, Peer};
+use wire::flow::{FairQueue, Flow, Resource, Timing, Wait};
+use wire::message::read::{Fill, Query, Read, Unable, Want};
+use wire::{Address, Io, Moment, Peer};
 
 use crate::engine::{Engine, FETCH_ROUNDS, Fault, Mode, Reader, Result};
 use crate::history::{Generation, Unread};
 use crate::ration::{LARGE_BYTES, Ration, SMALL_BYTES, Spent};
 use crate::replica::Replica;
-use crate::workers::{Done, Lane, Workers};
+use crate::workers::{Done, Lane, READ_THREADS, Workers};
 
 /// How long a read waits for the frontier.
 const HOLD: Duration = Duration::from_millis(150);
 /// A store that is this far behind is catching up, and another replica will be quicker.
 const HOPELESS: Duration = Duration::from_secs(2);
-const MOST_HELD: usize = 4096;
-const MOST_ERRANDS: usize = 512;
+/// The most reads that wait in each of its queues.
+const MAX_WAITING: usize = 4096;
+/// The most large reads that wait for their workers.
+const MAX_LARGE: usize = 512;
+/// How long reads keep the thread from its sockets and the ledgers' records, and one read from the others.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+/// The workers have a second read each to go on to, and the rest wait where the order is fair.
+const MAX_WITH_WORKERS: usize = 2 * READ_THREADS;
 /// What the serving thread reads for one message. A worker reads the rest.
 const INLINE_BYTES: usize = 256 << 10;
 /// A peer that has this much to take is not given more.
 const MOST_BACKLOG: usize = 16 << 20;
 
+/// A read, and as much of its answer as is known.
 pub struct Get {
-    pub from: Peer,
-    pub id: u64,
-    pub snapshot: Time,
-    pub wants: Vec<Want>,
+    from: Peer,
+    id: u64,
+    query: Query,
+    arrived: Moment,
+    /// When to stop waiting for the frontier.
+    held_until: Moment,
+    /// When it began to wait in its present queue, and how long it has waited in all before that.
+    enqueued: Moment,
+    queued: Duration,
+    /// One for each want that the serving thread has looked at.
+    results: Vec<Result<Fill, Unable>>,
+    /// The places of those that are left to a worker.
+    slow: Vec<usize>,
+    /// How many more bytes the serving thread may read for it, and whether a value has been over that.
+    allowance: usize,
+    has_overflowed: bool,
 }
 
 impl Get {
-    pub fn refuse(self, why: Unable, io: &mut dyn Io) {
-        let results = self.wants.iter().map(|_| Err(why)).collect();
-        io.send(self.from, Read::Got { id: self.id, results }.into());
+    pub fn new(from: Peer, id: u64, query: Query, time_left: Duration, now: Moment) -> Get {
+        Get {
+            from,
+            id,
+            results: Vec::with_capacity(query.wants.len()),
+            query,
+            arrived: now,
+            held_until: now + HOLD.min(time_left),
+            enqueued: now,
+            queued: Duration::ZERO,
+            slow: Vec::new(),
+            allowance: INLINE_BYTES,
+            has_overflowed: false,
+        }
+    }
+
+    /// Answers what it has no result for with the reason.
+    pub fn refuse(mut self, why: Unable, io: &mut dyn Io) {
+        self.results.resize(self.query.wants.len(), Err(why));
+        self.slow.iter().for_each(|&place| self.results[place] = Err(why));
+        self.answer(None, io);
+    }
+
+    fn answer(self, store: Option<Address>, io: &mut dyn Io) {
+        let wait = store.map(|node| Wait { node, resource: Resource::Reads, time: self.queued });
+        let timing = Timing { held: io.now().since(self.arrived), wait };
+        io.send(self.from, Read::Got { id: self.id, results: self.results, timing }.into());
+    }
+
+    fn dequeue(&mut self, now: Moment) {
+        self.queued += now.since(self.enqueued);
     }
 }
 
 #[derive(Default)]
 pub struct Server {
-    /// In order of arrival, each with the moment at which to give up on the frontier.
-    held: VecDeque<(Get, Moment)>,
-    errands: usize,
+    /// The reads that may be ahead of the frontier, in order of arrival.
+    held: VecDeque<Get>,
+    for_thread: FairQueue<Get>,
+    for_workers: FairQueue<Box<Rest>>,
+    /// How many reads are in [`Lane::Read`], and in [`Lane::LargeRead`].
+    with_workers: usize,
+    large: usize,
     ration: Ration,
+    /// Called for each key that is read, so that a simulation can charge for it.
+    pub on_key: Option<Box<dyn Fn(Flow)>>,
     pub keys_read: u64,
     pub keys_handed_off: u64,
 }
 
 impl Server {
-    pub fn receive(&mut self, get: Get, time_left: Duration, uplink: &Uplink, io: &mut dyn Io) {
-        if self.held.len() < MOST_HELD && io.backlog(get.from) < MOST_BACKLOG {
-            self.held.push_back((get, io.now() + HOLD.min(time_left)));
+    pub fn receive(&mut self, get: Get, uplink: &Uplink, io: &mut dyn Io) {
+        if self.held.len() < MAX_WAITING && io.backlog(get.from) < MOST_BACKLOG {
+            self.held.push_back(get);
         } else {
             get.refuse(overloaded(uplink), io);
         }
     }
 
-    pub fn answered(&mut self, to: Peer, answer: Read, io: &mut dyn Io) {
-        self.errands -= 1;
-        io.send(to, answer.into());
+    /// Takes a read back from a worker, which has finished it or found it to be large.
+    pub fn returned(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
+        *(if rest.is_large { &mut self.large } else { &mut self.with_workers }) -= 1;
+        if rest.get.slow.is_empty() {
+            rest.get.answer(uplink.address(), io);
+        } else {
+            self.read_large(rest, workers, uplink, io);
+        }
     }
 
-    /// Answers the reads that the frontier has reached, and those that have waited long enough.
+    /// Reads for one time slice. Returns when it next has something to do.
     pub fn poll(
         &mut self,
         replica: &mut Replica,
@@ -77,26 +136,57 @@ impl Server {
         uplink: &Uplink,
         io: &mut dyn Io,
     ) -> Result<Moment> {
-        let now = io.now();
+        let slice_ends = io.now() + TIME_SLICE;
+        let next = self.release_held(replica, uplink, io);
+        while io.now() < slice_ends
+            && let Some(mut get) = self.for_thread.pop()
+        {
+            let (flow, began) = (get.query.flow, io.now());
+            get.dequeue(began);
+            self.read(get, slice_ends, replica, workers, uplink, io)?;
+            self.for_thread.charge(flow, 1 + io.now().since(began).as_micros() as u64);
+        }
+        while self.with_workers < MAX_WITH_WORKERS
+            && let Some(mut rest) = self.for_workers.pop()
+        {
+            rest.get.dequeue(io.now());
+            self.for_workers.charge(rest.get.query.flow, rest.get.slow.len() as u64);
+            self.with_workers += 1;
+            rest.hand_to(workers);
+        }
+        Ok(if self.for_thread.is_empty() { next } else { io.now() })
+    }
+
+    /// Queues the reads that the frontier has reached, and those that have waited long enough for it.
+    fn release_held(&mut self, replica: &Replica, uplink: &Uplink, io: &mut dyn Io) -> Moment {
+        let (now, mut next) = (io.now(), Moment::NEVER);
         for _ in 0..self.held.len() {
-            let Some((get, patience)) = self.held.pop_front() else { break };
+            let Some(mut get) = self.held.pop_front() else { break };
+            let Query { flow, snapshot, ref wants } = get.query;
             let coming = replica.history().is_some_and(|history| {
                 let frontier = history.frontier();
                 let here = |want: &Want| history.newest.whole.contains(Place::of(&want.key.id));
-                frontier < get.snapshot && get.snapshot < frontier + HOPELESS && get.wants.iter().any(here)
+                frontier < snapshot && snapshot < frontier + HOPELESS && wants.iter().any(here)
             });
-            if causal::rules::holds(10) && coming && now < patience {
-                self.held.push_back((get, patience));
-            } else {
-                self.answer(get, replica, workers, uplink, io)?;
+            if causal::rules::holds(10) && coming && now < get.held_until {
+                next = next.min(get.held_until);
+                self.held.push_back(get);
+                continue;
+            }
+            get.enqueued = now;
+            self.for_thread.push_back(flow, get);
+            if self.for_thread.len() > MAX_WAITING {
+                self.for_thread.evict().into_iter().for_each(|get| get.refuse(overloaded(uplink), io));
             }
         }
-        Ok(self.held.front().map_or(Moment::NEVER, |(_, patience)| *patience))
+        next
     }
 
-    fn answer(
+    /// Goes on with a read until it is answered, needs a worker, or the time slice ends.
+    fn read(
         &mut self,
-        get: Get,
+        mut get: Get,
+        slice_ends: Moment,
         replica: &mut Replica,
         workers: &mut Workers,
         uplink: &Uplink,
@@ -107,58 +197,78 @@ impl Server {
             get.refuse(Unable::NotHere, io);
             return Ok(());
         };
-        let Get { from, id, snapshot, wants } = get;
-        self.keys_read += wants.len() as u64;
+        let (Query { flow, snapshot, wants }, first) = (get.query.clone(), get.results.len());
         let rows = history.covering(snapshot).map(|generation| generation.rows.clone());
         let reader = Reader::new(rows.unwrap_or_default(), Mode::Cached);
-        let (mut results, mut slow) = (Vec::with_capacity(wants.len()), Vec::new());
-        let (mut allowance, mut overflowed) = (INLINE_BYTES, false);
-        for want in wants {
-            let place = Place::of(&want.key.id);
-            load.count(place);
-            let attempt = match history.at(snapshot, Span { first: place, last: place }) {
+        for (index, want) in wants.iter().enumerate().skip(first) {
+            if index > first && io.now() >= slice_ends {
+                get.enqueued = io.now();
+                self.for_thread.push_front(flow, get);
+                return Ok(());
+            }
+            self.keys_read += 1;
+            self.on_key.iter().for_each(|charge| charge(flow));
+            load.count(Place::of(&want.key.id));
+            let attempt = match history.at(snapshot, span_of(want)) {
                 // Finding that a value is too large costs as much as reading it.
-                Ok(_) if overflowed => Attempt::TooLarge,
-                Ok(generation) => read(&engine, generation, &reader, &want, snapshot, &mut allowance)?,
+                Ok(_) if get.has_overflowed => Attempt::TooLarge,
+                Ok(generation) => read(&engine, generation, &reader, want, snapshot, &mut get.allowance)?,
                 Err(unable) => Attempt::Done(Err(unable)),
             };
-            overflowed |= matches!(attempt, Attempt::TooLarge);
-            results.push(if let Attempt::Done(result) = attempt {
+            get.has_overflowed |= matches!(attempt, Attempt::TooLarge);
+            get.results.push(if let Attempt::Done(result) = attempt {
                 result
             } else {
-                slow.push((results.len(), want));
-                Err(Unable::Behind)
+                get.slow.push(index);
+                Err(Unable::Deferred)
             });
         }
-
-        if self.errands >= MOST_ERRANDS {
-            slow.drain(..).for_each(|(at, _)| results[at] = Err(overloaded(uplink)));
-        }
-        let Some(generation) = history.covering(snapshot).filter(|_| !slow.is_empty()) else {
-            io.send(from, Read::Got { id, results }.into());
+        // What was left in an earlier time slice may have been given up since.
+        get.slow.retain(|&index| {
+            history.at(snapshot, span_of(&wants[index])).map_err(|why| get.results[index] = Err(why)).is_ok()
+        });
+        let Some(generation) = history.covering(snapshot).filter(|_| !get.slow.is_empty()) else {
+            get.answer(uplink.address(), io);
             return Ok(());
         };
-        self.errands += 1;
-        self.keys_handed_off += slow.len() as u64;
-        let excerpt = generation.excerpt(slow.iter().map(|(_, want)| &want.key));
-        slow.iter().for_each(|&(at, _)| results[at] = Err(Unable::Deferred));
-        let rest = Rest {
-            asker: (from, id),
-            results,
-            wants: slow,
-            is_large: overflowed || reader.cold_bytes() > INLINE_BYTES as u64,
-            rounds: 0,
+        self.keys_handed_off += get.slow.len() as u64;
+        get.enqueued = io.now();
+        let rest = Box::new(Rest {
+            excerpt: generation.excerpt(get.slow.iter().map(|&index| &wants[index].key)),
+            is_large: false,
+            // This reader does not know what earlier time slices found to be cold.
+            rounds_left: FETCH_ROUNDS + usize::from(first > 0),
+            get,
             engine,
-            excerpt,
             reader,
-            snapshot,
             allowance: SMALL_BYTES,
             ration: self.ration.topped_up(io.now()),
             is_rationed: false,
-        };
-        Box::new(rest).hand_to(workers);
+        });
+        if rest.get.has_overflowed || rest.has_much_to_fetch() {
+            self.read_large(rest, workers, uplink, io);
+        } else {
+            self.for_workers.push_back(flow, rest);
+            if self.for_workers.len() > MAX_WAITING {
+                self.for_workers.evict().into_iter().for_each(|rest| rest.get.refuse(overloaded(uplink), io));
+            }
+        }
         Ok(())
     }
+
+    fn read_large(&mut self, mut rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
+        if self.large >= MAX_LARGE {
+            return rest.get.refuse(overloaded(uplink), io);
+        }
+        self.large += 1;
+        rest.is_large = true;
+        rest.hand_to(workers);
+    }
+}
+
+fn span_of(want: &Want) -> Span {
+    let place = Place::of(&want.key.id);
+    Span { first: place, last: place }
 }
 
 fn overloaded(uplink: &Uplink) -> Unable {
@@ -167,18 +277,14 @@ fn overloaded(uplink: &Uplink) -> Unable {
 
 /// What a worker needs to finish a message.
 pub struct Rest {
-    asker: (Peer, u64),
-    results: Vec<Result<Fill, Unable>>,
-    /// Those that have yet to be read, each with the index of its result.
-    wants: Vec<(usize, Want)>,
+    get: Get,
     /// Whether it is known to have much to read, and so must not take a thread from those that have little.
     is_large: bool,
-    /// How many times it has waited for the disk.
-    rounds: usize,
+    /// How many more times it may fetch all that it lacks at once.
+    rounds_left: usize,
     engine: Arc<Engine>,
     excerpt: Generation,
     reader: Reader,
-    snapshot: Time,
     /// How many more bytes the answer may take.
     allowance: usize,
     ration: Spent,
@@ -187,43 +293,46 @@ pub struct Rest {
 }
 
 impl Rest {
+    fn has_much_to_fetch(&self) -> bool {
+        self.reader.cold_bytes() > INLINE_BYTES as u64
+    }
+
     /// Has a worker go on with it.
-    pub fn hand_to(mut self: Box<Rest>, workers: &mut Workers) {
+    fn hand_to(mut self: Box<Rest>, workers: &mut Workers) {
         workers.run(if self.is_large { Lane::LargeRead } else { Lane::Read }, move || {
-            while !self.wants.is_empty() {
-                if !self.is_large && self.reader.cold_bytes() > INLINE_BYTES as u64 {
-                    self.is_large = true;
-                    return Ok(Done::FoundLarge(self));
+            while !self.get.slow.is_empty() {
+                if !self.is_large && self.has_much_to_fetch() {
+                    return Ok(Done::Read(self));
                 }
                 self.round()?;
             }
             if self.is_rationed {
                 self.ration.give_back(self.allowance);
             }
-            let (to, id) = self.asker;
-            Ok(Done::Answered(to, Read::Got { id, results: self.results }))
+            Ok(Done::Read(self))
         });
     }
 
     /// Fetches what the reader has missed, and tries each want again.
     fn round(&mut self) -> Result<()> {
         self.reader.fetch()?;
-        self.rounds += 1;
-        if self.rounds == FETCH_ROUNDS {
+        self.rounds_left = self.rounds_left.saturating_sub(1);
+        if self.rounds_left == 0 {
             self.reader.mode = Mode::Waiting;
         }
-        for (at, want) in std::mem::take(&mut self.wants) {
-            match self.attempt(&want)? {
-                Attempt::Done(result) => self.results[at] = result,
-                Attempt::Cold => self.wants.push((at, want)),
+        let wants = self.get.query.wants.clone();
+        for at in std::mem::take(&mut self.get.slow) {
+            match self.attempt(&wants[at])? {
+                Attempt::Done(result) => self.get.results[at] = result,
+                Attempt::Cold => self.get.slow.push(at),
                 Attempt::TooLarge => {
                     // One that does not fit beside the others may yet fit in a message of its own.
                     if self.allowance == LARGE_BYTES {
-                        self.results[at] = Err(Unable::TooLarge);
+                        self.get.results[at] = Err(Unable::TooLarge);
                         // To find that out cost as much as the largest answer.
                         self.allowance = 0;
                     }
-                    self.wants.clear();
+                    self.get.slow.clear();
                     break;
                 }
             }
@@ -238,7 +347,7 @@ impl Rest {
                 &mut self.excerpt,
                 &self.reader,
                 want,
-                self.snapshot,
+                self.get.query.snapshot,
                 &mut self.allowance,
             )?;
             if !matches!(attempt, Attempt::TooLarge) || self.is_rationed || !self.ration.take_large() {

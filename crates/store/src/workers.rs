@@ -9,8 +9,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use wire::message::read::Read;
-use wire::{Io, Moment, Peer};
+use wire::{Io, Moment};
 
 use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
@@ -45,13 +44,16 @@ const NICENESS: i32 = 5;
 /// A repair keeps four threads busy, and together they should still weigh much less than one that serves.
 const COPY_NICENESS: i32 = 15;
 
+/// The threads of [`Lane::Read`].
+pub const READ_THREADS: usize = 8;
+
 const THREADS: [(&str, usize); 7] = [
     ("store-write", 1),
     ("store-merge", 1),
     ("store-import", 2),
     ("store-copy", 4),
     ("store-bulk", 2),
-    ("store-read", 8),
+    ("store-read", READ_THREADS),
     ("store-large", 2),
 ];
 
@@ -65,9 +67,8 @@ pub enum Done {
     Staged(Staged),
     /// What the engine's files could grow to.
     Measured(u64),
-    Answered(Peer, Read),
-    /// A read that has turned out to belong in [`Lane::LargeRead`].
-    FoundLarge(Box<Rest>),
+    /// A read that is finished, or has turned out to belong in [`Lane::LargeRead`].
+    Read(Box<Rest>),
     /// The pass, unless it is over.
     Scrubbed(Option<Box<Pass>>),
 }
@@ -193,6 +194,6 @@ impl Workers {
     /// The time that a reader has spent on its jobs, on average. A simulated store has no such thing.
     pub fn reading_time(&self) -> Option<Duration> {
         let total = Duration::from_nanos(self.reading_nanoseconds.load(Relaxed));
-        matches!(self.pool, Pool::Threads { .. }).then(|| total / THREADS[Lane::Read as usize].1 as u32)
+        matches!(self.pool, Pool::Threads { .. }).then(|| total / READ_THREADS as u32)
     }
 }

@@ -10,5 +10,6 @@ mod reads;
 mod shards;
 mod subscription;
 
+pub use reads::Answer;
 pub use shards::Subscriptions;
 pub use subscription::Relays;

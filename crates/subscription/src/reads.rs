@@ -1,14 +1,13 @@
 //! Gets each read answered by some relay, and puts the answer in the cache if that is safe.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cache::Cache;
 use causal::{Time, rules};
-use wire::flow::Hop;
-use wire::message::read::{Fill, Unable, Want};
+use wire::flow::{Distance, Hop, Resource, Timing, Wait};
+use wire::message::read::{Fill, Query, Unable};
 use wire::message::watch::Watch;
-use wire::{Io, Moment, Peer, Table};
+use wire::{Address, Io, Moment, Peer, Table};
 
 use crate::subscription::Subscription;
 
@@ -21,8 +20,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(3);
 
 struct Read<T> {
     purpose: T,
-    snapshot: Time,
-    wants: Arc<[Want]>,
+    query: Query,
     /// The relay whose answer may go in the cache, which then expects it.
     watched_by: Option<Peer>,
     last_sent_to: Option<Peer>,
@@ -38,17 +36,27 @@ pub struct Answer<T> {
     pub purpose: T,
     /// One for each want, or a reason not to try again from here.
     pub fills: Result<Vec<Fill>, Unable>,
+    /// The longest that it queued, at the relay or beyond.
+    pub wait: Option<Wait>,
+}
+
+impl<T> Answer<T> {
+    /// Makes the answer of a read that no relay could serve.
+    pub(crate) fn failed(purpose: T) -> Answer<T> {
+        Answer { purpose, fills: Err(Unable::Behind), wait: None }
+    }
 }
 
 /// The reads under way, each with what its owner wants it for.
 pub struct Reads<T> {
     reads: Table<u64, Read<T>>,
     hop: Hop,
+    distances: Table<Address, Distance>,
 }
 
 impl<T> Default for Reads<T> {
     fn default() -> Self {
-        Reads { reads: Table::default(), hop: Hop::new(MIN_TIMEOUT) }
+        Reads { reads: Table::default(), hop: Hop::new(MIN_TIMEOUT), distances: Table::default() }
     }
 }
 
@@ -57,10 +65,7 @@ impl<T> Read<T> {
     fn send(&mut self, id: u64, hop: &Hop, subscription: &Subscription, io: &mut dyn Io) {
         let Some(relay) = subscription.relay(self.attempts as usize) else { return };
         let time_left = (self.begun + TIME_LIMIT).since(io.now());
-        io.send(
-            relay,
-            Watch::Read { id, snapshot: self.snapshot, wants: self.wants.clone(), time_left }.into(),
-        );
+        io.send(relay, Watch::Read { id, query: self.query.clone(), time_left }.into());
         (self.last_sent_to, self.under_way) = (Some(relay), true);
         self.again = io.now() + hop.timeout_after(self.attempts.min(4)).min(subscription.longest_wait());
         self.attempts += 1;
@@ -76,7 +81,7 @@ impl<T> Read<T> {
 
     fn unwatch(&mut self, cache: &mut Cache) {
         if self.watched_by.take().is_some() {
-            self.wants.iter().for_each(|want| cache.fill(&want.key, None));
+            self.query.wants.iter().for_each(|want| cache.fill(&want.key, None));
         }
     }
 }
@@ -100,27 +105,18 @@ impl<T> Reads<T> {
     pub fn begin(
         &mut self,
         (id, purpose): (u64, T),
-        (snapshot, wants): (Time, Arc<[Want]>),
+        query: Query,
         subscription: &Subscription,
         cache: &mut Cache,
         io: &mut dyn Io,
     ) {
         let watched_by = subscription.relay(0).filter(|&relay| subscription.feeds_from(relay));
         if watched_by.is_some() {
-            wants.iter().for_each(|want| cache.expect(&want.key));
+            query.wants.iter().for_each(|want| cache.expect(&want.key));
         }
         let (begun, last_sent_to, under_way) = (io.now(), None, false);
-        let mut read = Read {
-            purpose,
-            snapshot,
-            wants,
-            watched_by,
-            last_sent_to,
-            under_way,
-            attempts: 0,
-            begun,
-            again: begun,
-        };
+        let mut read =
+            Read { purpose, query, watched_by, last_sent_to, under_way, attempts: 0, begun, again: begun };
         read.send(id, &self.hop, subscription, io);
         self.reads.insert(id, read);
     }
@@ -167,11 +163,12 @@ impl<T> Reads<T> {
         &mut self,
         (from, id, watched_after): (Peer, u64, Option<Time>),
         results: Vec<Result<Fill, Unable>>,
+        timing: Timing,
         subscription: &Subscription,
         cache: &mut Cache,
         now: Moment,
     ) -> Option<Answer<T>> {
-        let read = self.reads.get_mut(&id).filter(|read| read.wants.len() == results.len())?;
+        let read = self.reads.get_mut(&id).filter(|read| read.query.wants.len() == results.len())?;
         let has = |why: &Unable| results.iter().any(|result| result.as_ref().err() == Some(why));
         let overloaded = results.iter().find_map(|result| match result {
             Err(why @ Unable::Overloaded(_)) => Some(*why),
@@ -190,24 +187,32 @@ impl<T> Reads<T> {
         let watched_after =
             watched_after.filter(|_| read.watched_by == Some(from) && subscription.feeds_from(from));
         let fills = hopeless.map_or_else(|| results.into_iter().collect::<Result<Vec<_>, _>>(), Err);
-        let holds_at = |fill: &Fill| (fill.since..=fill.through).contains(&read.snapshot);
+        let holds_at = |fill: &Fill| (fill.since..=fill.through).contains(&read.query.snapshot);
         assert!(
             !rules::holds(10) || fills.iter().flatten().all(holds_at),
             "rule 10: {from:?} answered a read at {:?} with a value of another snapshot",
-            read.snapshot
+            read.query.snapshot
         );
         match (&fills, watched_after) {
             (Ok(fills), Some(after)) => {
-                for (want, fill) in read.wants.iter().zip(fills) {
+                for (want, fill) in read.query.wants.iter().zip(fills) {
                     cache.fill(&want.key, Some((fill.clone(), after)));
                 }
             }
             _ => read.unwatch(cache),
         }
         // With several attempts it is not known which one this answers (Karn's rule).
-        if read.attempts == 1 {
-            self.hop.measure(now.since(read.begun));
+        let mut wait = timing.wait;
+        if let (1, Peer::At(relay)) = (read.attempts, from) {
+            let round_trip = now.since(read.begun);
+            self.hop.measure(round_trip);
+            wait = Some(self.distances.entry(relay).or_default().wait(
+                relay,
+                Resource::Reads,
+                round_trip,
+                timing,
+            ));
         }
-        Some(Answer { purpose: read.purpose, fills })
+        Some(Answer { purpose: read.purpose, fills, wait })
     }
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use cache::Cache;
 use causal::{Time, rules};
 use lattice::{Change, Tag};
-use wire::message::read::{Fill, Unable, Want};
+use wire::flow::Wait;
+use wire::message::read::{Fill, Query};
 use wire::message::watch::{Directory, Watch};
 use wire::shards::Shard;
 use wire::{Io, Moment, Peer, Settings, Table};
@@ -31,6 +32,7 @@ enum Part {
 struct Split {
     fills: Vec<Option<Fill>>,
     parts_left: usize,
+    wait: Option<Wait>,
 }
 
 struct Feed {
@@ -47,7 +49,7 @@ pub struct Subscriptions {
     last_part: u64,
     directory: Option<Arc<Directory>>,
     /// The reads that have ended, for the owner to take. The cache has been offered their fills.
-    pub answers: Vec<(u64, Result<Vec<Fill>, Unable>)>,
+    pub answers: Vec<Answer<u64>>,
 }
 
 impl Subscriptions {
@@ -120,60 +122,57 @@ impl Subscriptions {
     }
 
     /// Begins a read, which comes back in [`Subscriptions::answers`] however it ends.
-    pub fn read(
-        &mut self,
-        read: u64,
-        snapshot: Time,
-        wants: Arc<[Want]>,
-        cache: &mut Cache,
-        io: &mut dyn Io,
-    ) {
-        let count = self.feeds.len();
+    pub fn read(&mut self, read: u64, query: Query, cache: &mut Cache, io: &mut dyn Io) {
+        let (count, wants) = (self.feeds.len(), &query.wants);
         match count {
-            0 => return self.answers.push((read, Err(Unable::Behind))),
-            _ if count == 1 || wants.is_empty() => {
-                return self.send(0, Part::Whole(read), (snapshot, wants), cache, io);
-            }
+            0 => return self.finish(Answer::failed(Part::Whole(read))),
+            _ if count == 1 || wants.is_empty() => return self.send(0, Part::Whole(read), query, cache, io),
             _ => {}
         }
         let mut sorted: Vec<_> =
             wants.iter().map(|want| Shard::of(want.key.tag(), count).index).zip(0..).collect();
         sorted.sort_unstable();
         let parts = sorted.chunk_by(|a, b| a.0 == b.0);
-        self.splits.insert(read, Split { fills: vec![None; wants.len()], parts_left: parts.clone().count() });
+        self.splits.insert(
+            read,
+            Split { fills: vec![None; wants.len()], parts_left: parts.clone().count(), wait: None },
+        );
         for part in parts {
             let indexes: Vec<usize> = part.iter().map(|&(_, index)| index).collect();
-            let wants = indexes.iter().map(|&index| wants[index].clone()).collect();
-            self.send(part[0].0, Part::Some { read, indexes }, (snapshot, wants), cache, io);
+            let query = query.part(&indexes);
+            self.send(part[0].0, Part::Some { read, indexes }, query, cache, io);
         }
     }
 
-    fn send(
-        &mut self,
-        shard: usize,
-        part: Part,
-        what: (Time, Arc<[Want]>),
-        cache: &mut Cache,
-        io: &mut dyn Io,
-    ) {
+    fn send(&mut self, shard: usize, part: Part, query: Query, cache: &mut Cache, io: &mut dyn Io) {
         self.last_part += 1;
         let Feed { subscription, reads } = &mut self.feeds[shard];
-        reads.begin((self.last_part, part), what, subscription, cache, io);
+        reads.begin((self.last_part, part), query, subscription, cache, io);
     }
 
-    fn finish(&mut self, part: Part, fills: Result<Vec<Fill>, Unable>) {
+    fn finish(&mut self, Answer { purpose: part, fills, wait }: Answer<Part>) {
         match (part, fills) {
-            (Part::Whole(read), fills) => self.answers.push((read, fills)),
+            (Part::Whole(read), fills) => self.answers.push(Answer { purpose: read, fills, wait }),
             (Part::Some { read, .. }, Err(why)) => {
-                self.answers.extend(self.splits.remove(&read).map(|_| (read, Err(why))));
+                self.answers.extend(self.splits.remove(&read).map(|_| Answer {
+                    purpose: read,
+                    fills: Err(why),
+                    wait,
+                }));
             }
             (Part::Some { read, indexes }, Ok(fills)) => {
                 let Some(split) = self.splits.get_mut(&read) else { return };
                 indexes.into_iter().zip(fills).for_each(|(index, fill)| split.fills[index] = Some(fill));
+                split.wait = Wait::longer(split.wait, wait);
                 split.parts_left -= 1;
-                if split.parts_left == 0 {
-                    let fills = self.splits.remove(&read).into_iter().flat_map(|split| split.fills).flatten();
-                    self.answers.push((read, Ok(fills.collect())));
+                if split.parts_left == 0
+                    && let Some(Split { fills, wait, .. }) = self.splits.remove(&read)
+                {
+                    self.answers.push(Answer {
+                        purpose: read,
+                        fills: Ok(fills.into_iter().flatten().collect()),
+                        wait,
+                    });
                 }
             }
         }
@@ -189,14 +188,14 @@ impl Subscriptions {
         let now = io.now();
         let feeding = self.feeds.iter().position(|feed| feed.subscription.feeds_from(from));
         match (message, feeding) {
-            (Watch::Filled { id, watched_after, results }, _) => {
+            (Watch::Filled { id, watched_after, results, timing }, _) => {
                 feeding.iter().for_each(|&shard| self.feeds[shard].subscription.hear(from, now));
                 if let Some(Feed { subscription, reads }) =
                     self.feeds.iter_mut().find(|feed| feed.reads.has(id))
-                    && let Some(Answer { purpose, fills }) =
-                        reads.filled((from, id, watched_after), results, subscription, cache, now)
+                    && let Some(answer) =
+                        reads.filled((from, id, watched_after), results, timing, subscription, cache, now)
                 {
-                    self.finish(purpose, fills);
+                    self.finish(answer);
                 }
             }
             (Watch::Reached(frontier), _) => {
@@ -285,7 +284,7 @@ impl Subscriptions {
         for index in 0..self.feeds.len() {
             let Feed { subscription, reads } = &mut self.feeds[index];
             for (_, part) in reads.patrol(subscription, cache, io) {
-                self.finish(part, Err(Unable::Behind));
+                self.finish(Answer::failed(part));
             }
         }
     }

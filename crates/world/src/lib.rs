@@ -53,6 +53,8 @@ pub const GENESIS: Time = Time(1_800_000_000_000_000);
 pub struct Config {
     /// One way, drawn for each write.
     pub delay: Range<Duration>,
+    /// What is added to that between different IP addresses.
+    pub distance: Duration,
     /// How long a connection bears with a peer that cannot be reached.
     pub timeout: Range<Duration>,
     /// The most by which a host's clock runs fast or slow, in parts per million.
@@ -72,6 +74,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             delay: Duration::from_micros(100)..Duration::from_micros(600),
+            distance: Duration::ZERO,
             timeout: Duration::from_secs(1)..Duration::from_secs(5),
             drift: 500,
             max_backlog: 128 << 20,

@@ -162,6 +162,9 @@ impl World {
         }
         let special = self.link(pipe).and_then(|link| self.network.delays.get(&link));
         let mut delay = self.random.span(special.unwrap_or(&self.config.delay));
+        if self.network[pipe].address.ip() != self.network[pipe.reverse()].address.ip() {
+            delay += self.config.distance;
+        }
         if self.network[pipe.reverse()].sender == Sender::Unaware {
             delay *= 3; // The handshake.
         }

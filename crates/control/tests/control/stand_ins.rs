@@ -28,7 +28,7 @@ impl Machine for Ledger {
             Message::Publish(Publish::Follow { stream, .. }) => drop(self.streams.insert(from, stream)),
             Message::Append(Append::Submit { id, .. }) if !self.deposed => {
                 let verdict = Verdict::Saved(Stamp::new(Time(self.closed.0 + 1), 0));
-                io.send(from, Append::Verdict { id, verdict }.into());
+                io.send(from, Append::Verdict { id, verdict, commit_time: Default::default() }.into());
             }
             _ => {}
         }

@@ -124,7 +124,7 @@ fn an_outage_is_not_an_overload() {
 }
 
 #[test]
-fn a_queue_may_grow_while_executors_are_being_added() {
+fn nobody_is_kept_waiting_while_executors_are_being_added() {
     let mut rig = Rig::new(6, MILLISECOND);
     let executors = rig.executors.clone();
     for count in 1..=6 {
@@ -135,8 +135,9 @@ fn a_queue_may_grow_while_executors_are_being_added() {
             rig.run(1);
         }
     }
-    rig.run(2000);
-    rig.slowest(0..rig.calls.len());
+    rig.run(100);
+    assert!(rig.calls.iter().all(|sent| sent.took < 500 * MILLISECOND));
+    rig.slowest(rig.calls.len() - 1500..rig.calls.len());
 }
 
 #[test]

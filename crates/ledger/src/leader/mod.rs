@@ -71,6 +71,7 @@ pub struct Leader {
     /// Whether the last batch came to enough without waiting for its time.
     filled: bool,
     rounds: Timings,
+    last_round: Duration,
     /// The round in flight is late if it is saved after this.
     late_at: Moment,
     /// Whether the last round was.
@@ -96,7 +97,12 @@ pub struct Asker {
 
 impl Asker {
     pub fn tell(self, verdict: Verdict, io: &mut dyn wire::Io) {
-        io.send(self.peer, Append::Verdict { id: self.id, verdict }.into());
+        self.tell_after(Duration::ZERO, verdict, io);
+    }
+
+    /// Gives a verdict that had to wait for a commit.
+    pub fn tell_after(self, commit_time: Duration, verdict: Verdict, io: &mut dyn wire::Io) {
+        io.send(self.peer, Append::Verdict { id: self.id, verdict, commit_time }.into());
     }
 }
 
@@ -155,6 +161,7 @@ impl Leader {
             next_paced: Time::ZERO,
             filled: false,
             rounds: Timings::default(),
+            last_round: Duration::ZERO,
             late_at: Moment::NEVER,
             was_late: false,
             due: cx.now(),
@@ -212,7 +219,10 @@ impl Leader {
         if let Some(handover) = self.handover.as_mut().filter(|_| round.includes(&self.joint_members)) {
             handover.propose(&self.epoch, self.closed, cx);
         }
-        self.rounds.add(cx.now().since(self.last_began));
+        let took = cx.now().since(self.last_began);
+        self.rounds.add(took);
+        // With no queue an attempt still waits for the round before its own, or else for the pace.
+        let commit_time = took + std::mem::replace(&mut self.last_round, took).max(cx.tuning.pace);
         self.was_late = cx.now() > self.late_at;
         self.reserved = replica.marks().reserved;
         self.to_overtake.take_if(|above| replica.log.last > *above);
@@ -220,7 +230,10 @@ impl Leader {
             return Ok(());
         }
         replica.mark_saved(replica.log.last, cx)?;
-        round.verdicts.into_iter().for_each(|(asker, verdict)| tell_saved(asker, verdict, replica, cx));
+        for (asker, verdict) in round.verdicts {
+            assert_saved(&verdict, replica);
+            asker.tell_after(commit_time, verdict, cx.io);
+        }
         Ok(())
     }
 
@@ -434,7 +447,10 @@ impl Leader {
         {
             self.queued_bytes -= bytes;
             match pending.judge(&attempt, &mut self.misdated, replica, cx)? {
-                Ruling::Now(verdict) => tell_saved(asker, verdict, replica, cx),
+                Ruling::Now(verdict) => {
+                    assert_saved(&verdict, replica);
+                    asker.tell(verdict, cx.io);
+                }
                 Ruling::OnceSaved(verdict) => verdicts.push((asker, verdict)),
                 // Rule 26. This comes after judging, so that a retry is still told its first outcome.
                 Ruling::Accept if rules::holds(26) && !room.admits(&attempt.writes) => {
@@ -481,14 +497,13 @@ impl Leader {
     }
 }
 
-/// Gives a verdict, which must rest on nothing that a failover could still drop.
-fn tell_saved(asker: Asker, verdict: Verdict, replica: &Replica, cx: &mut Context) {
-    let rests_on = match &verdict {
+/// Checks that a verdict rests on nothing that a failover could still drop.
+fn assert_saved(verdict: &Verdict, replica: &Replica) {
+    let rests_on = match verdict {
         Verdict::Saved(stamp) => Some(stamp.time()),
         Verdict::Earlier { barrier, .. } => *barrier,
         _ => None,
     };
     let saved = replica.marks().saved;
     assert_rule!(3, rests_on <= Some(saved), "a verdict rests on {rests_on:?}, and only {saved:?} is saved");
-    asker.tell(verdict, cx.io);
 }

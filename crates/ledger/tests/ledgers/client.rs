@@ -156,7 +156,7 @@ impl Machine for Client {
         match message {
             Message::Control(message) => drop(self.uplink.receive(from, message, io)),
             Message::Publish(message) => self.follower.receive(message, io),
-            Message::Append(Append::Verdict { id, verdict }) => self.verdict(id, verdict, io),
+            Message::Append(Append::Verdict { id, verdict, .. }) => self.verdict(id, verdict, io),
             Message::Append(Append::Fetched(stamp, Some(record))) => {
                 assert_eq!((record.stamp(), key_of(&record)), (stamp, self.fetching[&stamp]));
             }

@@ -8,7 +8,7 @@ use lattice::{Key, Place, Selector, Span, Text, Value};
 use serde_json::json;
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Detail, Heartbeat};
-use wire::message::read::{Read, Want};
+use wire::message::read::{Query, Read, Want};
 use wire::{Message, Peer};
 
 use super::Cluster;
@@ -117,7 +117,8 @@ impl Cluster {
                     selector: everything(*family),
                 };
                 let id_of_get = batch + asked.len() as u64;
-                let get = Read::Get { id: id_of_get, snapshot, wants: vec![want], time_left: TO_REACH };
+                let get =
+                    Read::Get { id: id_of_get, query: Query::new(snapshot, [want]), time_left: TO_REACH };
                 self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
                 asked.push((store, *family, id));
             }
@@ -126,7 +127,7 @@ impl Cluster {
 
         let mut answered = 0;
         for (_, message) in self.world.received(self.inspector) {
-            let Message::Read(Read::Got { id, results }) = message else { continue };
+            let Message::Read(Read::Got { id, results, .. }) = message else { continue };
             let Some(&(store, family, id)) = asked.get(id.wrapping_sub(batch) as usize) else { continue };
             let fill =
                 results[0].as_ref().map_err(|unable| format!("store {store} says {unable:?} of {id}"))?;

@@ -19,6 +19,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use follow::Identity;
+use wire::flow::Flow;
 use wire::map::{self, Map, NodeId, Role};
 use wire::message::control::{Control, Heartbeat};
 use wire::{Address, Message};
@@ -176,7 +177,13 @@ impl Cluster {
                         ledger::LedgerNode::new(identity, disks().ledger, self.plan.tuning.clone()),
                     );
                 }
-                Role::Store => world.start(host, address, store::Store::simulated(identity, disks().store)),
+                Role::Store => {
+                    let (meter, key_cost) = (world.meter(), self.plan.key_cost);
+                    // The inspector asks for every key at once, and is no part of the load.
+                    let charge = move |flow| meter.spend(key_cost * u32::from(flow != Flow::default()));
+                    let store = store::Store::simulated(identity, disks().store);
+                    world.start(host, address, store.charging(charge));
+                }
                 Role::Relay => world.start(host, address, relay::Relay::new(identity, seed)),
                 Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),
                 Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),

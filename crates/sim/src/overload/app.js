@@ -33,3 +33,8 @@ export const scan = query(async (ctx, { nonce }) => {
   spend(100);
   await cells.getMany(ctx, keys(`scan${nonce}`, 100));
 });
+
+export const peek = query(async (ctx, { nonce }) => {
+  spend(100);
+  await cells.getMany(ctx, keys(`peek${nonce}`, 10));
+});

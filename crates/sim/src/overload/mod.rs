@@ -9,21 +9,25 @@ mod rig;
 use std::ops::Range;
 use std::time::Duration;
 
-use rig::{CAPACITY, MACHINES, MILLISECOND, Request, Rig, SECOND, Traffic, usual};
+use rig::{CAPACITY, MACHINES, MILLISECOND, NEAR, READ_LIMIT, Rig, SECOND, Tally, Traffic, usual};
 use wire::map::Role;
 
 const USERS: Range<u64> = 0..1500;
 
-/// The function runtime needs more stack than a test's thread has.
-fn simulate(scenario: impl FnOnce() + Send) {
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().stack_size(crate::STACK_BYTES);
-        thread.spawn_scoped(scope, scenario).expect("a thread starts");
-    });
+/// Runs a scenario with the machines side by side, and with round trips of 2 ms between them.
+fn simulate(scenario: impl Fn(Duration) + Sync) {
+    for round_trip in [NEAR, 2 * MILLISECOND] {
+        println!("Round trips of {round_trip:?}:");
+        std::thread::scope(|scope| {
+            // The function runtime needs more stack than a test's thread has.
+            let thread = std::thread::Builder::new().stack_size(crate::STACK_BYTES);
+            thread.spawn_scoped(scope, || scenario(round_trip)).expect("a thread starts");
+        });
+    }
 }
 
-fn burst(times: f64, users: Range<u64>) {
-    let mut rig = Rig::warm(USERS);
+fn burst(round_trip: Duration, times: f64, users: Range<u64>) {
+    let mut rig = Rig::warm(round_trip, USERS);
     let start = rig.offer(&usual(0.7, USERS), SECOND).start;
     let (onset, rest) =
         (rig.offer(&usual(times, users.clone()), 2 * SECOND), rig.offer(&usual(times, users), 4 * SECOND));
@@ -41,51 +45,70 @@ fn burst(times: f64, users: Range<u64>) {
 
 #[test]
 fn twice_the_capacity_is_half_served_and_half_refused() {
-    simulate(|| burst(2.0, USERS));
+    simulate(|round_trip| burst(round_trip, 2.0, USERS));
 }
 
 #[test]
 fn five_times_the_capacity_costs_no_throughput() {
-    simulate(|| burst(5.0, USERS));
+    simulate(|round_trip| burst(round_trip, 5.0, USERS));
 }
 
 #[test]
 fn a_burst_into_half_warm_caches_is_over_when_it_ends() {
-    simulate(|| burst(2.0, 0..2 * USERS.end));
+    simulate(|round_trip| burst(round_trip, 2.0, 0..2 * USERS.end));
 }
 
-/// The stores need nearly three seconds to fill the caches, and what has queued meanwhile must be run too.
+/// The stores need nearly three seconds to fill the caches, so this is an overload of them.
 #[test]
-fn a_step_from_no_executors_and_cold_caches_is_not_refused() {
-    simulate(|| {
-        let (mut rig, users) = (Rig::cold(), 0..6000);
+fn a_step_from_no_executors_and_cold_caches_keeps_nobody_waiting() {
+    simulate(|round_trip| {
+        let (mut rig, users) = (Rig::cold(round_trip), 0..6000);
         rig.cluster.scale_to(MACHINES as u32);
         let step = rig.offer(&usual(0.7, users.clone()), 5 * SECOND);
         let after = rig.offer(&usual(0.7, users), SECOND);
         rig.finish(step.start);
-        rig.all(&step).assert_all_answered();
+        assert!(rig.pages(&step).longest() < 500 * MILLISECOND, "{:?}", rig.pages(&step).longest());
+        rig.all(&(step.end - 2 * SECOND..step.end)).assert_all_answered();
         rig.all(&after).assert_within_limits();
     });
 }
 
 #[test]
-fn warm_users_are_served_while_cold_ones_come_in_at_the_stores_pace() {
-    simulate(|| {
-        let mut rig = Rig::warm(USERS);
+fn a_crowd_of_new_users_keeps_the_stores_busy_and_nobody_waiting() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, USERS);
         let traffic = [usual(0.4, USERS), vec![Traffic("page", 6000.0, USERS.end..1 << 40)]].concat();
         let (onset, rest) = (rig.offer(&traffic, SECOND), rig.offer(&traffic, 7 * SECOND));
         rig.finish(onset.start);
-        rig.tally(&rest, |request| USERS.contains(&request.user)).assert_within_limits();
+        assert!(rig.pages(&onset).longest() < 500 * MILLISECOND, "{:?}", rig.pages(&onset).longest());
+        assert!(rig.pages(&rest).p99() < 100 * MILLISECOND, "{}", rig.pages(&rest));
         let cold = rig.tally(&rest, |request| !USERS.contains(&request.user));
         assert!(cold.answered_a_second() > 1200.0, "{cold}");
+        rig.tally(&rest, |request| request.function == "react").assert_all_answered();
+    });
+}
+
+/// The stores are a little over half busy. A miss takes long, but waits in no queue.
+#[test]
+fn distance_is_not_taken_for_a_queue() {
+    simulate(|round_trip| {
+        for round_trip in [round_trip, 2 * round_trip] {
+            let mut rig = Rig::warm(round_trip, USERS);
+            let traffic = [usual(0.4, USERS), vec![Traffic("page", 1300.0, USERS.end..1 << 40)]].concat();
+            let span = rig.offer(&traffic, 8 * SECOND);
+            rig.finish(span.start);
+            rig.all(&span).assert_all_answered();
+            let four_hops = 4 * round_trip;
+            assert!(rig.pages(&span).p99() < four_hops + 25 * MILLISECOND, "{}", rig.pages(&span));
+        }
     });
 }
 
 #[test]
 fn a_lost_machines_users_move_to_cold_caches_without_a_refusal() {
-    simulate(|| {
+    simulate(|round_trip| {
         let (users, traffic) = (0..4500, usual(0.6, 0..4500));
-        let mut rig = Rig::warm(users);
+        let mut rig = Rig::warm(round_trip, users);
         let start = rig.offer(&traffic, SECOND).start;
         rig.serving(0).into_iter().for_each(|host| rig.cluster.world.kill(host));
         rig.take_out(0);
@@ -98,8 +121,8 @@ fn a_lost_machines_users_move_to_cold_caches_without_a_refusal() {
 
 #[test]
 fn stalls_of_any_node_cause_no_refusal() {
-    simulate(|| {
-        let (mut rig, traffic) = (Rig::warm(USERS), usual(0.5, USERS));
+    simulate(|round_trip| {
+        let (mut rig, traffic) = (Rig::warm(round_trip, USERS), usual(0.5, USERS));
         let start = rig.cluster.world.now();
         let executor = rig.cluster.executors()[0];
         let everyone = rig.cluster.hosts_but(&[]);
@@ -122,9 +145,9 @@ fn stalls_of_any_node_cause_no_refusal() {
 }
 
 /// Floods one function while pages are read, a tenth of them by users who are not cached.
-/// Returns the rig and the span after the onset.
-fn flood(function: &'static str, rate: f64) -> (Rig, Range<Duration>) {
-    let mut rig = Rig::warm(USERS);
+/// Returns what became of the pages after the onset.
+fn flood(round_trip: Duration, function: &'static str, rate: f64) -> Tally {
+    let mut rig = Rig::warm(round_trip, USERS);
     let pages =
         [Traffic("page", 0.25 * CAPACITY, USERS), Traffic("page", 0.025 * CAPACITY, USERS.end..1 << 40)];
     let traffic = [&pages[..], &[Traffic(function, rate, USERS)]].concat();
@@ -133,37 +156,34 @@ fn flood(function: &'static str, rate: f64) -> (Rig, Range<Duration>) {
     rig.pages(&(onset.start..rest.end)).assert_all_answered();
     let flood = rig.tally(&rest, |request| request.function == function);
     assert!(flood.answered_a_second() > 0.1 * rate, "{flood}");
-    (rig, rest)
-}
-
-fn flood_of_executors(function: &'static str, rate: f64) {
-    let (rig, span) = flood(function, rate);
-    rig.pages(&span).assert_within_limits();
+    rig.pages(&rest)
 }
 
 #[test]
 fn a_flood_of_writes_does_not_crowd_out_reads() {
-    simulate(|| flood_of_executors("react", 15_000.0));
+    simulate(|round_trip| flood(round_trip, "react", 15_000.0).assert_within_limits());
 }
 
+/// A cold page waits for one of the flood's steps before each of its own three. That leaves no room within the
+/// limit for its four hops to grow, so they are allowed on top.
 #[test]
 fn a_flood_of_a_dear_function_does_not_hold_up_others() {
-    simulate(|| flood_of_executors("compute", 3000.0));
+    simulate(|round_trip| {
+        flood(round_trip, "compute", 3000.0).assert_within(READ_LIMIT + 4 * (round_trip - NEAR));
+    });
 }
 
 #[test]
 fn huge_fan_outs_do_not_hold_up_others() {
-    simulate(|| flood_of_executors("fanOut", 100.0));
+    simulate(|round_trip| flood(round_trip, "fanOut", 100.0).assert_within_limits());
 }
 
-/// Stores read in order of arrival, so others' misses do wait behind the flood's, but not behind many.
 #[test]
-fn a_flood_of_misses_leaves_only_a_short_queue_at_the_stores() {
-    simulate(|| {
-        let (rig, span) = flood("scan", 800.0);
-        let is_cached = |request: &Request| request.function == "page" && USERS.contains(&request.user);
-        rig.tally(&span, is_cached).assert_within_limits();
-        let last = rig.pages(&(span.end - SECOND..span.end));
-        assert!(last.p99() < 200 * MILLISECOND, "{last}");
-    });
+fn a_flood_of_misses_does_not_hold_up_others_misses() {
+    simulate(|round_trip| flood(round_trip, "scan", 800.0).assert_within_limits());
+}
+
+#[test]
+fn nor_does_a_flood_of_a_few_misses_each() {
+    simulate(|round_trip| flood(round_trip, "peek", 6000.0).assert_within_limits());
 }

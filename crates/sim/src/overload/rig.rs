@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use wire::map::Role;
 use wire::message::invoke::Bundle;
-use wire::message::read::Read;
-use wire::{Message, Routing, Settings};
+use wire::{Routing, Settings};
 use world::{Host, Random};
 
 use crate::cluster::{Cluster, Notice};
@@ -18,15 +17,14 @@ use crate::workload::Call;
 pub const CAPACITY: f64 = 5600.0;
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
+/// The mean round trip within a machine, and between machines that have no distance between them.
+pub const NEAR: Duration = Duration::from_micros(700);
+pub const READ_LIMIT: Duration = Duration::from_millis(20);
 pub const MACHINES: usize = 3;
 
 /// Six stores read 24,000 keys a second between them, or 2,200 users who are not cached.
-fn cost(message: &Message) -> Duration {
-    Duration::from_micros(match message {
-        Message::Read(Read::Get { wants, .. }) => 250 * wants.len() as u64,
-        _ => 5,
-    })
-}
+const KEY_COST: Duration = Duration::from_micros(250);
+const MESSAGE_COST: Duration = Duration::from_micros(5);
 
 /// Calls of one function, at a rate a second, from a range of users.
 #[derive(Clone)]
@@ -58,8 +56,8 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// The app has no executor yet, and may have one on each machine.
-    pub fn cold() -> Rig {
+    /// The app has no executor yet, and may have one on each machine. `round_trip` is the mean between machines.
+    pub fn cold(round_trip: Duration) -> Rig {
         let mut random = Random::new(1);
         let plan = Plan {
             storage_nodes: 6,
@@ -71,13 +69,18 @@ impl Rig {
             all_gateways_have_agents: true,
             settings: Settings { routing: Routing::Local, relay_cache_bytes: 0, ..Settings::default() },
             tuning: ledger::Tuning::default(),
-            network: world::Config { decode: false, ..world::Config::default() },
+            network: world::Config {
+                decode: false,
+                distance: (round_trip - NEAR) / 2,
+                ..world::Config::default()
+            },
             turn: Duration::ZERO,
+            key_cost: KEY_COST,
             ..Plan::draw(&mut random, false)
         };
         let mut cluster = Cluster::found(&plan, &mut random);
         cluster.set_all_clocks(0, true);
-        cluster.world.set_cost(cost);
+        cluster.world.set_cost(|_| MESSAGE_COST);
         // The history overhears only the programs of the usual workload.
         cluster.world.clear_filter();
         cluster.install(Bundle::of(include_str!("app.js")));
@@ -87,8 +90,8 @@ impl Rig {
     }
 
     /// Each machine has an executor, which has served its share of these users.
-    pub fn warm(users: Range<u64>) -> Rig {
-        let mut rig = Rig::cold();
+    pub fn warm(round_trip: Duration, users: Range<u64>) -> Rig {
+        let mut rig = Rig::cold(round_trip);
         rig.cluster.scale_to(MACHINES as u32);
         rig.offer(&[], SECOND);
         for user in users {
@@ -248,6 +251,12 @@ impl Tally {
         p99(&self.refused)
     }
 
+    /// How long the slowest request waited, whether for an answer or for a refusal.
+    pub fn longest(&self) -> Duration {
+        assert_eq!(self.failed, 0, "{self}");
+        self.answered.last().max(self.refused.last()).copied().unwrap_or_default()
+    }
+
     #[track_caller]
     pub fn assert_all_answered(&self) {
         assert!(self.refused.is_empty() && self.failed == 0, "{self}");
@@ -256,8 +265,13 @@ impl Tally {
     /// Every request must have been answered, and 99% of them within 20 ms.
     #[track_caller]
     pub fn assert_within_limits(&self) {
+        self.assert_within(READ_LIMIT);
+    }
+
+    #[track_caller]
+    pub fn assert_within(&self, limit: Duration) {
         self.assert_all_answered();
-        let quick = self.answered.partition_point(|&took| took <= 20 * MILLISECOND);
+        let quick = self.answered.partition_point(|&took| took <= limit);
         assert!(100 * quick >= 99 * self.answered.len(), "{self}");
     }
 }

@@ -15,7 +15,7 @@ use lattice::{Origin, Record, Span, Value, Write};
 use wire::map::{Epoch, Member, Node, Range, Role};
 use wire::message::control::{Control, Detail};
 use wire::message::publish::Publish;
-use wire::message::read::{Fill, Read, Want};
+use wire::message::read::{Fill, Query, Read, Want};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -47,7 +47,7 @@ impl Io for Wire {
     fn send(&mut self, _to: Peer, message: Message) {
         match message {
             Message::Publish(Publish::Follow { stream, .. }) => self.stream = stream,
-            Message::Read(Read::Got { id, results }) => {
+            Message::Read(Read::Got { id, results, .. }) => {
                 self.answers.insert(id, results.into_iter().flatten().collect());
             }
             Message::Control(Control::Heartbeat(beat)) => {
@@ -191,7 +191,8 @@ impl Rig {
     pub fn ask(&mut self, wants: Vec<Want>) -> u64 {
         self.reads += 1;
         self.turn(Some(
-            Read::Get { id: self.reads, snapshot: self.closed - TICK, wants, time_left: TICK }.into(),
+            Read::Get { id: self.reads, query: Query::new(self.closed - TICK, wants), time_left: TICK }
+                .into(),
         ));
         self.reads
     }

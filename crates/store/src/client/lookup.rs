@@ -4,7 +4,7 @@ use causal::Time;
 use lattice::{Place, Value};
 use wire::map::Role;
 use wire::message::admin::Status;
-use wire::message::read::{Read, Unable, Want};
+use wire::message::read::{Query, Read, Unable, Want};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const SILENCE: Duration = Duration::from_secs(2);
@@ -51,8 +51,7 @@ impl Machine for Lookup {
         if self.outcome.is_none() && io.now() >= self.due {
             let get = Read::Get {
                 id: 0,
-                snapshot: self.snapshot,
-                wants: vec![self.want.clone()],
+                query: Query::new(self.snapshot, [self.want.clone()]),
                 time_left: SILENCE,
             };
             match self.untried.pop() {

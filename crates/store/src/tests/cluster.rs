@@ -11,7 +11,7 @@ use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
 use wire::message::admin::{Admin, Command, Edit, Reply, Status};
 use wire::message::control::{Detail, LedgerReport, Report};
 use wire::message::publish::Publish;
-use wire::message::read::{Read, Want};
+use wire::message::read::{Query, Read, Want};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 use world::{Host, World};
 
@@ -252,8 +252,7 @@ impl Cluster {
             for (host, _) in &self.stores {
                 let get = Read::Get {
                     id: self.asked.len() as u64,
-                    snapshot,
-                    wants: vec![want.clone()],
+                    query: Query::new(snapshot, [want.clone()]),
                     time_left: Duration::from_secs(1),
                 };
                 self.world.send(self.probe, Peer::At(host.address(1)), get);
@@ -270,7 +269,7 @@ impl Cluster {
         let mut status = None;
         for (_, message) in self.world.received(self.probe) {
             match message {
-                Message::Read(Read::Got { id, results }) => {
+                Message::Read(Read::Got { id, results, .. }) => {
                     let (snapshot, want, _) = &self.asked[id as usize];
                     if let Ok(fill) = &results[0] {
                         assert!(fill.through <= self.ledger().closed);

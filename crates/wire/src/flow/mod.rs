@@ -2,14 +2,14 @@
 //!
 //! - A message that asks for work carries `time_left`, since clocks differ. Work that is past it is dropped.
 //! - A node that has no room for more work says [`Overloaded`], and never queues it without bound.
-//! - An answer carries the worst [`Wait`] that its request met on the way.
-//! - The gateway has a [`Window`] for each kind of call, which those two signals steer. What does not
-//!   fit waits there, and nowhere else.
+//! - An answer carries the longest [`Wait`] that its request met in any queue. Distance and work are not waits.
+//! - A [`FairQueue`] shares a node between functions, so that a flood of one waits behind itself.
 //! - Whoever waits for a peer has a [`Hop`], which says when the peer is overdue, when to try it
 //!   again, and whether a hedge is affordable.
 
+mod fair_queue;
 mod hop;
-mod window;
+mod timing;
 
 use std::fmt;
 use std::time::Duration;
@@ -17,8 +17,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+pub use fair_queue::{FairQueue, Flow};
 pub use hop::Hop;
-pub use window::Window;
+pub use timing::{Distance, Timing};
 
 /// Something that requests queue for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,12 +45,6 @@ impl Resource {
     pub fn name(self) -> &'static str {
         ["cpu", "slow_lane", "memory", "reads", "commits"][self as usize]
     }
-
-    /// The wait that keeps the resource busy, and above which more requests only make a longer queue.
-    /// A commit's includes a disk's sync.
-    pub fn target(self) -> Duration {
-        Duration::from_millis(if self == Resource::Commits { 100 } else { 10 })
-    }
 }
 
 /// The one answer of a node that has no room for more work. It did none of what was asked.
@@ -67,7 +62,7 @@ impl fmt::Display for Overloaded {
     }
 }
 
-/// How long a request waited for one resource, on one occasion.
+/// How long a request queued for one resource, on one occasion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     /// The role that it waited for.
@@ -79,16 +74,9 @@ pub struct Wait {
 }
 
 impl Wait {
-    /// The wait as a multiple of its resource's target, so that waits for different resources compare.
-    pub fn pressure(&self) -> f32 {
-        self.time.div_duration_f32(self.resource.target())
-    }
-
-    /// Replaces `worst` with this wait, if this one has the higher pressure.
-    pub fn keep_if_worse(self, worst: &mut Option<Wait>) {
-        if worst.is_none_or(|worst| self.pressure() > worst.pressure()) {
-            *worst = Some(self);
-        }
+    /// Returns the longer of two waits.
+    pub fn longer(one: Option<Wait>, other: Option<Wait>) -> Option<Wait> {
+        one.into_iter().chain(other).max_by_key(|wait| wait.time)
     }
 
     /// What to blame if such waits lead to a refusal.

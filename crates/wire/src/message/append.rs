@@ -1,6 +1,7 @@
 //! Saving a request's outcome in a ledger, and reading a record back from it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{LedgerId, Stamp, Time, View};
 use lattice::{Record, Write};
@@ -11,20 +12,14 @@ use super::invoke::Outcome;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Append {
     /// To the ledger's leader. Safe to send again.
-    Submit {
-        id: u64,
-        ledger: LedgerId,
-        attempt: Arc<Attempt>,
-    },
+    Submit { id: u64, ledger: LedgerId, attempt: Arc<Attempt> },
     /// The same, to a backup, for when the leader does not answer. It is passed on once.
-    Detour {
-        id: u64,
-        ledger: LedgerId,
-        attempt: Arc<Attempt>,
-    },
+    Detour { id: u64, ledger: LedgerId, attempt: Arc<Attempt> },
     Verdict {
         id: u64,
         verdict: Verdict,
+        /// How long a commit takes when no attempt has to queue. It is zero if none was needed.
+        commit_time: Duration,
     },
 
     /// To any member of the record's ledger. The stamp is from a token, so the record was saved.

@@ -6,8 +6,9 @@ use causal::Time;
 use lattice::{Kind, Text, Value};
 use serde::{Deserialize, Serialize};
 
-use super::read::{Unable, Want};
+use super::read::{Query, Unable};
 use super::watch::Directory;
+use crate::flow::Timing;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Miss {
@@ -28,13 +29,13 @@ pub enum Miss {
     /// With `copies`, the values are to be sent even if they are in the cache.
     Read {
         id: u64,
-        snapshot: Time,
-        wants: Arc<[Want]>,
+        query: Query,
         copies: bool,
     },
     /// One value for each want, where `None` means that it has just been seen in the cache.
     Filled {
         id: u64,
         values: Result<Vec<Option<Value>>, Unable>,
+        timing: Timing,
     },
 }

@@ -1,19 +1,44 @@
 //! Reading from a store at a snapshot.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
 use lattice::{Key, Selector, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::flow::Overloaded;
+use crate::flow::{Flow, Overloaded, Timing};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Read {
     /// A store that has not reached the snapshot holds this for a while, then says `Behind`.
-    Get { id: u64, snapshot: Time, wants: Vec<Want>, time_left: Duration },
+    Get { id: u64, query: Query, time_left: Duration },
     /// One result for each want, in order.
-    Got { id: u64, results: Vec<Result<Fill, Unable>> },
+    Got { id: u64, results: Vec<Result<Fill, Unable>>, timing: Timing },
+}
+
+/// What one read asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    /// Whose share of the stores it uses.
+    pub flow: Flow,
+    pub snapshot: Time,
+    pub wants: Arc<[Want]>,
+}
+
+impl Query {
+    /// Makes a read of the platform's own, for no function.
+    pub fn new(snapshot: Time, wants: impl Into<Arc<[Want]>>) -> Query {
+        Query { flow: Flow::default(), snapshot, wants: wants.into() }
+    }
+
+    /// Returns the same read, of only the wants at these places.
+    pub fn part(&self, places: &[usize]) -> Query {
+        if places.iter().copied().eq(0..self.wants.len()) {
+            return self.clone();
+        }
+        Query { wants: places.iter().map(|&place| self.wants[place].clone()).collect(), ..*self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

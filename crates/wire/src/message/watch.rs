@@ -7,7 +7,8 @@ use causal::{Stamp, Time};
 use lattice::{Change, Key, Record, Span, Tag};
 use serde::{Deserialize, Serialize};
 
-use super::read::{Fill, Unable, Want};
+use super::read::{Fill, Query, Unable};
+use crate::flow::Timing;
 use crate::{Address, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,8 +58,7 @@ pub enum Watch {
 
     Read {
         id: u64,
-        snapshot: Time,
-        wants: Arc<[Want]>,
+        query: Query,
         time_left: Duration,
     },
     /// One result for each want. If the connection is subscribed, it gets every change to these
@@ -67,6 +67,7 @@ pub enum Watch {
         id: u64,
         watched_after: Option<Time>,
         results: Vec<Result<Fill, Unable>>,
+        timing: Timing,
     },
     /// Rows that the cache has not asked for, and will probably want. It gets every change to them after
     /// `watched_after`, unless it has sent a `Forget` that the relay had not yet taken.
