@@ -51,6 +51,9 @@ pub(crate) enum Step {
     Merge {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Joins this many of their windows into one
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+        widen: u32,
     },
 }
 

@@ -33,6 +33,7 @@ pub struct Percentiles {
     pub max: f64,
     /// Leaving out misses. Under overload, it shows how those fared who were let in.
     pub p99_answered: f64,
+    pub max_answered: f64,
 }
 
 impl Latencies {
@@ -64,6 +65,7 @@ impl Latencies {
             p999: at(0.999),
             max: at(1.0),
             p99_answered: self.micros.value_at_quantile(0.99) as f64 / 1e3,
+            max_answered: self.micros.max() as f64 / 1e3,
         }
     }
 }

@@ -56,7 +56,7 @@ use summary::Summary;
 /// Does what the arguments ask, and fails, with the reasons, unless the cluster passed.
 pub fn run(args: Args) -> Result<()> {
     let report = match &args.step {
-        Some(Step::Merge { files }) => Report::read_all(files)?,
+        Some(Step::Merge { files, widen }) => Report::read_all(files)?.widened(*widen),
         Some(Step::Load) => return load::ensure_loaded(&args),
         Some(Step::Run) => lane::run_all(&args)?,
         Some(Step::Find) => {

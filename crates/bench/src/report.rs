@@ -170,6 +170,18 @@ impl Report {
         Ok(())
     }
 
+    /// Returns the same report, with each run of so many windows joined into one.
+    pub fn widened(mut self, factor: u32) -> Report {
+        let join = |windows: &[Window]| {
+            let mut joined = Window::default();
+            windows.iter().for_each(|window| joined.merge(window));
+            joined
+        };
+        self.windows = self.windows.chunks(factor as usize).map(join).collect();
+        self.run.window_s *= factor;
+        self
+    }
+
     pub fn has_every_lane(&self) -> bool {
         self.efforts.len() == self.run.lanes as usize
     }
