@@ -68,6 +68,7 @@ Begin with the first two.
 | [threads-or-processes](threads-or-processes.md) | What executors cost as processes, and what a death costs as threads |
 | [throttling-by-delay](throttling-by-delay.md) | Two collapses that outlasted their cause, and what ended them |
 | [busy-callees](busy-callees.md) | Executors that waited for a core, and the chains that were run again for it |
+| [reads-before-catching-up](reads-before-catching-up.md) | A store whose backlog kept its reads waiting |
 | [one-flow-control](one-flow-control.md) | Replacing all of those rules with one mechanism, and where it still fails |
 | [local-routing](local-routing.md) | Gateways × executors, removed |
 | [a-quiet-fleet](a-quiet-fleet.md) | What controllers hear from 200 machines, and not replacing a lost zone |

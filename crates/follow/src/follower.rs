@@ -146,7 +146,16 @@ impl Follower {
     /// What has become complete since the last call. A caller that is behind may put this off:
     /// the ledgers then stop sending.
     pub fn advance(&mut self) -> Option<Advance> {
-        let frontier = self.streams.iter().map(|stream| stream.closed).min()??;
+        self.advance_to(Time::MAX)
+    }
+
+    /// Does as [`Follower::advance`] does, but goes no further than the time of the next record.
+    pub fn step(&mut self) -> Option<Advance> {
+        self.advance_to(self.waiting.first_time().unwrap_or(Time::MAX))
+    }
+
+    fn advance_to(&mut self, limit: Time) -> Option<Advance> {
+        let frontier = self.streams.iter().map(|stream| stream.closed).min()??.min(limit);
         if frontier <= self.taken {
             return None;
         }

@@ -26,6 +26,11 @@ impl Deltas {
         }
     }
 
+    /// Returns the time of the earliest record.
+    pub fn first_time(&self) -> Option<Time> {
+        self.records.first_key_value().map(|(stamp, _)| stamp.time())
+    }
+
     /// Takes out the records up to `frontier`, in the order to fold them. The caller knows that no
     /// other record that early exists.
     pub fn take_through(&mut self, frontier: Time) -> Vec<Arc<Record>> {

@@ -207,7 +207,7 @@ impl Store {
         let space = self.space.update(self.replica.as_ref(), settings);
         let is_full = space.is_some_and(wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next) };
-        replica.advance(now);
+        let next = next.min(replica.advance(io));
         let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
         for damage in engine.take_damage() {
             replica.damaged(&damage);

@@ -29,8 +29,8 @@ const HOPELESS: Duration = Duration::from_secs(2);
 const MAX_WAITING: usize = 4096;
 /// The most large reads that wait for their workers.
 const MAX_LARGE: usize = 512;
-/// How long reads keep the thread from its sockets and the ledgers' records, and one read from the others.
-const TIME_SLICE: Duration = Duration::from_millis(1);
+/// How long reads and the ledgers' records keep the thread from each other, and one read from the others.
+pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// The workers have a second read each to go on to, and the rest wait where the order is fair.
 const MAX_WITH_WORKERS: usize = 2 * READ_THREADS;
 /// What the serving thread reads for one message. A worker reads the rest.

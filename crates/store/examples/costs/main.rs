@@ -6,13 +6,14 @@
 //! cargo run --release -p hence-store --example costs -- pages [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- large [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- hot
+//! cargo run --release -p hence-store --example costs -- behind [WINDOWS] [MEMORY_MB]
 //! ```
 
 #![allow(clippy::disallowed_methods)]
 
 mod rig;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lattice::{Count, Family, Json, Key, Kind, Op, Selector, Text, Value, Write};
 use rig::Rig;
@@ -31,6 +32,7 @@ fn main() {
     Rig::print_heading();
     match std::env::args().nth(1).as_deref() {
         Some("hot") => hot(rig, random),
+        Some("behind") => behind(rig, random, number(2, 6)),
         Some("large") => large(rig, random, number(2, 2000) * 1_000_000),
         Some("pages") => pages(rig, random, number(2, 4000) * 1_000_000),
         _ => posts(rig, random, number(2, 15)),
@@ -102,6 +104,21 @@ fn posts(rig: &mut Rig, random: &mut Random, minutes: usize) {
             assert!(newest.eq(feed.newest(25)) && feed.size() == entries.len().min(200) as u64);
         }
     });
+}
+
+/// How long a read can wait for the thread of a store that is catching up, by a ledger's window of posts at a time.
+fn behind(rig: &mut Rig, random: &mut Random, windows: usize) {
+    const POSTS_A_WINDOW: usize = 19_000;
+    let (inbox, mut turns) = (family("inbox", Kind::Feed), Vec::new());
+    let mut publish = |index| vec![write(inbox, append(index), (0..50).map(|_| user(random.below(250_000))))];
+    (0..windows).for_each(|_| turns.extend(rig.catch_up((0..POSTS_A_WINDOW).map(&mut publish))));
+    // The last folds end meanwhile.
+    for _ in 0..1000 {
+        std::thread::sleep(Duration::from_millis(10));
+        turns.extend(rig.catch_up([]));
+    }
+    turns.sort_by(|one, other| other.cmp(one));
+    println!("turns took {:.0?} in all, and the longest {:.0?}", turns.iter().sum::<Duration>(), &turns[..8]);
 }
 
 /// Loads posts of 2 KB, and reads timelines of them: a user's keys, then 20 posts and their counters.

@@ -24,6 +24,8 @@ const TICK: Duration = Duration::from_millis(10);
 #[derive(Default)]
 struct Wire {
     now: Moment,
+    /// While this is set, the clock also runs on with the thread's CPU time since then.
+    running_since: Option<Duration>,
     stream: u64,
     durable: Time,
     gauges: BTreeMap<String, f64>,
@@ -33,7 +35,7 @@ struct Wire {
 
 impl Io for Wire {
     fn now(&self) -> Moment {
-        self.now
+        self.now + self.running_since.map_or(Duration::ZERO, |since| own_time() - since)
     }
 
     fn wall(&self) -> Time {
@@ -148,6 +150,31 @@ impl Rig {
         let late = self.closed.since(self.wire.durable) > Duration::from_secs(26);
         if late || unfolded > self.memory / 4 {
             std::thread::park_timeout(TICK * if late { 1 } else { 10 });
+        }
+    }
+
+    /// Publishes a backlog of a record each millisecond, and returns the CPU time of each turn until the store has
+    /// taken it in.
+    pub fn catch_up(&mut self, requests: impl IntoIterator<Item = Vec<Write>>) -> Vec<Duration> {
+        let after = self.closed;
+        let record = |writes| {
+            self.closed = self.closed + Duration::from_millis(1);
+            let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::at(after) };
+            Arc::new(Record { origin, writes })
+        };
+        let records = Vec::from_iter(requests.into_iter().map(record)).into();
+        let (stream, through) = (self.wire.stream, self.closed);
+        let backlog = Publish::Records { ledger: 0, stream, after, through, records };
+        self.store.receive(Peer::Caller(0), backlog.into(), &mut self.wire);
+        let mut turns = Vec::new();
+        loop {
+            let began = *self.wire.running_since.insert(own_time());
+            let next = self.store.poll(&mut self.wire);
+            turns.push(own_time() - began);
+            (self.wire.now, self.wire.running_since) = (self.wire.now(), None);
+            if next > self.wire.now {
+                return turns;
+            }
         }
     }
 

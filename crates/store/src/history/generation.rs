@@ -47,19 +47,21 @@ impl Generation {
         }
     }
 
-    /// The generation that begins with the rows of a fold up to `base`.
-    pub fn successor(&self, rows: Rows, base: Time, whole: Spans) -> Generation {
-        // With nothing whole it counts no members. That takes a lookup each, and was done here.
-        let mut next = Generation::new(rows, base, Spans::default());
-        next.index = self.index.like();
-        next.extend(self.records(base, Time::MAX).iter().cloned(), self.end.max(base));
-        next.whole = whole;
-        for log in next.index.logs.iter_mut().filter(|log| log.key.family.kind() == Kind::Set) {
-            if let Some(old) = self.index.log(hash(Place::of(&log.key.id), log.key.family), &log.key) {
+    /// Begins the generation that will follow a fold up to `base`. Until it takes over it has nothing whole, and
+    /// so counts no members. That takes a lookup each, and is done here.
+    pub fn empty_successor(&self, base: Time) -> Generation {
+        Generation { index: self.index.like(), ..Generation::new(Rows::default(), base, Spans::default()) }
+    }
+
+    /// Gives a successor the rows of its fold, and what its predecessor has counted. It must have all their records.
+    pub fn take_over(&mut self, predecessor: &Generation, rows: Rows, whole: Spans) {
+        self.rows = rows;
+        self.whole = whole;
+        for log in self.index.logs.iter_mut().filter(|log| log.key.family.kind() == Kind::Set) {
+            if let Some(old) = predecessor.index.log(hash(Place::of(&log.key.id), log.key.family), &log.key) {
                 log.memo = old.memo.growth_after(old.changes.len() - log.changes.len());
             }
         }
-        next
     }
 
     /// Those in `after < time <= through`.

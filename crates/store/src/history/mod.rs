@@ -15,11 +15,12 @@ mod index;
 mod read;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
 pub use generation::{Generation, weigh};
-use lattice::Span;
+use lattice::{Record, Span};
 pub use read::Unread;
 use wire::Moment;
 use wire::message::read::Unable;
@@ -31,11 +32,13 @@ pub struct History {
     /// Oldest first, each with the moment at which the next took over.
     older: VecDeque<(Generation, Moment)>,
     pub newest: Generation,
+    /// The records after the fold under way, indexed for the generation that will begin with its rows.
+    next: Option<Generation>,
 }
 
 impl History {
     pub fn new(rows: Rows, base: Time, whole: Spans) -> History {
-        History { older: VecDeque::new(), newest: Generation::new(rows, base, whole) }
+        History { older: VecDeque::new(), newest: Generation::new(rows, base, whole), next: None }
     }
 
     pub fn frontier(&self) -> Time {
@@ -62,9 +65,25 @@ impl History {
         std::iter::once(&mut self.newest).chain(older).find(|generation| generation.base <= snapshot)
     }
 
+    /// Takes in the records up to `end`. While a fold up to `fold_base` is under way, they are indexed for the next
+    /// generation too. Otherwise reads would wait for all of that when the fold ends.
+    pub fn extend(&mut self, records: Vec<Arc<Record>>, end: Time, fold_base: Option<Time>) {
+        self.newest.extend(records, end);
+        self.next = fold_base.map(|base| self.take_next(base));
+    }
+
+    /// Returns a generation with no rows yet, and all the records after `base`.
+    fn take_next(&mut self, base: Time) -> Generation {
+        let begun = self.next.take().filter(|next| next.base == base);
+        let mut next = begun.unwrap_or_else(|| self.newest.empty_successor(base));
+        next.extend(self.newest.records(next.end, Time::MAX).iter().cloned(), self.newest.end.max(base));
+        next
+    }
+
     /// Begins a generation on the rows of a fold up to `base`.
     pub fn succeed(&mut self, rows: Rows, base: Time, whole: Spans, now: Moment) {
-        let next = self.newest.successor(rows, base, whole);
+        let mut next = self.take_next(base);
+        next.take_over(&self.newest, rows, whole);
         self.older.push_back((std::mem::replace(&mut self.newest, next), now));
     }
 

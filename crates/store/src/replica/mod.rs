@@ -37,6 +37,7 @@ use write::{BulkChange, BulkRecord, Writer};
 
 use crate::engine::{Damage, Engine, Fault, Result, Rows, Version};
 use crate::history::{Generation, History};
+use crate::serve::TIME_SLICE;
 use crate::spans::Spans;
 use crate::survey::Source;
 use crate::workers::Workers;
@@ -291,8 +292,10 @@ impl Replica {
         self.copies.iter_mut().for_each(|copy| copy.lost(peer, io.now()));
     }
 
-    /// Takes in the records that have become complete, unless folds are too far behind.
-    pub fn advance(&mut self, now: Moment) {
+    /// Takes in the records that have become complete, unless folds are too far behind. It stops after a time
+    /// slice, so that reads do not wait for a backlog. Returns when it next has something to do.
+    pub fn advance(&mut self, io: &dyn Io) -> Moment {
+        let now = io.now();
         if self.follower.as_ref().is_some_and(Follower::trimmed) && causal::rules::holds(9) {
             tracing::warn!("the ledgers no longer have what this store lacks, so it copies its ranges");
             self.writer.abandon_fold();
@@ -301,19 +304,23 @@ impl Replica {
             (self.history, self.stranded) = (None, Some(now));
             self.follow();
         }
-        if self.bulk.is_some() {
-            return;
-        }
         let unfolded = self.history.as_ref().map_or(0, |history| history.newest.weight);
         // On a full disk no fold is coming, and the others may have none either. Writes are being refused
         // then, so what is left to take in is little, and older history gives way to it.
         let limit = if self.writer.is_blocked() { self.memory() } else { self.memory() / 4 };
         if unfolded > limit {
-            return;
+            return Moment::NEVER;
         }
-        let Some(mut advance) = self.follower.as_mut().and_then(Follower::advance) else { return };
-        self.bulk = BulkRecord::stop_before(&mut advance);
-        self.take_in(advance, now);
+        while self.bulk.is_none()
+            && let Some(mut advance) = self.follower.as_mut().and_then(Follower::step)
+        {
+            self.bulk = BulkRecord::stop_before(&mut advance);
+            self.take_in(advance, now);
+            if io.now() >= now + TIME_SLICE {
+                return now;
+            }
+        }
+        Moment::NEVER
     }
 
     fn take_in(&mut self, Advance { after, frontier, records }: Advance, now: Moment) {
@@ -327,7 +334,7 @@ impl Replica {
         let history =
             self.history.get_or_insert_with(|| History::new(Rows::default(), after, Spans::default()));
         assert_eq!(history.frontier(), after, "rule 9: an advance begins where the last one ended");
-        history.newest.extend(records, frontier);
+        history.extend(records, frontier, self.writer.fold_base());
         self.advanced = Some(now);
     }
 

@@ -155,6 +155,11 @@ impl Writer {
         self.folding.as_ref().map(|(_, whole)| whole)
     }
 
+    /// The time up to which the fold under way goes.
+    pub fn fold_base(&self) -> Option<Time> {
+        self.folding.as_ref().map(|(base, _)| *base)
+    }
+
     /// The history that the fold under way was for is gone.
     pub fn abandon_fold(&mut self) {
         self.folding = None;

@@ -13,3 +13,4 @@ mod races;
 mod reads;
 mod restore;
 mod rows;
+mod serving;
