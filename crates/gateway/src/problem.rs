@@ -1,3 +1,5 @@
+use std::borrow::Cow;
+
 use wire::flow::{Overloaded, Resource};
 
 /// Every way in which a call can end without its function's outcome.
@@ -29,20 +31,20 @@ pub enum Problem {
     StorageFull,
 }
 
-/// Clients are told the resource. Only the gateway's log names the node.
+/// Says what it means to be short of a resource.
 fn shortage(resource: Resource) -> &'static str {
     match resource {
-        Resource::Cpu => "cpu: the function has more calls than the app's executors can run",
-        Resource::SlowLane => "slow_lane: the function computes for long, and too many of its calls wait",
-        Resource::Memory => "memory: there is no room to hold more of the app's calls",
-        Resource::Reads => "reads: the function's calls miss more keys than the stores can read",
-        Resource::Commits => "commits: there are more writes than a ledger can save",
+        Resource::Cpu => "the function has more calls than the app's executors can run",
+        Resource::SlowLane => "the function computes for long, and too many of its calls wait",
+        Resource::Memory => "there is no room to hold more of the app's calls",
+        Resource::Reads => "the function's calls miss more keys than can be read",
+        Resource::Commits => "there are more writes than a ledger can save",
     }
 }
 
 impl Problem {
     pub fn status(&self) -> u16 {
-        self.describe().0
+        self.row().0
     }
 
     /// Whether sending the call again, with the same idempotency key, may succeed.
@@ -51,8 +53,16 @@ impl Problem {
     }
 
     /// The HTTP status, the `code` and the `detail`.
+    pub fn describe(&self) -> (u16, &'static str, Cow<'_, str>) {
+        let (status, code, detail) = self.row();
+        match self {
+            Problem::Overloaded(cause) => (status, code, format!("{cause}: {detail}").into()),
+            _ => (status, code, detail.into()),
+        }
+    }
+
     #[rustfmt::skip]
-    pub fn describe(&self) -> (u16, &'static str, &str) {
+    fn row(&self) -> (u16, &'static str, &str) {
         use Problem::*;
         match self {
             BadRequest(why) => (400, "bad_request", why),

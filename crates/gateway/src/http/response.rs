@@ -60,7 +60,7 @@ impl<'a> Reply<'a> {
             429 | 503 => &[("Retry-After", "1")],
             _ => &[],
         };
-        let body = problem_json(status, code, detail, problem.is_retryable()).into();
+        let body = problem_json(status, code, &detail, problem.is_retryable()).into();
         Reply { status, body, fixed_headers, ..Reply::default() }
     }
 

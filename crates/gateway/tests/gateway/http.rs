@@ -11,25 +11,30 @@ use net::tls::Acceptor;
 use net::{Driver, Listener};
 use wire::{Address, Machine};
 
-use crate::stand_ins::{Controller, Executor, map};
+use crate::stand_ins::{BUSY, CULPRIT, Controller, Executor, map};
 
-pub static GATEWAY: LazyLock<Address> = LazyLock::new(|| {
-    let address = start_gateway(None);
+pub static GATEWAY: LazyLock<Address> = LazyLock::new(|| once_ready(start_gateway(None)));
+
+fn once_ready(address: Address) -> Address {
     while Client::to(address).ask("GET /health HTTP/1.1\r\n\r\n").status != 200 {
         std::thread::sleep(Duration::from_millis(10));
     }
     address
-});
+}
 
 /// Starts a gateway, with stand-ins behind it. It is not ready at once.
 pub fn start_gateway(https: Option<Acceptor>) -> Address {
+    start_gateway_for(Executor::default(), https)
+}
+
+fn start_gateway_for(executor: Executor, https: Option<Acceptor>) -> Address {
     fn start<M: Machine + Send + 'static>(make: impl FnOnce(Address) -> M) -> Address {
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, mut machine) = (listener.address(), make(listener.address()));
         std::thread::spawn(move || Driver::new(Some(listener), None).unwrap().run(&mut machine));
         address
     }
-    let executor = start(|_| Executor::default());
+    let executor = start(|_| executor);
     let controllers = vec![start(|address| Controller::new(map(&[address]), &[executor]))];
     let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.address();
@@ -142,6 +147,20 @@ fn bad_calls_are_explained_and_keep_their_connection() {
         assert_eq!((answer.status, answer.problem()["code"].as_str()), (status, Some(code)));
     }
     assert_eq!(client.ask("GET /v1/apps/app/call/echo HTTP/1.1\r\n\r\n").status, 405);
+}
+
+#[test]
+fn a_429_names_the_resource_and_the_node() {
+    let mut executor = Executor::default();
+    executor.refusal = Some(BUSY);
+    let mut client = Client::to(once_ready(start_gateway_for(executor, None)));
+    // A call whose client has half closed is refused after a short wait, so this needs no flood.
+    client.send(post("app/call/echo", "", ""));
+    std::thread::sleep(Duration::from_millis(500));
+    client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    let answer = client.answer();
+    assert_eq!((answer.status, answer.header("Retry-After")), (429, Some("1")));
+    assert!(answer.problem()["detail"].as_str().unwrap().starts_with(&format!("cpu at {CULPRIT}: ")));
 }
 
 #[test]
