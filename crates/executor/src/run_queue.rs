@@ -126,3 +126,32 @@ impl RunQueue {
         Load { backlog: self.active.iter().map(|&id| self.backlog(id)).sum(), step: self.step }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two queries have a thousand steps each. The first step takes `first`, and the others `rest`.
+    /// Returns how many of the first 200 were of the query that began.
+    fn share(first: Duration, rest: Duration) -> usize {
+        let mut ready = RunQueue::default();
+        let ids = ["one", "other"].map(|name| ready.queue_for(&name.into(), false));
+        (0..2000).for_each(|step| ready.push_back(ids[step % 2], Wake::Start(Default::default())));
+        let is_of_first = |&step: &usize| {
+            let (id, _) = ready.pop(Duration::MAX).expect("steps are left");
+            ready.charge(id, if step == 0 { first } else { rest });
+            id == ids[0]
+        };
+        (0..200).filter(is_of_first).count()
+    }
+
+    #[test]
+    fn a_function_is_not_starved_for_a_step_in_which_the_thread_was_descheduled() {
+        assert!(share(Duration::from_millis(500), Duration::from_millis(1)) > 90);
+    }
+
+    #[test]
+    fn functions_take_turns_when_the_clock_is_too_coarse_to_time_their_steps() {
+        assert_eq!(share(Duration::ZERO, Duration::ZERO), 100);
+    }
+}

@@ -111,3 +111,41 @@ impl Queue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Moment {
+        Moment(millis * 1000)
+    }
+
+    /// Returns a queue that has grown in each of ten busy rounds, and whose calls have waited that long.
+    fn grown(wait_millis: u64) -> Queue {
+        let mut queue = Queue::default();
+        for round in 1..=10 {
+            let now = 500 + 50 * round;
+            queue.retain(|_| false);
+            (0..10 * round).for_each(|ticket| queue.push(ticket, at(now - wait_millis)));
+            queue.end_round(10 * round, true, at(now));
+        }
+        queue
+    }
+
+    #[test]
+    fn a_queue_that_grows_refuses_nothing_while_its_waits_are_short() {
+        assert!(grown(100).admits(10.0, at(1000)));
+        assert!(!grown(200).admits(10.0, at(1000)));
+    }
+
+    #[test]
+    fn a_flood_that_returns_after_a_lull_is_refused_at_once_but_a_later_burst_is_not() {
+        for (lull, is_admitted) in [(1000, false), (10_000, true)] {
+            let (mut queue, now) = (grown(200), at(1000 + lull));
+            queue.retain(|_| false);
+            queue.end_round(0, false, now);
+            (0..10).for_each(|ticket| queue.push(ticket, now));
+            assert_eq!(queue.admits(10.0, now), is_admitted);
+        }
+    }
+}

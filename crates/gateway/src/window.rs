@@ -179,6 +179,14 @@ mod tests {
     }
 
     #[test]
+    fn one_round_without_a_wait_does_not_throw_a_narrow_window_open() {
+        let mut window = Window { limit: 6.0, ..Window::default() };
+        window.answered(Duration::ZERO, false, 6.0, Moment(1));
+        window.end_round(Moment(2));
+        assert!((7.0..20.0).contains(&window.limit()), "{}", window.limit());
+    }
+
+    #[test]
     fn a_silence_that_the_last_wait_explains_does_not_widen_the_window() {
         let mut window = Window::default();
         window.answered(Duration::from_millis(400), true, 64.0, Moment(0));

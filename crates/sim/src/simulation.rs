@@ -391,8 +391,8 @@ impl Simulation {
             ];
             let next = due.into_iter().flatten().fold(end, Duration::min);
             match self.cluster.run(next.saturating_sub(self.now())) {
-                Some(Notice::Response { send, response }) => {
-                    self.cluster.world.note(format_args!("client <- send {send}: {response:?}"));
+                Some(Notice::Response { send, response, shortage }) => {
+                    self.cluster.world.note(format_args!("client <- send {send}: {response:?} {shortage:?}"));
                     self.workload.receive(send, response, self.now(), &mut self.cluster.history.borrow_mut());
                 }
                 Some(Notice::Proposal) => {

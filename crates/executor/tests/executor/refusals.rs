@@ -12,6 +12,7 @@ use crate::rig::{Outbox, connect_cache, request, start};
 
 const APP: &str = "import { query } from 'hence';
     export const spin = query(() => { for (;;); });
+    export const quick = query(() => 1);
     export const hoard = query(async (ctx) => {
       const held = new Uint8Array(6 << 20);
       await ctx.call(spin, {}, { affinity: 'a' });
@@ -49,4 +50,23 @@ fn the_slow_lane_takes_a_few_calls_of_a_function_and_refuses_the_rest() {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits { slice: Some(Duration::from_millis(2)), ..Limits::default() }, io);
     assert_eq!(flood(&mut executor, "spin", 12, io), [Resource::SlowLane; 8]);
+}
+
+#[test]
+fn requests_that_would_wait_long_for_the_thread_go_back_to_their_gateways() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits::default(), io);
+    io.step = Duration::from_micros(200);
+    let mut refusals_among = |ids: std::ops::Range<u64>| {
+        ids.for_each(|id| request(&mut executor, id, "quick", io));
+        connect_cache(&mut executor, io);
+        (0..2000).for_each(|_| _ = executor.poll(io));
+        let is_refusal = |(_, message): &(_, Invoke)| match message {
+            Invoke::Reply { reply: Err(Refusal::Overloaded(cause)), .. } => cause.resource == Resource::Cpu,
+            _ => false,
+        };
+        io.sent.drain(..).filter(is_refusal).count()
+    };
+    assert_eq!(refusals_among(0..50), 0);
+    assert!(refusals_among(50..1050) > 300);
 }

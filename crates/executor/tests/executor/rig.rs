@@ -1,5 +1,6 @@
 //! One executor, whose messages go nowhere.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,9 @@ pub fn address(port: u16) -> Address {
 #[derive(Default)]
 pub struct Outbox {
     pub now: Moment,
+    /// How far the clock moves each time that it is read, so that work takes time.
+    pub step: Duration,
+    readings: Cell<u32>,
     pub sent: Vec<(Peer, Invoke)>,
     /// What was sent to the cache server.
     pub misses: Vec<(Peer, Miss)>,
@@ -32,7 +36,7 @@ pub struct Outbox {
 
 impl Io for Outbox {
     fn now(&self) -> Moment {
-        self.now
+        self.now + self.step * self.readings.replace(self.readings.get() + 1)
     }
     fn wall(&self) -> Time {
         Time::ZERO

@@ -111,6 +111,25 @@ fn a_refusal_names_the_resource_and_the_node() {
 }
 
 #[test]
+fn a_queue_that_grows_only_until_the_window_has_opened_is_not_an_overload() {
+    let mut rig = rig(Duration::ZERO, 100 * MILLISECOND);
+    let step = rig.offer(20, 1500);
+    rig.run(500);
+    rig.slowest(step);
+}
+
+#[test]
+fn a_client_that_half_closes_is_served_after_a_short_wait() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    let burst = rig.offer(200, 1);
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, io| {
+        burst.clone().for_each(|ticket| gateway.abandon(ticket as u64, io.now()))
+    });
+    rig.run(200);
+    rig.slowest(burst);
+}
+
+#[test]
 fn an_outage_is_not_an_overload() {
     let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
     let host = rig.world.host_of(rig.executors[0]);

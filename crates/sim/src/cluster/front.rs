@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use follow::Identity;
-use gateway::Gateway;
+use gateway::{Gateway, Problem};
 use wire::map::Role;
 use wire::{Io, Machine, Message, Moment, Peer};
 
@@ -50,9 +50,11 @@ impl Machine for Front {
         }
         let next = self.gateway.poll(io);
         while let Some((send, response)) = self.gateway.next_response() {
+            let shortage = if let Err(Problem::Overloaded(cause)) = response { Some(cause) } else { None };
             let response =
                 response.map(|served| (served.outcome, served.token)).map_err(|problem| problem.status());
-            self.mailbox.borrow_mut().notices.push_back(Notice::Response { send: send as usize, response });
+            let notice = Notice::Response { send: send as usize, response, shortage };
+            self.mailbox.borrow_mut().notices.push_back(notice);
         }
         next
     }
@@ -65,7 +67,8 @@ impl Cluster {
         let gateway = gateways[call.gateway % gateways.len()];
         self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
         if self.world.drive(gateway, |front: &mut Front, _| front.calls.push(call)).is_none() {
-            self.mailbox.borrow_mut().notices.push_back(Notice::Response { send, response: Err(503) });
+            let notice = Notice::Response { send, response: Err(503), shortage: None };
+            self.mailbox.borrow_mut().notices.push_back(notice);
         }
     }
 }

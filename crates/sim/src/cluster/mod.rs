@@ -19,7 +19,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use follow::Identity;
-use wire::flow::Flow;
+use wire::flow::{Flow, Overloaded};
 use wire::map::{self, Map, NodeId, Role};
 use wire::message::control::{Control, Heartbeat};
 use wire::{Address, Message};
@@ -57,7 +57,12 @@ pub struct Node {
 
 /// What the simulation must attend to before the world moves on.
 pub enum Notice {
-    Response { send: usize, response: Response },
+    /// A 429 comes with what the gateway said was short.
+    Response {
+        send: usize,
+        response: Response,
+        shortage: Option<Overloaded>,
+    },
     Proposal,
 }
 

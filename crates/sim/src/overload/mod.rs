@@ -9,8 +9,16 @@ mod rig;
 use std::ops::Range;
 use std::time::Duration;
 
-use rig::{CAPACITY, MACHINES, MILLISECOND, NEAR, READ_LIMIT, Rig, SECOND, Tally, Traffic, usual};
+use rig::{
+    CAPACITY, MACHINES, MESSAGE_COST, MILLISECOND, NEAR, READ_LIMIT, Rig, SECOND, Tally, Traffic, usual,
+};
+use wire::Message;
+use wire::flow::Resource;
 use wire::map::Role;
+use wire::message::invoke::Invoke;
+use wire::message::miss::Miss;
+use wire::message::replicate::{Replicate, Step};
+use wire::message::watch::Watch;
 
 const USERS: Range<u64> = 0..1500;
 
@@ -102,6 +110,77 @@ fn distance_is_not_taken_for_a_queue() {
             assert!(rig.pages(&span).p99() < four_hops + 25 * MILLISECOND, "{}", rig.pages(&span));
         }
     });
+}
+
+/// Every backup takes 30 ms to sync a batch. A commit takes long, but waits in no queue.
+#[test]
+fn slow_disks_under_all_ledgers_are_not_taken_for_a_queue() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, USERS);
+        rig.cluster.world.set_cost(|message| match message {
+            Message::Replicate(Replicate { step: Step::Batch(_), .. }) => 30 * MILLISECOND,
+            _ => MESSAGE_COST,
+        });
+        let writes = [Traffic("react", 0.5 * CAPACITY, USERS)];
+        let (onset, rest) = (rig.offer(&writes, 2 * SECOND), rig.offer(&writes, 2 * SECOND));
+        rig.finish(onset.start);
+        rig.all(&onset).assert_all_answered();
+        rig.all(&rest).assert_within(200 * MILLISECOND);
+        assert!(rig.all(&rest).p99() > 30 * MILLISECOND, "the disks must be slow: {}", rig.all(&rest));
+    });
+}
+
+/// Offers more new users than `role` can serve, at this cost of messages. Over that `share` of the refusals must name it.
+fn assert_named(role: Role, resource: Resource, share: f64, cost: fn(&Message) -> Duration) {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, 0..0);
+        rig.cluster.world.set_cost(cost);
+        let span = rig.offer(&[Traffic("page", 3500.0, 0..1 << 40)], 3 * SECOND);
+        rig.finish(span.start);
+        let has_role = |address| rig.cluster.nodes.iter().any(|node| node.roles.get(&role) == Some(&address));
+        let right = rig.shortages.iter().filter(|cause| cause.resource == resource && has_role(cause.node));
+        let (right, all) = (right.count(), rig.shortages.len());
+        println!("{right} of {all} refusals name a {role:?}");
+        assert!(all > 1000 && right as f64 > share * all as f64, "{right} of {all}");
+    });
+}
+
+fn slow_gateways(message: &Message) -> Duration {
+    if let Message::Invoke(Invoke::Reply { .. }) = message { 2 * MILLISECOND } else { MESSAGE_COST }
+}
+
+#[test]
+fn a_refusal_names_the_store_that_is_short() {
+    assert_named(Role::Store, Resource::Reads, 0.9, |_| MESSAGE_COST);
+}
+
+#[test]
+#[ignore = "not met yet: half of the refusals name another node"]
+fn a_refusal_names_the_relay_that_is_short() {
+    assert_named(Role::Relay, Resource::Reads, 0.9, |message| match message {
+        Message::Watch(Watch::Read { .. }) => 2 * MILLISECOND,
+        _ => MESSAGE_COST,
+    });
+}
+
+#[test]
+#[ignore = "not met yet: two refusals in five name another node"]
+fn a_refusal_names_the_cache_server_that_is_short() {
+    assert_named(Role::Cache, Resource::Reads, 0.9, |message| match message {
+        Message::Miss(Miss::Read { .. }) => MILLISECOND,
+        _ => MESSAGE_COST,
+    });
+}
+
+#[test]
+#[ignore = "not met yet: one refusal in five names another node"]
+fn a_refusal_names_the_gateway_that_is_short() {
+    assert_named(Role::Gateway, Resource::Cpu, 0.9, slow_gateways);
+}
+
+#[test]
+fn a_gateway_that_is_short_names_itself_more_often_than_others() {
+    assert_named(Role::Gateway, Resource::Cpu, 0.5, slow_gateways);
 }
 
 #[test]

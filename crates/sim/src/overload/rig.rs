@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use wire::flow::Overloaded;
 use wire::map::Role;
 use wire::message::invoke::Bundle;
 use wire::{Routing, Settings};
@@ -24,7 +25,7 @@ pub const MACHINES: usize = 3;
 
 /// Six stores read 24,000 keys a second between them, or 2,200 users who are not cached.
 const KEY_COST: Duration = Duration::from_micros(250);
-const MESSAGE_COST: Duration = Duration::from_micros(5);
+pub const MESSAGE_COST: Duration = Duration::from_micros(5);
 
 /// Calls of one function, at a rate a second, from a range of users.
 #[derive(Clone)]
@@ -51,6 +52,8 @@ pub struct Rig {
     pub cluster: Cluster,
     random: Random,
     requests: Vec<Request>,
+    /// What each refusal said was short.
+    pub shortages: Vec<Overloaded>,
     /// The machine that the load balancer has found to be down.
     pub down: Option<usize>,
 }
@@ -84,7 +87,7 @@ impl Rig {
         // The history overhears only the programs of the usual workload.
         cluster.world.clear_filter();
         cluster.install(Bundle::of(include_str!("app.js")));
-        let mut rig = Rig { cluster, random, requests: Vec::new(), down: None };
+        let mut rig = Rig { cluster, random, requests: Vec::new(), shortages: Vec::new(), down: None };
         rig.offer(&[], 3 * SECOND);
         rig
     }
@@ -132,7 +135,8 @@ impl Rig {
 
     fn run_until(&mut self, end: Duration) {
         while let Some(notice) = self.cluster.run(end - self.cluster.world.now()) {
-            if let Notice::Response { send, response } = notice {
+            if let Notice::Response { send, response, shortage } = notice {
+                self.shortages.extend(shortage);
                 let request = &mut self.requests[send];
                 let status = response.err().unwrap_or(200);
                 request.ended.get_or_insert((status, self.cluster.world.now() - request.due));
