@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use causal::View;
 use lattice::{Key, Value};
-use wire::flow::{Distance, Flow, Resource, Timing};
+use wire::flow::{Flow, Resource, Timing, Transit, Wait};
 use wire::message::invoke::{Outcome, Refusal};
 use wire::message::miss::Miss;
 use wire::message::read::{Query, Unable, Want};
@@ -26,7 +26,7 @@ struct Read {
 #[derive(Default)]
 pub struct Misses {
     reads: Table<u64, Read>,
-    distance: Distance,
+    transit: Transit,
 }
 
 impl Executor {
@@ -97,8 +97,9 @@ impl Executor {
         }
         let run = self.work.jobs.get_mut(&job).map(|job| &mut job.run);
         let Some(run) = run.filter(|run| run.read == Some(id)) else { return };
-        let round_trip = io.now().since(begun);
-        run.waited(Some(self.misses.distance.wait(self.link.address(), Resource::Reads, round_trip, timing)));
+        self.misses.transit.measure(begun, timing.held, io.now());
+        let (node, time) = (self.link.address(), self.misses.transit.standing());
+        run.waited(Some(Wait { node, resource: Resource::Reads, time }.then(timing.wait)));
         let values = match values {
             Ok(values) => values,
             Err(Unable::TooLarge) => return self.read_too_much(job, io),

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lattice::Place;
-use wire::flow::{Distance, Hop, Resource, Timing, Wait};
+use wire::flow::{Hop, Resource, Timing, Transit, Wait};
 use wire::message::invoke::{Invoke, Load, Roster};
 use wire::{Address, Io, Moment, Peer, Table};
 
@@ -35,7 +35,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 struct Executor {
     hop: Hop,
-    distance: Distance,
+    transit: Transit,
     /// The ids of the requests that are not known to have arrived.
     unconfirmed: VecDeque<u64>,
     /// How many requests count on its answer.
@@ -64,7 +64,7 @@ impl Executor {
     fn new(now: Moment) -> Executor {
         Executor {
             hop: Hop::new(MIN_TIMEOUT),
-            distance: Distance::default(),
+            transit: Transit::default(),
             unconfirmed: VecDeque::new(),
             owed: 0,
             silent_since: now,
@@ -307,9 +307,11 @@ impl Executors {
         }
     }
 
-    /// Returns the longest wait of a request that an executor has answered after `round_trip`.
-    pub fn wait(&mut self, address: Address, round_trip: Duration, timing: Timing) -> Option<Wait> {
-        Some(self.known.get_mut(&address)?.distance.wait(address, Resource::Cpu, round_trip, timing))
+    /// Returns the longest wait of a request that an executor has answered. All of its wait on the way counts,
+    /// standing or not, as that is mostly for the cores that the app's own calls are using.
+    pub fn wait(&mut self, node: Address, sent: Moment, timing: Timing, now: Moment) -> Option<Wait> {
+        let time = self.known.get_mut(&node)?.transit.measure(sent, timing.held, now);
+        Some(Wait { node, resource: Resource::Cpu, time }.then(timing.wait))
     }
 
     /// Takes the answer to a ping.

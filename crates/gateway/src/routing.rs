@@ -176,9 +176,9 @@ impl Router {
                 if is_latest {
                     let held = pending.job.deadline.since(pending.sent).saturating_sub(answer.time_left);
                     let timing = Timing { held, wait: answer.stats.wait };
-                    answer.stats.wait = self.executors.wait(from, now.since(pending.sent), timing);
+                    answer.stats.wait = self.executors.wait(from, pending.sent, timing, now);
                     // An answer also waits for this thread.
-                    if let Some(wait) = answer.stats.wait.as_mut().filter(|wait| wait.time / 2 <= self.lag) {
+                    if let Some(wait) = answer.stats.wait.as_mut().filter(|wait| wait.time / 4 <= self.lag) {
                         (wait.node, wait.resource) = (own_address, Resource::Cpu);
                     }
                     lane.answered(&answer.stats, pending.window, now);

@@ -381,7 +381,7 @@ impl<T> Reads<T> {
             self.stores.failed(get.store, why, io.now());
         } else {
             let round_trip = io.now().since(get.sent);
-            let wait = self.stores.wait(get.address, round_trip, timing);
+            let wait = self.stores.wait(get.address, get.sent, timing, io.now());
             let is_needed =
                 |pending: &&mut Pending<T>| get.slots.iter().any(|&slot| !pending.slots[slot].settled());
             let needed_by = self.pending.get_mut(&get.read).filter(is_needed);

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use wire::flow::{Distance, Hop, Resource, Timing, Wait};
+use wire::flow::{Hop, Resource, Timing, Transit, Wait};
 use wire::map::{Map, NodeId, Range};
 use wire::{Address, Moment, Table};
 
@@ -14,7 +14,7 @@ pub struct Stores {
     all: Hop,
     /// The stores that have been overdue, lost or unable, and have not given a prompt answer since.
     suspects: Table<NodeId, Hop>,
-    distances: Table<Address, Distance>,
+    transits: Table<Address, Transit>,
     log_at: Moment,
 }
 
@@ -23,7 +23,7 @@ impl Default for Stores {
         Stores {
             all: Hop::new(MIN_TIMEOUT),
             suspects: Table::default(),
-            distances: Table::default(),
+            transits: Table::default(),
             log_at: Moment(0),
         }
     }
@@ -86,8 +86,10 @@ impl Stores {
     }
 
     /// Returns how long a get queued, at a store or on the way.
-    pub fn wait(&mut self, store: Address, round_trip: Duration, timing: Timing) -> Wait {
-        self.distances.entry(store).or_default().wait(store, Resource::Reads, round_trip, timing)
+    pub fn wait(&mut self, store: Address, sent: Moment, timing: Timing, now: Moment) -> Wait {
+        let transit = self.transits.entry(store).or_default();
+        transit.measure(sent, timing.held, now);
+        Wait { node: store, resource: Resource::Reads, time: transit.standing() }.then(timing.wait)
     }
 
     /// Takes a hedge from the budget, if there is one left.

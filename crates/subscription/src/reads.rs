@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cache::Cache;
 use causal::{Time, rules};
-use wire::flow::{Distance, Hop, Resource, Timing, Wait};
+use wire::flow::{Hop, Resource, Timing, Transit, Wait};
 use wire::message::read::{Fill, Query, Unable};
 use wire::message::watch::Watch;
 use wire::{Address, Io, Moment, Peer, Table};
@@ -51,12 +51,12 @@ impl<T> Answer<T> {
 pub struct Reads<T> {
     reads: Table<u64, Read<T>>,
     hop: Hop,
-    distances: Table<Address, Distance>,
+    transits: Table<Address, Transit>,
 }
 
 impl<T> Default for Reads<T> {
     fn default() -> Self {
-        Reads { reads: Table::default(), hop: Hop::new(MIN_TIMEOUT), distances: Table::default() }
+        Reads { reads: Table::default(), hop: Hop::new(MIN_TIMEOUT), transits: Table::default() }
     }
 }
 
@@ -201,18 +201,14 @@ impl<T> Reads<T> {
             }
             _ => read.unwatch(cache),
         }
+        let Peer::At(node) = from else { return Some(Answer { purpose: read.purpose, fills, wait: None }) };
+        let transit = self.transits.entry(node).or_default();
         // With several attempts it is not known which one this answers (Karn's rule).
-        let mut wait = timing.wait;
-        if let (1, Peer::At(relay)) = (read.attempts, from) {
-            let round_trip = now.since(read.begun);
-            self.hop.measure(round_trip);
-            wait = Some(self.distances.entry(relay).or_default().wait(
-                relay,
-                Resource::Reads,
-                round_trip,
-                timing,
-            ));
+        if read.attempts == 1 {
+            self.hop.measure(now.since(read.begun));
+            transit.measure(read.begun, timing.held, now);
         }
-        Some(Answer { purpose: read.purpose, fills, wait })
+        let wait = Wait { node, resource: Resource::Reads, time: transit.standing() }.then(timing.wait);
+        Some(Answer { purpose: read.purpose, fills, wait: Some(wait) })
     }
 }

@@ -3,13 +3,20 @@
 //! A node knows its own queues, but not those in sockets, in the network, or for a core. Its caller sees
 //! those as a round trip that is longer than the node's own account. The shortest such difference is
 //! the distance, and what comes on top is queueing, as in [TCP Vegas](https://doi.org/10.1109/49.464716).
+//!
+//! Only a *standing* queue counts, which is the least of that over an interval, as in
+//! [CoDel](https://www.rfc-editor.org/rfc/rfc8289). A node that stutters catches up between its pauses, and
+//! sending it less would not shorten them.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Resource, Wait};
-use crate::Address;
+use super::Wait;
+use crate::Moment;
+
+/// A queue stands if nothing has got straight through it for this long, or for up to twice this.
+const INTERVAL: Duration = Duration::from_millis(50);
 
 /// A node's account of one answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,27 +27,53 @@ pub struct Timing {
     pub wait: Option<Wait>,
 }
 
-/// The least time that a request and its answer have spent on the way to one peer and back.
+/// The time that requests and their answers spend on the way to one peer and back.
 #[derive(Clone, Copy, Debug)]
-pub struct Distance(Duration);
+pub struct Transit {
+    /// The least ever.
+    distance: Duration,
+    /// The least in this interval and in the one before.
+    least: Duration,
+    least_before: Duration,
+    interval_ends: Moment,
+}
 
-impl Default for Distance {
-    fn default() -> Distance {
-        Distance(Duration::MAX)
+impl Default for Transit {
+    fn default() -> Transit {
+        let unknown = Duration::MAX;
+        Transit { distance: unknown, least: unknown, least_before: unknown, interval_ends: Moment(0) }
     }
 }
 
-impl Distance {
-    /// Returns the longest wait of a request that `node` has answered after `round_trip`.
-    pub fn wait(&mut self, node: Address, resource: Resource, round_trip: Duration, timing: Timing) -> Wait {
-        let transit = round_trip.saturating_sub(timing.held);
-        self.0 = self.0.min(transit);
-        let queued = transit - self.0;
-        match timing.wait {
-            // A node that is short of CPU is as late for its own answers as for its requests. So if the two
-            // waits are alike, the one that it blames on others is its own.
-            Some(wait) if wait.time / 2 > queued => wait,
-            wait => Wait { node, resource, time: wait.map_or(queued, |wait| wait.time.max(queued)) },
+impl Transit {
+    /// Takes a request that was `sent` then, and `held` by the peer. Returns how long it queued on the way.
+    pub fn measure(&mut self, sent: Moment, held: Duration, now: Moment) -> Duration {
+        let transit = now.since(sent).saturating_sub(held);
+        if now >= self.interval_ends {
+            self.interval_ends = now + INTERVAL;
+            self.least_before = std::mem::replace(&mut self.least, transit);
+        }
+        self.least = self.least.min(transit);
+        self.distance = self.distance.min(transit);
+        transit - self.distance
+    }
+
+    /// Returns the standing queue on the way to the peer.
+    pub fn standing(&self) -> Duration {
+        self.least.min(self.least_before) - self.distance
+    }
+}
+
+impl Wait {
+    /// Joins this wait on the way to a node with the longest that the node itself reports.
+    ///
+    /// A node that is short of CPU is as late for its own answers as for its requests. So if the two waits
+    /// are alike, the one that it blames on others is its own.
+    pub fn then(self, reported: Option<Wait>) -> Wait {
+        match reported {
+            Some(wait) if wait.time / 2 > self.time => wait,
+            Some(wait) => Wait { time: wait.time.max(self.time), ..self },
+            None => self,
         }
     }
 }
@@ -48,19 +81,29 @@ impl Distance {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Address;
+    use crate::flow::Resource;
 
     #[test]
-    fn only_queueing_counts_and_the_node_that_is_short_is_named() {
-        let [relay, store] = [1, 2].map(|port| Address::from(([0; 4], port)));
-        let mut distance = Distance::default();
-        let mut wait = |round_trip, held, at_store| {
-            let [round_trip, held, time] = [round_trip, held, at_store].map(Duration::from_millis);
-            let wait = Some(Wait { node: store, resource: Resource::Reads, time });
-            let found = distance.wait(relay, Resource::Reads, round_trip, Timing { held, wait });
-            (found.node, found.time.as_millis())
+    fn neither_distance_nor_a_stutter_is_a_standing_queue() {
+        let (mut transit, mut now) = (Transit::default(), Moment(1_000_000));
+        let mut standing_after = |transits: &[u64]| {
+            for &millis in transits.iter().cycle().take(60) {
+                now = now + Duration::from_millis(5);
+                transit.measure(Moment(now.0 - 1000 * (millis + 7)), Duration::from_millis(7), now);
+            }
+            transit.standing().as_millis()
         };
-        assert_eq!(wait(55, 5, 0), (relay, 0));
-        assert_eq!(wait(91, 40, 30), (store, 30));
-        assert_eq!(wait(110, 35, 30), (relay, 30));
+        let found = [&[50][..], &[90, 80, 70, 60, 50], &[90, 80], &[50]].map(&mut standing_after);
+        assert_eq!(found, [0, 0, 30, 0]);
+    }
+
+    #[test]
+    fn the_node_that_is_short_is_named() {
+        let [relay, store] = [1, 2].map(|port| Address::from(([0; 4], port)));
+        let wait =
+            |node, millis| Wait { node, resource: Resource::Reads, time: Duration::from_millis(millis) };
+        assert_eq!(wait(relay, 1).then(Some(wait(store, 30))), wait(store, 30));
+        assert_eq!(wait(relay, 25).then(Some(wait(store, 30))), wait(relay, 30));
     }
 }
