@@ -38,8 +38,9 @@ fn run(
     (0..).zip(functions).for_each(|(id, function)| request(&mut executor, id, function, io));
     connect_cache(&mut executor, io);
     for (server, message) in std::mem::take(&mut io.misses) {
-        if let Miss::Read { id, wants, .. } = message {
-            executor.receive(server, Miss::Filled { id, values: answer(&wants) }.into(), io);
+        if let Miss::Read { id, query, .. } = message {
+            let filled = Miss::Filled { id, values: answer(&query.wants), timing: Default::default() };
+            executor.receive(server, filled.into(), io);
         }
     }
     executor.poll(io);
