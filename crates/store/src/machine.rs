@@ -184,7 +184,8 @@ impl Store {
                         io,
                     );
                 }
-                Done::Read(rest) => self.server.returned(rest, &mut self.workers, &self.uplink, io),
+                Done::Read { get, is_large } => self.server.finished(get, is_large, &self.uplink, io),
+                Done::FoundLarge(rest) => self.server.found_large(rest, &mut self.workers, &self.uplink, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");
                     self.scrub.stepped(pass, map.settings.scrub_rest, now);

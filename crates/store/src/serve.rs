@@ -118,14 +118,16 @@ impl Server {
         }
     }
 
-    /// Takes a read back from a worker, which has finished it or found it to be large.
-    pub fn returned(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
-        *(if rest.is_large { &mut self.large } else { &mut self.with_workers }) -= 1;
-        if rest.get.slow.is_empty() {
-            rest.get.answer(uplink.address(), io);
-        } else {
-            self.read_large(rest, workers, uplink, io);
-        }
+    /// Answers a read that a worker has finished.
+    pub fn finished(&mut self, get: Get, is_large: bool, uplink: &Uplink, io: &mut dyn Io) {
+        *(if is_large { &mut self.large } else { &mut self.with_workers }) -= 1;
+        get.answer(uplink.address(), io);
+    }
+
+    /// Takes back a read that a worker has found to be large.
+    pub fn found_large(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
+        self.with_workers -= 1;
+        self.read_large(rest, workers, uplink, io);
     }
 
     /// Reads for one time slice. Returns when it next has something to do.
@@ -302,14 +304,15 @@ impl Rest {
         workers.run(if self.is_large { Lane::LargeRead } else { Lane::Read }, move || {
             while !self.get.slow.is_empty() {
                 if !self.is_large && self.has_much_to_fetch() {
-                    return Ok(Done::Read(self));
+                    return Ok(Done::FoundLarge(self));
                 }
                 self.round()?;
             }
             if self.is_rationed {
                 self.ration.give_back(self.allowance);
             }
-            Ok(Done::Read(self))
+            // The blocks that it has fetched are freed here, and not on the serving thread.
+            Ok(Done::Read { get: self.get, is_large: self.is_large })
         });
     }
 

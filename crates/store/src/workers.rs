@@ -16,7 +16,7 @@ use crate::engine::{Pass, Result};
 use crate::import::Staged;
 use crate::leisure;
 use crate::replica::{Ingested, Reread, Written};
-use crate::serve::Rest;
+use crate::serve::{Get, Rest};
 use crate::survey::Paged;
 
 /// Each lane has threads of its own, so that one kind of job cannot hold up another. Their queues
@@ -67,8 +67,12 @@ pub enum Done {
     Staged(Staged),
     /// What the engine's files could grow to.
     Measured(u64),
-    /// A read that is finished, or has turned out to belong in [`Lane::LargeRead`].
-    Read(Box<Rest>),
+    Read {
+        get: Get,
+        is_large: bool,
+    },
+    /// A read that has turned out to belong in [`Lane::LargeRead`].
+    FoundLarge(Box<Rest>),
     /// The pass, unless it is over.
     Scrubbed(Option<Box<Pass>>),
 }
