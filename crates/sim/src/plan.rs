@@ -30,7 +30,7 @@ pub struct Plan {
     pub network: world::Config,
     /// The longest turn of a healthy machine.
     pub turn: Duration,
-    /// What a store takes to read one key for a function.
+    /// What a store takes to read one key.
     pub key_cost: Duration,
     pub habits: Habits,
     /// Rounds, faults and pauses are this many times longer, so that the longest timeouts are reached.

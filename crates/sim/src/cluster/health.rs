@@ -6,6 +6,7 @@ use std::time::Duration;
 use causal::Time;
 use lattice::{Key, Place, Selector, Span, Text, Value};
 use serde_json::json;
+use wire::flow::Flow;
 use wire::map::{Map, NodeId, Role};
 use wire::message::control::{Detail, Heartbeat};
 use wire::message::read::{Query, Read, Want};
@@ -117,8 +118,8 @@ impl Cluster {
                     selector: everything(*family),
                 };
                 let id_of_get = batch + asked.len() as u64;
-                let get =
-                    Read::Get { id: id_of_get, query: Query::new(snapshot, [want]), time_left: TO_REACH };
+                let query = Query { flow: inspectors_flow(), snapshot, wants: [want].into() };
+                let get = Read::Get { id: id_of_get, query, time_left: TO_REACH };
                 self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
                 asked.push((store, *family, id));
             }
@@ -142,6 +143,11 @@ impl Cluster {
             Err(format!("a replica has not answered for {snapshot:?}"))
         }
     }
+}
+
+/// The inspector asks for every key at once and is no part of the load, so its reads take a store no time.
+pub(super) fn inspectors_flow() -> Flow {
+    Flow::of("", "inspector")
 }
 
 fn everything(family: Family) -> Selector {

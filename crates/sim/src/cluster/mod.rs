@@ -19,7 +19,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use follow::Identity;
-use wire::flow::Flow;
 use wire::map::{self, Map, NodeId, Role};
 use wire::message::control::{Control, Heartbeat};
 use wire::{Address, Message};
@@ -179,8 +178,8 @@ impl Cluster {
                 }
                 Role::Store => {
                     let (meter, key_cost) = (world.meter(), self.plan.key_cost);
-                    // The inspector asks for every key at once, and is no part of the load.
-                    let charge = move |flow| meter.spend(key_cost * u32::from(flow != Flow::default()));
+                    let exempt = health::inspectors_flow();
+                    let charge = move |flow| meter.spend(key_cost * u32::from(flow != exempt));
                     let store = store::Store::simulated(identity, disks().store);
                     world.start(host, address, store.charging(charge));
                 }
