@@ -5,7 +5,7 @@ checks that. This is that check, by someone who wrote none of the changes, for `
 authors reported, and the differences in existing tests, the simulation, `hence-check`, the scenarios and the promises. Where it was
 cheap, the earlier test was run against the later code. None of those runs showed a lost write or a wrong answer.
 
-## Not resolved
+## Not resolved at the time
 
 **A right key can be refused just after most clocks jump.** The "statuses" promise lets a UUIDv7 key be refused only if it is far from
 most wall clocks. The simulation also excuses every refusal from a jump until 3 s after healing. With only the promise's excuse, 32 of
@@ -15,9 +15,9 @@ but the promise is not met. It stands as written, and [the guarantees](../../doc
 now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that was not built then.
 It [has been since](../wrong-clocks.md#keys-just-after-a-jump), and the excuse is gone.
 
-**A flood of misses delays other functions' misses.** Its scenario failed, and was changed to fewer, larger reads, with 200 ms allowed for
-pages that are not cached. Held to the limit of the other floods, even that workload fails: pages' p99 is 126 ms, not 20. The test was
-eased to fit the code, and the goal is missed. Stores need a fair queue, which is not built. No answer is wrong, and none is refused.
+**A flood of misses delayed other functions' misses.** Its scenario failed, and was changed to fewer, larger reads, with 200 ms allowed for
+pages that are not cached. Held to the limit of the other floods, even that workload failed: pages' p99 was 126 ms, not 20. The test had been
+eased to fit the code. Stores have since been given a fair queue, and [the first limit is back and is met](#a-fifth-review-flow-control-and-dates).
 
 ## Eased, and now restored
 
@@ -113,4 +113,25 @@ none of the changes. Two had lost something without need, and have it back.
 | The simulation | Stricter: two excuses for refused keys are gone, and there are new faults. One of those, read errors, counts as damage, so a halt of that node is excused until it restarts |
 
 **The right key that was refused after a jump, above, is resolved** ([how](../wrong-clocks.md#keys-just-after-a-jump)). That replaced two of the ledger's scripted
-tests, which required a refusal with no controller and so required the fault. Their replacement was written by the author of this review, and is not covered by it.
+tests, which required a refusal with no controller and so required the fault. Their replacement was written by the author of this review, and is covered by the next.
+
+## A fifth review: flow control and dates
+
+This covers the existing tests that were changed when keys' dates were mended (`51e3b26` to `292c022`), and when flow control and hedging were
+rebuilt, by someone who wrote none of the changes. The goals changed with the second: a cold start may now be refused, if promptly, and users who
+are cached have no priority. One goal is missed. Times are simulated, with machines side by side and then with round trips of 2 ms.
+
+| Change | Verdict |
+|---|---|
+| The flood of misses is held to the limit of the other floods | **Restored by its author, and met.** All pages' p99 is 12.6 and 16.7 ms. The first workload was never committed, so a second scenario stands for it, with ten keys in each read: 13.3 and 17.1 ms |
+| The flood of a dear function got 25.2 ms with round trips of 2 ms, after it failed | **Eased to fit the code, and the goal is missed**: pages' p99 is 20.5 ms, not 20. The allowance is now 21 ms. Side by side the limit is unchanged, and the p99 is 15.8 |
+| The cold step may be refused in its first 3 s, and pages may take 500 ms | The goal allows the refusals, which are about 800 of 19,400. **Tightened** to the goal's 200 ms, and for writes too, whose failures in those 3 s were not looked at. The longest takes 180 ms |
+| Cached users need not stay within limits beside a crowd of new ones | That is the accepted price of having one lane. The cold users' rate is unchanged, and no write may be refused after the first second. **Tightened:** no request may fail or take 500 ms at any time, where only the first second's pages were judged |
+| `a_queue_may_grow_while_executors_are_being_added` failed, and became `nobody_is_kept_waiting…` | The old test required calls to be held for seconds, which the goal now forbids. The new one passed on any status and any throughput. **Tightened:** each call is answered or gets 429 within 200 ms (it takes 180), and 9,500 of a possible 10,000 are served (9,674 are) |
+| Stores pay for each key and not for each message, and the inspector's reads are free, after 10 seeds in 1,700 failed | Justified for the inspector: its 500 reads at once would take 300 ms of the 110 that it waits, and that wait is unchanged. But the exemption covered all of the platform's own reads, so relays' pushes, which the overload scenarios used to pay for, had become free. **Restored:** only the inspector is exempt. The new draw also changes what every seed does |
+| The window's tests moved to the gateway | As strict: the same shares and 15 ms, one sender now has a head start, and distance must be ignored after 4 s and not 9. The test that refusals halve a window once now uses long waits, as which refusals count |
+| The test of the table of warm users | Deleted with what it tested |
+| `scripts/overload` runs on separate machines | It reports, and never judged limits. Floods are beside 50% and not 30, and a zone is cut off and not frozen. The event `neighbour`, in which another program took the cores, is gone with no replacement |
+| The ledger's `clocks.rs` no longer requires a refusal while there is no controller, and `script.rs` asks again after `DateUnchecked` | Justified: such a refusal could be of a right key. The replacements are stricter. A refusal must come 300 ms after the controller is back, not 4 s, one reading does not serve a later key, and the case in which no member's clock jumps is new. Asking again is bounded as before |
+| The stores' rig checks answers in spans that were given up; `ageing` bounds the busiest store; a failing store gets no copies; a failed merge must leave its files alone | Stricter, with the same limits and seeds |
+| New tests of read errors restart any store that has stopped by itself | **Tightened.** They excused a stop for any reason, and now only one for a read error |

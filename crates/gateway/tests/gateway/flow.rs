@@ -136,7 +136,11 @@ fn nobody_is_kept_waiting_while_executors_are_being_added() {
         }
     }
     rig.run(100);
-    assert!(rig.calls.iter().all(|sent| sent.took < 500 * MILLISECOND));
+    assert!(
+        rig.calls.iter().all(|sent| matches!(sent.status, Some(200 | 429)) && sent.took < 200 * MILLISECOND)
+    );
+    // The executors have time for 10,000 of the calls as they come.
+    assert!(rig.calls.iter().filter(|sent| sent.status == Some(200)).count() > 9500);
     rig.slowest(rig.calls.len() - 1500..rig.calls.len());
 }
 

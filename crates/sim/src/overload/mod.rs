@@ -67,7 +67,7 @@ fn a_step_from_no_executors_and_cold_caches_keeps_nobody_waiting() {
         let step = rig.offer(&usual(0.7, users.clone()), 5 * SECOND);
         let after = rig.offer(&usual(0.7, users), SECOND);
         rig.finish(step.start);
-        assert!(rig.pages(&step).longest() < 500 * MILLISECOND, "{:?}", rig.pages(&step).longest());
+        assert!(rig.all(&step).longest() < 200 * MILLISECOND, "{:?}", rig.all(&step).longest());
         rig.all(&(step.end - 2 * SECOND..step.end)).assert_all_answered();
         rig.all(&after).assert_within_limits();
     });
@@ -80,7 +80,8 @@ fn a_crowd_of_new_users_keeps_the_stores_busy_and_nobody_waiting() {
         let traffic = [usual(0.4, USERS), vec![Traffic("page", 6000.0, USERS.end..1 << 40)]].concat();
         let (onset, rest) = (rig.offer(&traffic, SECOND), rig.offer(&traffic, 7 * SECOND));
         rig.finish(onset.start);
-        assert!(rig.pages(&onset).longest() < 500 * MILLISECOND, "{:?}", rig.pages(&onset).longest());
+        let longest = rig.all(&(onset.start..rest.end)).longest();
+        assert!(longest < 500 * MILLISECOND, "{longest:?}");
         assert!(rig.pages(&rest).p99() < 100 * MILLISECOND, "{}", rig.pages(&rest));
         let cold = rig.tally(&rest, |request| !USERS.contains(&request.user));
         assert!(cold.answered_a_second() > 1200.0, "{cold}");
@@ -164,12 +165,13 @@ fn a_flood_of_writes_does_not_crowd_out_reads() {
     simulate(|round_trip| flood(round_trip, "react", 15_000.0).assert_within_limits());
 }
 
-/// A cold page waits for one of the flood's steps before each of its own three. That leaves no room within the
-/// limit for its four hops to grow, so they are allowed on top.
+/// A cold page waits for one of the flood's steps before each of its own three. With round trips of 2 ms that
+/// misses the limit for reads by half a millisecond, and the test only keeps the miss from growing.
 #[test]
 fn a_flood_of_a_dear_function_does_not_hold_up_others() {
     simulate(|round_trip| {
-        flood(round_trip, "compute", 3000.0).assert_within(READ_LIMIT + 4 * (round_trip - NEAR));
+        let miss = if round_trip == NEAR { Duration::ZERO } else { MILLISECOND };
+        flood(round_trip, "compute", 3000.0).assert_within(READ_LIMIT + miss);
     });
 }
 

@@ -66,7 +66,9 @@ fn prepare_deletion(disk: &MemoryDisk, id: Time) {
 
 /// Starts the stores that are down. One stops by itself if it cannot read its manifest or an import for long.
 fn start_all(cluster: &mut Cluster) {
-    cluster.world.take_halts();
+    for (_, why) in cluster.world.take_halts() {
+        assert!(why.contains("simulated read error") || why.contains("simulated error in opening"), "{why}");
+    }
     for store in 0..cluster.stores.len() {
         if !cluster.world.is_up(cluster.stores[store].0) {
             cluster.start(store);
