@@ -13,7 +13,7 @@ use wire::map::{Map, Node, Role};
 use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::miss::Miss;
-use wire::message::read::Want;
+use wire::message::read::{Query, Want};
 use wire::{Address, Message, Peer, Settings};
 use world::{Host, World};
 
@@ -98,7 +98,7 @@ impl Cluster {
             (0..KEYS).map(|number| Want { key: key(number), selector: Selector::Whole }).collect();
         // A fill is refused if its store was behind the relay, so some keys must be read again.
         for wants in keys.chunks(2000).cycle().take(3 * KEYS / 2000) {
-            let read = Miss::Read { id: 0, snapshot: reader.frontier(), wants: wants.into(), copies: false };
+            let read = Miss::Read { id: 0, query: Query::new(reader.frontier(), wants), copies: false };
             world.send(executor, server, read);
             world.run_for(TICK * 3 / 2);
         }
