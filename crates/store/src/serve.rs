@@ -3,6 +3,7 @@
 //! The serving thread answers what it can from memory, and notes what the rest needs of the disk. A
 //! worker then has all of that read at once, and finishes the message. Reads wait for the thread, and
 //! then for the workers, in a [`FairQueue`] each. A long read gives up the thread after each time slice.
+//! A read that is past its deadline is dropped, or a queue of reads that nobody wants could make all new ones late.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -44,8 +45,8 @@ pub struct Get {
     id: u64,
     query: Query,
     arrived: Moment,
-    /// When to stop waiting for the frontier.
-    held_until: Moment,
+    /// When its sender stops waiting for it.
+    deadline: Moment,
     /// When it began to wait in its present queue, and how long it has waited in all before that.
     enqueued: Moment,
     queued: Duration,
@@ -66,7 +67,7 @@ impl Get {
             results: Vec::with_capacity(query.wants.len()),
             query,
             arrived: now,
-            held_until: now + HOLD.min(time_left),
+            deadline: now + time_left,
             enqueued: now,
             queued: Duration::ZERO,
             slow: Vec::new(),
@@ -145,6 +146,10 @@ impl Server {
         {
             let (flow, began) = (get.query.flow, io.now());
             get.dequeue(began);
+            if began > get.deadline {
+                get.refuse(Unable::Behind, io);
+                continue;
+            }
             self.read(get, slice_ends, replica, workers, uplink, io)?;
             self.for_thread.charge(flow, 1 + io.now().since(began).as_micros() as u64);
         }
@@ -152,6 +157,10 @@ impl Server {
             && let Some(mut rest) = self.for_workers.pop()
         {
             rest.get.dequeue(io.now());
+            if io.now() > rest.get.deadline {
+                rest.get.refuse(Unable::Behind, io);
+                continue;
+            }
             self.for_workers.charge(rest.get.query.flow, rest.get.slow.len() as u64);
             self.with_workers += 1;
             rest.hand_to(workers);
@@ -170,8 +179,9 @@ impl Server {
                 let here = |want: &Want| history.newest.whole.contains(Place::of(&want.key.id));
                 frontier < snapshot && snapshot < frontier + HOPELESS && wants.iter().any(here)
             });
-            if causal::rules::holds(10) && coming && now < get.held_until {
-                next = next.min(get.held_until);
+            let held_until = get.deadline.min(get.arrived + HOLD);
+            if causal::rules::holds(10) && coming && now < held_until {
+                next = next.min(held_until);
                 self.held.push_back(get);
                 continue;
             }

@@ -182,7 +182,7 @@ impl Cluster {
         cluster
     }
 
-    fn identity(&self, index: usize) -> Identity {
+    pub fn identity(&self, index: usize) -> Identity {
         Identity { node: index as NodeId + 1, pid: 0, controllers: vec![self.controller] }
     }
 

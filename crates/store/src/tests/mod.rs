@@ -4,6 +4,7 @@ mod ageing;
 mod cluster;
 mod crashes;
 mod damage;
+mod deadlines;
 mod disk;
 mod faults;
 mod garbage;

@@ -1,0 +1,34 @@
+//! Reads that nobody waits for any more.
+
+use std::time::Duration;
+
+use lattice::{Key, Kind, Selector};
+use wire::message::read::{Query, Read, Want};
+use wire::{Message, Peer};
+
+use super::cluster::Cluster;
+use super::model::family;
+use crate::Store;
+
+#[test]
+fn reads_that_are_past_their_deadlines_hold_up_no_others() {
+    let (mut cluster, millis) = (Cluster::new(1, 3, 3), Duration::from_millis);
+    let ((host, disk), meter) = (cluster.stores[0].clone(), cluster.world.meter());
+    let store = Store::simulated(cluster.identity(0), disk).charging(move |_| meter.spend(millis(1)));
+    cluster.world.kill(host);
+    cluster.world.start(host, host.address(1), store);
+    cluster.run(millis(2000));
+
+    // The first ten have two seconds of work between them.
+    let (probe, snapshot) = (cluster.world.add_probe("relay"), cluster.ledger().closed);
+    let want =
+        Want { key: Key { family: family(Kind::Counter), id: "id".into() }, selector: Selector::Whole };
+    for (id, (keys, time_left)) in (0..).zip([(200, 100); 10].into_iter().chain([(1, 3000)])) {
+        let query = Query::new(snapshot, vec![want.clone(); keys]);
+        let get = Read::Get { id, query, time_left: millis(time_left) };
+        cluster.world.send(probe, Peer::At(host.address(1)), get);
+    }
+    cluster.world.run_for(millis(300));
+    let is_last = |(_, it): &(Peer, Message)| matches!(it, Message::Read(Read::Got { id: 10, results, .. }) if results[0].is_ok());
+    assert!(cluster.world.received(probe).iter().any(is_last));
+}
