@@ -66,8 +66,13 @@ impl<T> Read<T> {
         let Some(relay) = subscription.relay(self.attempts as usize) else { return };
         let time_left = (self.begun + TIME_LIMIT).since(io.now());
         io.send(relay, Watch::Read { id, query: self.query.clone(), time_left }.into());
+        let mut wait = hop.timeout_after(self.attempts.min(4)).min(subscription.longest_wait());
+        if self.under_way {
+            // The stores may be reading every attempt so far, so each hedge waits until the read's age has doubled.
+            wait = wait.max(io.now().since(self.begun).min(time_left));
+        }
         (self.last_sent_to, self.under_way) = (Some(relay), true);
-        self.again = io.now() + hop.timeout_after(self.attempts.min(4)).min(subscription.longest_wait());
+        self.again = io.now() + wait;
         self.attempts += 1;
     }
 
