@@ -191,8 +191,12 @@ impl Rig {
     pub fn ask(&mut self, wants: Vec<Want>) -> u64 {
         self.reads += 1;
         self.turn(Some(
-            Read::Get { id: self.reads, query: Query::new(self.closed - TICK, wants), time_left: TICK }
-                .into(),
+            Read::Get {
+                id: self.reads,
+                query: Query::new(self.closed - TICK, wants),
+                time_left: 6000 * TICK,
+            }
+            .into(),
         ));
         self.reads
     }
