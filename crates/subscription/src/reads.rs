@@ -15,6 +15,8 @@ use crate::subscription::Subscription;
 const MIN_TIMEOUT: Duration = Duration::from_millis(25);
 /// A relay that still ticks gets this long.
 const LATEST_HEDGE: Duration = Duration::from_secs(1);
+/// And this much more for each key, since a large read is slow by nature and is dear to repeat.
+const TIME_PER_KEY: Duration = Duration::from_millis(1);
 /// A read may serve many requests and fills the cache, so it has a deadline of its own.
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 
@@ -78,7 +80,8 @@ impl<T> Read<T> {
 
     /// A relay that still ticks is busy, not stuck. So are the others, most likely.
     fn is_queued(&self, subscription: &Subscription, now: Moment) -> bool {
-        let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait());
+        let work = TIME_PER_KEY * self.query.wants.len() as u32;
+        let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait()) + work;
         self.under_way
             && self.last_sent_to.is_some_and(|relay| subscription.is_alive(relay, now))
             && is_recent
