@@ -135,3 +135,8 @@ are cached have no priority. One goal is missed. Times are simulated, with machi
 | The ledger's `clocks.rs` no longer requires a refusal while there is no controller, and `script.rs` asks again after `DateUnchecked` | Justified: such a refusal could be of a right key. The replacements are stricter. A refusal must come 300 ms after the controller is back, not 4 s, one reading does not serve a later key, and the case in which no member's clock jumps is new. Asking again is bounded as before |
 | The stores' rig checks answers in spans that were given up; `ageing` bounds the busiest store; a failing store gets no copies; a failed merge must leave its files alone | Stricter, with the same limits and seeds |
 | New tests of read errors restart any store that has stopped by itself | **Tightened.** They excused a stop for any reason, and now only one for a read error |
+
+**Slow stores showed a defect, and one seed still fails.** With 600 µs for each key, the audits of seeds 258, 449, 575 and 942 were never answered. A cache
+server hedged their read of 600 to 2,300 keys again and again, and stores read every copy, even 3 s past its deadline. The system was changed and the test was not.
+Stores now drop such reads, each hedge waits until the read's age has doubled, and a live relay gets 1 ms more for each key. Of seeds 0 to 2,499, only 258 then fails.
+There one store needs 365 ms for an audit that has 700 in all, and each try waits behind the reads of the one before, which nothing cancels.
