@@ -3,6 +3,7 @@
 //! The serving thread answers what it can from memory, and notes what the rest needs of the disk. A
 //! worker then has all of that read at once, and finishes the message. Reads wait for the thread, and
 //! then for the workers, in a [`FairQueue`] each. A long read gives up the thread after each time slice.
+//! A read that is past its deadline is dropped, or a queue of reads that nobody wants could make all new ones late.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -44,8 +45,8 @@ pub struct Get {
     id: u64,
     query: Query,
     arrived: Moment,
-    /// When to stop waiting for the frontier.
-    held_until: Moment,
+    /// When its sender stops waiting for it.
+    deadline: Moment,
     /// When it began to wait in its present queue, and how long it has waited in all before that.
     enqueued: Moment,
     queued: Duration,
@@ -66,7 +67,7 @@ impl Get {
             results: Vec::with_capacity(query.wants.len()),
             query,
             arrived: now,
-            held_until: now + HOLD.min(time_left),
+            deadline: now + time_left,
             enqueued: now,
             queued: Duration::ZERO,
             slow: Vec::new(),
@@ -118,14 +119,16 @@ impl Server {
         }
     }
 
-    /// Takes a read back from a worker, which has finished it or found it to be large.
-    pub fn returned(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
-        *(if rest.is_large { &mut self.large } else { &mut self.with_workers }) -= 1;
-        if rest.get.slow.is_empty() {
-            rest.get.answer(uplink.address(), io);
-        } else {
-            self.read_large(rest, workers, uplink, io);
-        }
+    /// Answers a read that a worker has finished.
+    pub fn finished(&mut self, get: Get, is_large: bool, uplink: &Uplink, io: &mut dyn Io) {
+        *(if is_large { &mut self.large } else { &mut self.with_workers }) -= 1;
+        get.answer(uplink.address(), io);
+    }
+
+    /// Takes back a read that a worker has found to be large.
+    pub fn found_large(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
+        self.with_workers -= 1;
+        self.read_large(rest, workers, uplink, io);
     }
 
     /// Reads for one time slice. Returns when it next has something to do.
@@ -143,6 +146,10 @@ impl Server {
         {
             let (flow, began) = (get.query.flow, io.now());
             get.dequeue(began);
+            if began > get.deadline {
+                get.refuse(Unable::Behind, io);
+                continue;
+            }
             self.read(get, slice_ends, replica, workers, uplink, io)?;
             self.for_thread.charge(flow, 1 + io.now().since(began).as_micros() as u64);
         }
@@ -150,6 +157,10 @@ impl Server {
             && let Some(mut rest) = self.for_workers.pop()
         {
             rest.get.dequeue(io.now());
+            if io.now() > rest.get.deadline {
+                rest.get.refuse(Unable::Behind, io);
+                continue;
+            }
             self.for_workers.charge(rest.get.query.flow, rest.get.slow.len() as u64);
             self.with_workers += 1;
             rest.hand_to(workers);
@@ -168,8 +179,9 @@ impl Server {
                 let here = |want: &Want| history.newest.whole.contains(Place::of(&want.key.id));
                 frontier < snapshot && snapshot < frontier + HOPELESS && wants.iter().any(here)
             });
-            if causal::rules::holds(10) && coming && now < get.held_until {
-                next = next.min(get.held_until);
+            let held_until = get.deadline.min(get.arrived + HOLD);
+            if causal::rules::holds(10) && coming && now < held_until {
+                next = next.min(held_until);
                 self.held.push_back(get);
                 continue;
             }
@@ -302,14 +314,15 @@ impl Rest {
         workers.run(if self.is_large { Lane::LargeRead } else { Lane::Read }, move || {
             while !self.get.slow.is_empty() {
                 if !self.is_large && self.has_much_to_fetch() {
-                    return Ok(Done::Read(self));
+                    return Ok(Done::FoundLarge(self));
                 }
                 self.round()?;
             }
             if self.is_rationed {
                 self.ration.give_back(self.allowance);
             }
-            Ok(Done::Read(self))
+            // The blocks that it has fetched are freed here, and not on the serving thread.
+            Ok(Done::Read { get: self.get, is_large: self.is_large })
         });
     }
 

@@ -15,6 +15,8 @@ use crate::subscription::Subscription;
 const MIN_TIMEOUT: Duration = Duration::from_millis(25);
 /// A relay that still ticks gets this long.
 const LATEST_HEDGE: Duration = Duration::from_secs(1);
+/// And this much more for each key, since a large read is slow by nature and is dear to repeat.
+const TIME_PER_KEY: Duration = Duration::from_millis(1);
 /// A read may serve many requests and fills the cache, so it has a deadline of its own.
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 
@@ -66,14 +68,20 @@ impl<T> Read<T> {
         let Some(relay) = subscription.relay(self.attempts as usize) else { return };
         let time_left = (self.begun + TIME_LIMIT).since(io.now());
         io.send(relay, Watch::Read { id, query: self.query.clone(), time_left }.into());
+        let mut wait = hop.timeout_after(self.attempts.min(4)).min(subscription.longest_wait());
+        if self.under_way {
+            // The stores may be reading every attempt so far, so each hedge waits until the read's age has doubled.
+            wait = wait.max(io.now().since(self.begun).min(time_left));
+        }
         (self.last_sent_to, self.under_way) = (Some(relay), true);
-        self.again = io.now() + hop.timeout_after(self.attempts.min(4)).min(subscription.longest_wait());
+        self.again = io.now() + wait;
         self.attempts += 1;
     }
 
     /// A relay that still ticks is busy, not stuck. So are the others, most likely.
     fn is_queued(&self, subscription: &Subscription, now: Moment) -> bool {
-        let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait());
+        let work = TIME_PER_KEY * self.query.wants.len() as u32;
+        let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait()) + work;
         self.under_way
             && self.last_sent_to.is_some_and(|relay| subscription.is_alive(relay, now))
             && is_recent
