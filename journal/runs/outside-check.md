@@ -41,3 +41,32 @@ met the first five faults, and none the last six. The check now excuses a comman
 Builds that leave out rule 18, 19, 35, 36, 37, 38, 40, 61 or 62 each failed at the first try (seed 7, one room). Without rule 64 the
 check **passed three times**. An import takes two seconds, and every fault began in the first 0.8, so none met its commit. That holds for seeds 31002 to
 31006 too. With faults at any moment of it, and clients that keep asking a cut-off gateway, 16 requests missed a finished import.
+
+## After the fixes to damage, copies, relays and keys
+
+An independent check listed the promises afresh from the documents, and compared them with what `hence-check` did. Seven faults and two
+kinds of request were missing:
+
+| Promise | What was added | On a0410c8 (seed 52002) |
+|---|---|---|
+| A read error that passes costs nothing | Every store's reads fail, or 20% of them | Never recovered, from either |
+| The same at a start; `storage recover` tries the disks again first | All stores restart meanwhile; the command runs just after | Not tried |
+| No sector holds both a thing and its copy | The first or last sector of a file is zeroed in three stores | **Not caught** in three rounds |
+| A key that agrees with clocks that have just jumped is taken | Clients' clocks jump too | 400 `key_from_future` |
+| A large cache changes relay and stays right | 3.6 million keys are read into the caches, and every relay dies twice | Not tried |
+| `mergeNewest` counts repeats once | The catalog appends each visit up to seven times | Wrong merges |
+| A function cannot declare a family | A call that does must get 422 and apply nothing | Not looked at |
+
+All runs were release builds of 292c022. "All" is 107 faults in four shares, side by side on 16 cores that ran nothing else.
+
+| Seed | Faults | Operations | Took | Result |
+|--:|---|--:|--:|---|
+| 52001 | The seven new ones, with 1.4 million keys; two rooms | 38,508 | 62 s | Passed |
+| 579284 | All, with the default settings | 1,236,876 | 373 s | Passed |
+| 644313 | All; `--colocated --rooms 2 -- --ledgers 2 --shards 2 --cache-mb 1 --relay-cache-mb 1 --memo-mb 1 --range-mb 1 --store-memory-mb 16 --history-s 35 --purge-after-s 180` | 653,338 | 312 s | Passed |
+| 52003 | `--rounds 2 --only "wipe two disks,add and drain,lose two machines" -- --store-memory-mb 2 --copy-mb-s 1`, so that copies spill. A profile showed a spill being replayed | 190,858 | 234 s | Passed |
+
+The 25 scripts that repeat known bugs from outside all passed on the same build, at the first try.
+
+While a fifth of every store's reads failed, the slowest request waited for 2.8 to 4.4 s, about as long as the errors lasted. That breaks no promise.
+The check still never gives up an id that is really lost, and does not judge whether a cache kept its keys.

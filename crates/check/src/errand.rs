@@ -60,6 +60,10 @@ pub enum Deed {
     WriteInMemo,
     /// A UUIDv7 that is older than any receipt.
     AncientKey,
+    /// A UUIDv7 that agrees with the machines' wall clocks, which have just jumped.
+    KeyAfterJump,
+    /// The function declares a family that the deploy did not see.
+    LateFamily,
     /// An idempotency key that has been used, but under other values of the guard, or in the other app.
     KeyOfOtherGuard,
     KeyOfOtherApp,
@@ -84,12 +88,13 @@ impl Deed {
         use Deed::*;
         match self {
             Keyless | ShortTimeout | Abandoned | Unawaited | KeyOfOtherGuard | KeyOfOtherApp => &[200],
+            KeyAfterJump => &[200],
             AncientKey => &[200, 410],
             UnknownKey | RevokedKey | NeighboursKey => &[401, 403],
             NoSuchFunction => &[404],
             BadJson | ForgedToken => &[400],
             WriteInQuery | WithoutGuard | TooDeep | Hang | Spin | TooLargeWrites => &[422],
-            UnawaitedError | WriteInMemo => &[422],
+            UnawaitedError | WriteInMemo | LateFamily => &[422],
             TooLargeBody => &[413],
         }
     }

@@ -69,7 +69,10 @@ export const visit = mutation(async (ctx, args: Browse & { number: number }) => 
   visitCount.add(ctx, args.catalog, 1);
   visitSet.add(ctx, args.catalog, `${args.number}`);
   visitFeed.append(ctx, args.catalog, args.number);
-  visitLanes.append(ctx, `${args.catalog}/${args.number % LANES.length}`, args.number);
+  // Repeats count once in a merge, and must not crowd out older entries.
+  for (let repeat = 0; repeat <= args.number % 7; repeat++) {
+    visitLanes.append(ctx, `${args.catalog}/${args.number % LANES.length}`, args.number);
+  }
   lastVisit.raise(ctx, args.catalog, args.number);
   return seen;
 });

@@ -36,6 +36,21 @@ export const punchTooHard = mutation(async (ctx, { ticket }: Ticket) => {
   for (let part = 0; part < 9; part++) ballast.put(ctx, `${ticket}/${part}`, "x".repeat(1 << 20));
 });
 
+export const punchAndDeclare = mutation(async (ctx, { ticket }: Ticket) => {
+  tickets.add(ctx, ticket, 1);
+  await counter("undeclared").get(ctx, ticket);
+});
+
+export const readFiller = query(async (ctx, batch: string) => {
+  await tickets.getMany(ctx, Array.from({ length: 5000 }, (_, index) => `filler/${batch}/${index}`));
+});
+
+/** Brings 60,000 more keys into the caches, spread over the machines. */
+export const fillCaches = query(async (ctx, batch: number) => {
+  const parts = Array.from({ length: 12 }, (_, part) => `${batch}/${part}`);
+  await Promise.all(parts.map((part) => ctx.call(readFiller, part, { affinity: part })));
+});
+
 export const pass = mutation(async (ctx, { baton, lap }: { baton: string; lap: number }) => batons.raise(ctx, baton, lap));
 export const lap = query(async (ctx, { baton }: { baton: string }) => (await batons.get(ctx, baton)) ?? 0);
 

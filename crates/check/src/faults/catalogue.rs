@@ -178,10 +178,20 @@ pub const KINDS: &[Kind] = &[
     fault("freeze gateways with answers due", freeze_gateways_with_answers_due),
     fault("stutter executors", stutter_executors),
     fault("jump all wall clocks", jump_all_clocks),
-    fault("flip a bit in three running stores", |nemesis| flip_bits(nemesis, false)).loses_disks(),
-    fault("flip a bit in three stores, restart", |nemesis| flip_bits(nemesis, true))
+    fault("flip a bit in three running stores", |nemesis| damage_stores(nemesis, disks::flip_one_bit, false))
+        .loses_disks(),
+    fault("flip a bit in three stores, restart", |nemesis| damage_stores(nemesis, disks::flip_one_bit, true))
         .may_stop_service()
         .loses_disks(),
+    fault("zero a sector in three stores", |nemesis| damage_stores(nemesis, disks::zero_one_sector, true))
+        .may_stop_service()
+        .loses_disks(),
+    fault("fail all stores' reads", |nemesis| fail_reads(nemesis, 100)).may_stop_service(),
+    fault("fail 20% of stores' reads", |nemesis| fail_reads(nemesis, 20)).may_stop_service(),
+    fault("fail all stores' reads, restart", fail_reads_and_restart).may_stop_service(),
+    fault("fail all stores' reads, recover", fail_reads_and_recover).may_stop_service(),
+    fault("kill relays under large caches", kill_relays_under_large_caches),
+    fault("jump all wall clocks, clients' too", jump_clients_clocks_too),
     fault("fill all disks", fill_all_disks).needs_namespaces().may_stop_writes(),
     fault("import", |nemesis| import_thrice(nemesis, |_| Ok(()))).short(),
     fault("abort an import", abort_import),

@@ -12,6 +12,7 @@ use fastrand::Rng;
 use super::process::output_of;
 
 const BALLAST: &str = "ballast";
+const SECTOR: u64 = 4096;
 
 pub fn wipe(folder: &Path) -> Result<()> {
     if folder.exists() {
@@ -60,17 +61,37 @@ pub fn corrupt(folder: &Path, rng: &mut Rng) -> Result<()> {
     damage(folder, rng, |file, offset, byte| file.write_all_at(&[byte ^ 0x10], offset))
 }
 
-/// Flips one bit of all that the folder holds, and says where. Reserved space is left out.
+/// Flips one bit of all that the folder holds, and says where.
 pub fn flip_one_bit(folder: &Path, rng: &mut Rng) -> Result<String> {
+    damage_once(folder, rng, |file, offset, rng| {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset)?;
+        file.write_all_at(&[byte[0] ^ (1 << rng.u8(..8))], offset).and(Ok(offset))
+    })
+}
+
+/// Zeroes the first or the last sector of a file, where it is likely to describe itself, and says where.
+pub fn zero_one_sector(folder: &Path, rng: &mut Rng) -> Result<String> {
+    damage_once(folder, rng, |file, _, rng| {
+        let length = file.metadata()?.len();
+        let start = if rng.u8(..4) == 0 { 0 } else { (length - 1) / SECTOR * SECTOR };
+        file.write_all_at(&vec![0; SECTOR.min(length - start) as usize], start).and(Ok(start))
+    })
+}
+
+/// Picks one byte of all that the folder holds for `at`, which returns where it did its harm. Reserved space is left out.
+fn damage_once(
+    folder: &Path,
+    rng: &mut Rng,
+    at: fn(&File, u64, &mut Rng) -> io::Result<u64>,
+) -> Result<String> {
     let listing = output_of(Command::new("find").arg(folder).args(["-type", "f", "!", "-name", BALLAST]))?;
     let files: Vec<_> =
         listing.lines().map(|path| Ok((path, fs::metadata(path)?.len()))).collect::<Result<_>>()?;
     let mut offset = rng.u64(..files.iter().map(|(_, length)| length).sum::<u64>().max(1));
     for (path, length) in files {
         if offset < length {
-            let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
-            file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[byte[0] ^ (1 << rng.u8(..8))], offset)?;
+            let offset = at(&File::options().read(true).write(true).open(path)?, offset, rng)?;
             return Ok(format!("{}@{offset}", Path::new(path).strip_prefix(folder)?.display()));
         }
         offset -= length;

@@ -8,6 +8,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -15,7 +16,7 @@
 #include <time.h>
 #include <unistd.h>
 
-struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes; };
+struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent; };
 // A write is followed by the bytes that it replaced. A sync covers the first `offset` bytes of the list.
 struct entry { uint64_t is_sync, inode, offset, old_size, replaced; };
 
@@ -72,6 +73,16 @@ ssize_t write(int file, const void *bytes, size_t length) {
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
     before_writing(file, offset, length);
     return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+// Only a store's reads fail, and nothing on the disk changes.
+ssize_t pread64(int file, void *bytes, size_t length, off_t offset) {
+    if (controls->failing_reads_percent && random() % 100 < controls->failing_reads_percent) {
+        char link[32], path[4096] = {0};
+        snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+        if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/")) return errno = EIO, -1;
+    }
+    return syscall(SYS_pread64, file, bytes, length, offset);
 }
 
 static int sync_by(long call, int file) {

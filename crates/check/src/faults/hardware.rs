@@ -28,6 +28,8 @@ pub struct Condition {
     pub sync_error: i32,
     /// Writes from now on can be undone by [`Hardware::lose_unsynced_writes`].
     pub lists_writes: bool,
+    /// This share of a store's reads fail with an I/O error.
+    pub failing_reads_percent: i64,
 }
 
 impl Condition {
@@ -38,6 +40,7 @@ impl Condition {
         hangs: false,
         sync_error: 0,
         lists_writes: false,
+        failing_reads_percent: 0,
     };
 }
 
@@ -83,10 +86,15 @@ impl Hardware {
     }
 
     pub fn set(&self, condition: Condition) -> Result<()> {
-        let Condition { clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes } =
-            condition;
-        let words =
-            [clock_ahead_s, sync_us, write_us_per_kib, hangs.into(), sync_error.into(), lists_writes.into()];
+        let words = [
+            condition.clock_ahead_s,
+            condition.sync_us,
+            condition.write_us_per_kib,
+            condition.hangs.into(),
+            condition.sync_error.into(),
+            condition.lists_writes.into(),
+            condition.failing_reads_percent,
+        ];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;
         Ok(file.write_all_at(words.map(i64::to_ne_bytes).as_flattened(), 0)?)

@@ -74,6 +74,16 @@ pub fn freeze_caches_alone(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// Each cache holds so many keys that it takes many messages to list them to a new relay. Every storage node
+/// has a relay, and dies in turn, so that some die in the middle of a listing.
+pub fn kill_relays_under_large_caches(nemesis: &mut Nemesis) -> Result<()> {
+    for batch in 0..60 {
+        nemesis.cluster.insist(|cluster| cluster.hence(&["call", APP, "fillCaches", &batch.to_string()]))?;
+    }
+    restart_in_turn(nemesis)?;
+    restart_in_turn(nemesis)
+}
+
 /// Pauses of about the length after which a node is suspected, so that it wakes in mid-failover.
 pub fn stutter(nemesis: &mut Nemesis, role: Role) -> Result<()> {
     let victims = nemesis.any(2, role);
@@ -228,7 +238,11 @@ fn harm(nemesis: &mut Nemesis, victims: &[usize], how: fn(&Path, &mut Rng) -> Re
 }
 
 /// One store in each zone, so that no range need have a replica without damage. They are running, or else start afresh.
-pub fn flip_bits(nemesis: &mut Nemesis, restarts: bool) -> Result<()> {
+pub fn damage_stores(
+    nemesis: &mut Nemesis,
+    how: fn(&Path, &mut Rng) -> Result<String>,
+    restarts: bool,
+) -> Result<()> {
     // A young store has little on its disk but a manifest.
     super::imports::import(nemesis)?;
     let stores = nemesis.any(usize::MAX, Storage);
@@ -237,10 +251,9 @@ pub fn flip_bits(nemesis: &mut Nemesis, restarts: bool) -> Result<()> {
     for &victim in &victims {
         nemesis.signal(&[victim], Signal::STOP);
         nemesis.pause(0.02..0.05);
-        let flipped =
-            disks::flip_one_bit(&nemesis.cluster.nodes[victim].folder.join("store"), &mut nemesis.rng)?;
+        let damaged = how(&nemesis.cluster.nodes[victim].folder.join("store"), &mut nemesis.rng)?;
         nemesis.signal(&[victim], Signal::CONT);
-        nemesis.name_victim(flipped);
+        nemesis.name_victim(damaged);
     }
     if restarts {
         nemesis.kill(&victims);

@@ -58,6 +58,35 @@ pub fn refuse_syncs(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// Every store's reads fail, or this share of them. No byte changes, so nothing may be lost.
+pub fn fail_reads(nemesis: &mut Nemesis, failing_reads_percent: i64) -> Result<()> {
+    // An import puts rows on the disks, and empties the caches.
+    super::imports::import(nemesis)?;
+    let stores = nemesis.all(|node| node.role == Storage);
+    nemesis.tamper(&stores, Condition { failing_reads_percent, ..Condition::SOUND })?;
+    // This makes every store read its rows, whatever the clients ask for.
+    let verified = nemesis.cluster.hence_within(Duration::from_secs(2), &["verify"]);
+    nemesis.hold();
+    ensure!(failing_reads_percent < 100 || verified.is_err(), "verify passed though no store could read");
+    Ok(())
+}
+
+/// The stores also start while they can read nothing, not even their manifests.
+pub fn fail_reads_and_restart(nemesis: &mut Nemesis) -> Result<()> {
+    fail_reads(nemesis, 100)?;
+    nemesis.kill(&nemesis.all(|node| node.role == Storage));
+    nemesis.cluster.start_the_dead()?;
+    nemesis.hold();
+    Ok(())
+}
+
+/// The operator gives up the lost ids just after the errors have passed. There are none, so no key may be emptied.
+pub fn fail_reads_and_recover(nemesis: &mut Nemesis) -> Result<()> {
+    fail_reads(nemesis, 100)?;
+    nemesis.heal()?;
+    nemesis.cluster.hence(&["storage", "recover"]).map(drop)
+}
+
 /// Two disks are not enough, even those of a leader and its backup.
 pub fn hang_all_disks_but_two(nemesis: &mut Nemesis) -> Result<()> {
     let sound = nemesis.any_ledger()?.members();
@@ -139,6 +168,18 @@ pub fn jump_clocks(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.hold();
     }
     nemesis.victims = vec![format!("machines {machines:?}, {} hours", jump / 3600)];
+    Ok(())
+}
+
+/// Some clients' clocks jump with all the machines', and they date their keys by them from that moment.
+pub fn jump_clients_clocks_too(nemesis: &mut Nemesis) -> Result<()> {
+    let clock_ahead_s = 3600 * nemesis.rng.i64(2..12) * if nemesis.rng.bool() { 1 } else { -1 };
+    nemesis.tamper(&nemesis.all(|_| true), Condition { clock_ahead_s, ..Condition::SOUND })?;
+    nemesis.clients.set_mood(Mood::ClockAhead { seconds: clock_ahead_s });
+    nemesis.hold();
+    // Those requests end before the clocks are put right.
+    nemesis.lull();
+    nemesis.victims = vec![format!("{} hours", clock_ahead_s / 3600)];
     Ok(())
 }
 

@@ -75,6 +75,14 @@ impl Errands {
         }
         let errands = self.clone();
         tasks.spawn_local(async move {
+            while errands.rest(5).await {
+                if let Mood::ClockAhead { seconds } = errands.mood() {
+                    errands.punch_after_jump(seconds).await;
+                }
+            }
+        });
+        let errands = self.clone();
+        tasks.spawn_local(async move {
             let mut races = JoinSet::new();
             while errands.rest(10).await {
                 while races.try_join_next().is_some() {}
@@ -188,6 +196,7 @@ impl Errands {
             Unawaited,
             UnawaitedError,
             WriteInMemo,
+            LateFamily,
         ];
         let deed = match rng.usize(..400) {
             dear @ 0..3 => [Spin, TooLargeWrites, TooLargeBody][dear],
@@ -204,6 +213,7 @@ impl Errands {
             Unawaited => "punchLater",
             UnawaitedError => "punchAndThrowLater",
             WriteInMemo => "punchInMemo",
+            LateFamily => "punchAndDeclare",
             Spin => "punchAndSpin",
             TooLargeWrites => "punchTooHard",
             _ => "punch",
@@ -241,6 +251,26 @@ impl Errands {
         };
         let (status, body) = response.map(|response| (response.status, response.body)).unzip();
         self.note(Errand::Deed { deed, ticket, sent, status, body: body.unwrap_or_default() });
+    }
+
+    /// Sends one write whose key is dated so many seconds ahead of this machine's clock.
+    async fn punch_after_jump(&self, seconds: i64) {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let date = now.as_secs().saturating_add_signed(seconds);
+        let key = &uuid::Uuid::new_v7(uuid::Timestamp::from_unix(uuid::NoContext, date, now.subsec_nanos()))
+            .to_string();
+        let (ticket, sent) = (self.tickets.replace(self.tickets.get() + 1), self.recording().now());
+        let arguments = &json!({"ticket": self.id_of(ticket)}).to_string();
+        let response =
+            send(&self.home, Request { function: "punch", arguments, key, ..Request::default() }).await;
+        let (status, body) = response.map(|response| (response.status, response.body)).unzip();
+        self.note(Errand::Deed {
+            deed: Deed::KeyAfterJump,
+            ticket,
+            sent,
+            status,
+            body: body.unwrap_or_default(),
+        });
     }
 
     /// A 409 says that the other has the key, so that must stay true. The loser keeps asking for as long

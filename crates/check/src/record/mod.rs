@@ -65,6 +65,10 @@ pub enum Mood {
     Racing,
     /// Many writes are barriers, and strangers keep looking through every gateway.
     Watching,
+    /// Some writes have keys that are dated by a clock that has jumped this far.
+    ClockAhead {
+        seconds: i64,
+    },
 }
 
 /// What the thread that runs the clients shares with the one that directs the run.

@@ -86,7 +86,7 @@ impl Room {
                         let plan = Plan { room: self.name.clone(), ..Plan::default() };
                         Some(Call { plan, ..self.stranger(&mut rng) })
                     }
-                    Mood::Usual | Mood::Lull | Mood::Racing => None,
+                    Mood::Usual | Mood::Lull | Mood::Racing | Mood::ClockAhead { .. } => None,
                 };
                 if let Some(call) = call {
                     let caller = self.caller.clone();
