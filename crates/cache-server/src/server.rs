@@ -3,7 +3,7 @@ use std::time::Duration;
 use cache::{Cache, Limits, Regions};
 use follow::{Identity, Uplink};
 use subscription::Subscriptions;
-use wire::flow::{Resource, Timing};
+use wire::flow::{OwnTurns, Resource, Timing};
 use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::miss::Miss;
@@ -27,6 +27,7 @@ const MAX_UNFED: Duration = Duration::from_secs(2);
 /// The role that writes a machine's cache. It must run in the same process as the machine's agent.
 pub struct CacheServer {
     uplink: Uplink,
+    turns: OwnTurns,
     subscriptions: Subscriptions,
     misses: Misses,
     apps: Apps,
@@ -43,6 +44,7 @@ impl CacheServer {
     pub fn new(identity: Identity, regions: Regions) -> CacheServer {
         CacheServer {
             uplink: Uplink::new(identity, Role::Cache),
+            turns: OwnTurns::default(),
             subscriptions: Subscriptions::default(),
             misses: Misses::default(),
             apps: Apps::new(regions),
@@ -143,6 +145,7 @@ impl CacheServer {
         {
             if let Some(executor) = self.apps.executors.get_mut(&peer) {
                 executor.reads -= 1;
+                let wait = self.turns.claim(wait, self.uplink.address());
                 let timing = Timing { held: io.now().since(arrived), wait };
                 io.send(peer, Miss::Filled { id, values, timing }.into());
             }
@@ -160,6 +163,7 @@ impl CacheServer {
 
 impl Machine for CacheServer {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.turns.receive(io.now());
         match (message, from) {
             (Message::Miss(message), Peer::Caller(_)) => {
                 let is_served = self.serve(from, message, io).is_some();
@@ -188,6 +192,7 @@ impl Machine for CacheServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let now = io.now();
+        self.turns.end(now);
         let clean_up = self.clean_up(now);
         self.subscriptions.poll(!self.apps.is_empty(), &mut self.cache, io);
         if now >= self.next_patrol {

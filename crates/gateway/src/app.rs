@@ -21,8 +21,7 @@ pub struct App {
     pub reach: Reach,
     /// None is ever removed, so a request can keep its lane's number.
     pub lanes: Vec<Lane>,
-    /// The calls that it holds, and those that have left a queue unserved. Without those, a queue in
-    /// which clients give up would never seem to grow.
+    /// The calls that it holds, and those that have left a queue unserved.
     pub backlog: u64,
     bytes: usize,
     /// Calls since the last report of demand, and when that was.

@@ -24,7 +24,7 @@ pub struct Lane {
     round_ends: Moment,
     /// It backs off while executors say that they are overloaded.
     hop: Hop,
-    /// What its calls last queued too long for.
+    /// What its calls last queued too long for, or else what the first one waited for.
     pub bottleneck: Option<Overloaded>,
     /// The refusals that have not been logged, and when they may be.
     unlogged: u64,
@@ -60,7 +60,7 @@ impl Lane {
     /// Takes what an answer reports, and the limit under which its call was sent.
     pub fn answered(&mut self, stats: &Stats, limit: f32, now: Moment) {
         let time = stats.wait.map_or(Duration::ZERO, |wait| wait.time);
-        if self.window.answered(time, stats.misses > 0, limit, now) {
+        if self.window.answered(time, stats.misses > 0, limit, now) || self.bottleneck.is_none() {
             self.bottleneck = stats.wait.map(|wait| wait.cause());
         }
         self.hop.succeed();
@@ -78,7 +78,7 @@ impl Lane {
         if now >= self.round_ends {
             self.round_ends = now + ROUND;
             let was_busy = self.window.end_round(now);
-            self.queue.end_round(backlog, was_busy, now);
+            self.queue.end_round(self.window.in_flight(), backlog, was_busy, now);
         }
     }
 

@@ -34,6 +34,9 @@ pub struct Queue {
     calls: VecDeque<(Ticket, Moment)>,
     /// The highest backlog since the queue was last empty, and when it was reached.
     highest_backlog: u64,
+    /// The same, of this function's calls alone, and how many have left the queue unserved.
+    highest_own: u64,
+    unserved: u64,
     grew_at: Moment,
     /// Whether that was in the last round, and in how many busy rounds it has risen.
     is_growing: bool,
@@ -92,17 +95,25 @@ impl Queue {
         self.calls.retain(|&(ticket, _)| is_pending(ticket));
     }
 
-    /// Judges a round. The `backlog` is the whole app's, since clients who wait for their answers may
+    /// Counts a call that has left unserved, or a queue in which clients give up would never seem to grow.
+    pub fn note_unserved(&mut self) {
+        self.unserved += 1;
+    }
+
+    /// Judges a round. The app's `backlog` must grow too, since clients who wait for their answers may
     /// drift into one function's queue, but cannot make that grow.
-    pub fn end_round(&mut self, backlog: u64, was_busy: bool, now: Moment) {
-        self.is_growing = backlog > self.highest_backlog;
+    pub fn end_round(&mut self, in_flight: u32, backlog: u64, was_busy: bool, now: Moment) {
+        let own = u64::from(in_flight) + self.len() as u64 + self.unserved;
+        self.is_growing = backlog > self.highest_backlog && own > self.highest_own;
         if self.is_empty() || now.since(self.grew_at) >= CALM {
             self.growing_rounds = 0;
         }
         if self.is_empty() {
             self.highest_backlog = backlog;
+            self.highest_own = own;
         } else if self.is_growing {
             self.highest_backlog = backlog;
+            self.highest_own = own;
             self.grew_at = now;
             self.growing_rounds += u32::from(was_busy);
             if self.growing_rounds >= GROWING_ROUNDS && self.longest_wait(now) >= LONG_WAIT {
@@ -127,7 +138,7 @@ mod tests {
             let now = 500 + 50 * round;
             queue.retain(|_| false);
             (0..10 * round).for_each(|ticket| queue.push(ticket, at(now - wait_millis)));
-            queue.end_round(10 * round, true, at(now));
+            queue.end_round(0, 10 * round, true, at(now));
         }
         queue
     }
@@ -143,7 +154,7 @@ mod tests {
         for (lull, is_admitted) in [(1000, false), (10_000, true)] {
             let (mut queue, now) = (grown(200), at(1000 + lull));
             queue.retain(|_| false);
-            queue.end_round(0, false, now);
+            queue.end_round(0, 0, false, now);
             (0..10).for_each(|ticket| queue.push(ticket, now));
             assert_eq!(queue.admits(10.0, now), is_admitted);
         }

@@ -286,8 +286,11 @@ impl Router {
         let no_memory = self.no_memory();
         let Some(pending) = self.pending.get(&ticket) else { return };
         let app = self.apps.get_mut(&pending.job.request.app).expect("apps are not forgotten");
-        app.backlog += u64::from(pending.on.is_none());
         let lane = &mut app.lanes[pending.lane];
+        if pending.on.is_none() {
+            lane.queue.note_unserved();
+            app.backlog += 1;
+        }
         let problem = if pending.attempts == 0 && app.reach.is_empty() {
             Problem::NoExecutor
         } else if now >= pending.job.deadline {

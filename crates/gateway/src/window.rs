@@ -66,6 +66,11 @@ impl Window {
         self.limit
     }
 
+    /// How many are.
+    pub fn in_flight(&self) -> u32 {
+        self.in_flight
+    }
+
     /// Whether another call may be sent.
     pub fn has_room(&self) -> bool {
         self.in_flight < self.limit as u32

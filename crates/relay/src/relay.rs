@@ -8,7 +8,7 @@ use causal::{Stamp, Time, rules};
 use follow::{Advance, Identity, Uplink};
 use lattice::{Record, Selector, Span, Tag};
 use smallvec::SmallVec;
-use wire::flow::{Resource, Timing};
+use wire::flow::{OwnTurns, Resource, Timing};
 use wire::map::{Map, Role};
 use wire::message::control::Report;
 use wire::message::read::{Fill, Query, Read, Unable, Want};
@@ -58,6 +58,7 @@ struct Totals {
 /// The relay role. The [crate's documentation](crate) says what it does.
 pub struct Relay {
     uplink: Uplink,
+    turns: OwnTurns,
     source: Source,
     directory: Arc<Directory>,
     watchers: Watchers,
@@ -77,6 +78,7 @@ impl Relay {
     pub fn new(identity: Identity, seed: u64) -> Relay {
         Relay {
             uplink: Uplink::new(identity, Role::Relay),
+            turns: OwnTurns::default(),
             source: Source::resting(None),
             directory: Arc::default(),
             watchers: Watchers::new(seed),
@@ -174,7 +176,8 @@ impl Relay {
                 self.hot.fill(&want.key, result.clone().ok(), began);
             }
         }
-        let timing = pending.timing(io.now());
+        let mut timing = pending.timing(io.now());
+        timing.wait = self.turns.claim(timing.wait, self.uplink.address());
         let (Purpose { reader, .. }, wants, results) = pending.into_parts();
         match reader {
             Reader::Cache { peer, id, watched_after } => {
@@ -341,6 +344,7 @@ fn is_small(fill: &Fill) -> bool {
 
 impl Machine for Relay {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.turns.receive(io.now());
         match message {
             Message::Watch(Watch::Read { id, query, time_left }) => self.read(from, id, query, time_left, io),
             Message::Watch(Watch::Forget(tags)) => self.watchers.forget(from, &tags),
@@ -377,6 +381,7 @@ impl Machine for Relay {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.turns.end(io.now());
         let mut next = Moment::NEVER;
         if let Some(map) = self.uplink.map().cloned() {
             self.reads.poll(Site { map: &map, node: self.uplink.node() }, io);

@@ -255,3 +255,19 @@ fn a_few_reads_that_can_be_answered_are_not_held_up_by_many_that_are_stuck() {
     rig.run(200);
     assert!(others.into_iter().all(|ticket| rig.slowest(ticket..ticket + 1) < 200 * MILLISECOND));
 }
+
+#[test]
+fn one_functions_refusals_do_not_make_anothers_queue_seem_to_grow() {
+    let mut rig = rig(MILLISECOND, Duration::ZERO);
+    let (mut waiting, mut patient) = (Vec::new(), Vec::new());
+    for _ in 0..4000 {
+        waiting.retain(|&ticket: &usize| rig.calls[ticket].status.is_none());
+        while waiting.len() < 200 {
+            waiting.push(rig.send(call("key", None)));
+            patient.extend(waiting.last().copied());
+        }
+        rig.offer(3, 1);
+    }
+    rig.run(1000);
+    assert!(patient.into_iter().all(|ticket| rig.calls[ticket].status == Some(200)));
+}

@@ -156,7 +156,6 @@ fn a_refusal_names_the_store_that_is_short() {
 }
 
 #[test]
-#[ignore = "not met yet: half of the refusals name another node"]
 fn a_refusal_names_the_relay_that_is_short() {
     assert_named(Role::Relay, Resource::Reads, 0.9, |message| match message {
         Message::Watch(Watch::Read { .. }) => 2 * MILLISECOND,
@@ -165,7 +164,6 @@ fn a_refusal_names_the_relay_that_is_short() {
 }
 
 #[test]
-#[ignore = "not met yet: two refusals in five name another node"]
 fn a_refusal_names_the_cache_server_that_is_short() {
     assert_named(Role::Cache, Resource::Reads, 0.9, |message| match message {
         Message::Miss(Miss::Read { .. }) => MILLISECOND,
@@ -174,14 +172,8 @@ fn a_refusal_names_the_cache_server_that_is_short() {
 }
 
 #[test]
-#[ignore = "not met yet: one refusal in five names another node"]
 fn a_refusal_names_the_gateway_that_is_short() {
     assert_named(Role::Gateway, Resource::Cpu, 0.9, slow_gateways);
-}
-
-#[test]
-fn a_gateway_that_is_short_names_itself_more_often_than_others() {
-    assert_named(Role::Gateway, Resource::Cpu, 0.5, slow_gateways);
 }
 
 #[test]

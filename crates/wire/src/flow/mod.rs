@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::Address;
 pub use fair_queue::{FairQueue, Flow};
 pub use hop::Hop;
-pub use timing::{Timing, Transit};
+pub use timing::{OwnTurns, Timing, Transit};
 
 /// Something that requests queue for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

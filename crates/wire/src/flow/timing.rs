@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Wait;
-use crate::Moment;
+use crate::{Address, Moment};
 
 /// A queue stands if nothing has got straight through it for this long, or for up to twice this.
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -78,10 +78,41 @@ impl Wait {
     }
 }
 
+/// How long a node's own turns are. Its requests leave only when a turn ends, and their answers wait for the
+/// next, so a node that is short of CPU finds long waits on the way to all its peers.
+#[derive(Default)]
+pub struct OwnTurns {
+    began: Option<Moment>,
+    /// The longest of late. It shrinks as time passes, whether or not there are turns.
+    longest: Duration,
+    ended: Moment,
+}
+
+impl OwnTurns {
+    /// Notes that a message has come. The first since the last turn begins the next.
+    pub fn receive(&mut self, now: Moment) {
+        self.began.get_or_insert(now);
+    }
+
+    /// Notes that a turn is ending.
+    pub fn end(&mut self, now: Moment) {
+        let faded = self.longest.saturating_sub(now.since(self.ended) / 8);
+        self.longest = faded.max(now.since(self.began.take().unwrap_or(now)));
+        self.ended = now;
+    }
+
+    /// Puts a wait down to this node, if a few of its own turns would account for it.
+    pub fn claim(&self, wait: Option<Wait>, node: Option<Address>) -> Option<Wait> {
+        wait.map(|wait| match node {
+            Some(node) if wait.time / 4 <= self.longest => Wait { node, ..wait },
+            _ => wait,
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Address;
     use crate::flow::Resource;
 
     #[test]
