@@ -126,7 +126,8 @@ impl Rig {
         let wants = ids.map(|id| Want { key: key(id), selector: Selector::Whole }).collect();
         let query = Query { flow: Flow::of("app", function), snapshot, wants };
         self.asked += 1;
-        let get = Read::Get { id: self.asked, query, time_left: Duration::from_secs(3) };
+        // The deadline outlasts the leap of the clock that brings a fold on.
+        let get = Read::Get { id: self.asked, query, time_left: Settings::default().history };
         self.store.receive(PEER, get.into(), &mut self.io);
         self.asked
     }
