@@ -53,12 +53,20 @@ impl<T> Answer<T> {
 pub struct Reads<T> {
     reads: Table<u64, Read<T>>,
     hop: Hop,
+    /// Whether the last read that was hedged was answered by another relay than the one in use. That one is
+    /// then slower than the rest, so neither its round trips nor its ticks are a reason to wait for it.
+    is_outrun: bool,
     transits: Table<Address, Transit>,
 }
 
 impl<T> Default for Reads<T> {
     fn default() -> Self {
-        Reads { reads: Table::default(), hop: Hop::new(MIN_TIMEOUT), transits: Table::default() }
+        Reads {
+            reads: Table::default(),
+            hop: Hop::new(MIN_TIMEOUT),
+            is_outrun: false,
+            transits: Table::default(),
+        }
     }
 }
 
@@ -79,9 +87,10 @@ impl<T> Read<T> {
     }
 
     /// A relay that still ticks is busy, not stuck. So are the others, most likely.
-    fn is_queued(&self, subscription: &Subscription, now: Moment) -> bool {
+    fn is_queued(&self, is_outrun: bool, subscription: &Subscription, now: Moment) -> bool {
         let work = TIME_PER_KEY * self.query.wants.len() as u32;
-        let is_recent = now.since(self.begun) <= LATEST_HEDGE.min(subscription.longest_wait()) + work;
+        let queueing = if is_outrun { Duration::ZERO } else { LATEST_HEDGE.min(subscription.longest_wait()) };
+        let is_recent = now.since(self.begun) <= queueing + work;
         self.under_way
             && self.last_sent_to.is_some_and(|relay| subscription.is_alive(relay, now))
             && is_recent
@@ -126,6 +135,9 @@ impl<T> Reads<T> {
         let mut read =
             Read { purpose, query, watched_by, last_sent_to, under_way, attempts: 0, begun, again: begun };
         read.send(id, &self.hop, subscription, io);
+        if self.is_outrun {
+            read.again = read.again.min(begun + MIN_TIMEOUT);
+        }
         self.reads.insert(id, read);
     }
 
@@ -156,7 +168,7 @@ impl<T> Reads<T> {
             let is_over = now.since(read.begun) >= TIME_LIMIT;
             if is_over {
                 read.unwatch(cache);
-            } else if read.is_queued(subscription, now) {
+            } else if read.is_queued(self.is_outrun, subscription, now) {
                 subscription.challenge(io);
             } else {
                 read.send(id, &self.hop, subscription, io);
@@ -215,6 +227,8 @@ impl<T> Reads<T> {
         if read.attempts == 1 {
             self.hop.measure(now.since(read.begun));
             transit.measure(read.begun, timing.held, now);
+        } else {
+            self.is_outrun = Some(from) != subscription.relay(0);
         }
         let wait = Wait { node, resource: Resource::Reads, time: transit.standing() }.then(timing.wait);
         Some(Answer { purpose: read.purpose, fills, wait: Some(wait) })

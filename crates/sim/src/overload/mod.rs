@@ -210,6 +210,23 @@ fn a_node_that_stutters_is_not_taken_for_a_queue() {
     });
 }
 
+/// One relay of each zone takes up to 80 ms for a turn. It still ticks, so the machines that it feeds stay with it.
+#[test]
+fn misses_do_not_keep_waiting_for_a_relay_that_others_outrun() {
+    simulate(|round_trip| {
+        let mut rig = Rig::cold(round_trip);
+        rig.cluster.scale_to(MACHINES as u32);
+        rig.offer(&usual(0.1, USERS), SECOND);
+        for node in rig.cluster.nodes_with(Role::Relay).into_iter().take(3) {
+            rig.cluster.set_pace(node, Some((Role::Relay, 80 * MILLISECOND)));
+        }
+        let traffic = [Traffic("page", 300.0, USERS.end..1 << 40)];
+        let (onset, rest) = (rig.offer(&traffic, SECOND), rig.offer(&traffic, 3 * SECOND));
+        rig.finish(onset.start);
+        rig.pages(&rest).assert_within(300 * MILLISECOND);
+    });
+}
+
 #[test]
 fn stalls_of_any_node_cause_no_refusal() {
     simulate(|round_trip| {
