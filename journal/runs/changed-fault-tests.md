@@ -140,3 +140,32 @@ are cached have no priority. One goal is missed. Times are simulated, with machi
 server hedged their read of 600 to 2,300 keys again and again, and stores read every copy, even 3 s past its deadline. The system was changed and the test was not.
 Stores now drop such reads, each hedge waits until the read's age has doubled, and a live relay gets 1 ms more for each key. Of seeds 0 to 2,499, only 258 then fails.
 There one store needs 365 ms for an audit that has 700 in all, and each try waits behind the reads of the one before, which nothing cancels.
+
+## A sixth review: the cost of a key
+
+This covers four changes up to `d1abb00`, by someone who wrote none of them. One was eased, and is not restored.
+
+| Change | Verdict |
+|---|---|
+| Stores pay for relays' pushes again (`247b32e`) | Stricter. In a replay pushes take their time, and no function shares the inspector's flow |
+| Five tests were tightened (`95be0b8`) | Each is stricter than before, with the same workload. The flood of a dear function is still allowed 21 ms for a goal of 20 |
+| `a_gateway_that_is_short_names_itself_more_often_than_others` is gone | Justified. The same scenario must now name the gateway in 90% of refusals, not 50, and does in 97% or more. Without `OwnTurns` the tests of the relay and the cache server fail |
+| A simulated key costs 30 µs, not 600, after seeds failed (`af6d190`) | **Eased, and it hides a defect.** 600 asks too much of some seeds, but 30 is not as strict |
+
+**Seed 258 was a wrong test.** Its turns take up to 1.5 ms, so a key costs a store about 1 ms. The audit's first try, with no earlier one to wait behind, spends 107 ms on
+small reads and then 654 ms on the 664 keys that one store gets. That is over its 700 ms. The 365 ms above leaves the turns out, and cancelling earlier tries would not save this seed.
+
+**But 30 µs no longer finds the collapse that 600 did.** These are the failures with every seed charged, not one in four:
+
+| A key costs | Seeds 0 to 599, without the three fixes | The same, with them | Seeds 600 to 2,999, with them |
+|--:|---|---|---|
+| 30 µs | None | Not run | Not run |
+| 300 µs | 575 | None | None |
+| 600 µs | 138, 152, 258, 449, 575 | 258, 328 | Not run |
+
+Without the fixes seed 942 also fails at 300 and 600, and passes at 30. With the two fixes to hedging taken out, every test of the simulation, the gateway, the relay and the
+cache server passes, so nothing guards them. 300 µs would.
+
+**Some of the collapse remains, as seed 328 shows.** In its last 10 s, 37 tries of audits missed 36,135 keys. The cache server asked relays for 120,403, and those asked four stores for
+130,829, which is about three times what they can read. Reads took up to their whole 3 s, so no try with 700 ms was answered. A cache server's hedges have no budget, and a read goes on,
+and is hedged, after every request that wanted it has ended. No answer was wrong. This was not tried on real processes, where a key costs far less.

@@ -70,3 +70,34 @@ The 25 scripts that repeat known bugs from outside all passed on the same build,
 
 While a fifth of every store's reads failed, the slowest request waited for 2.8 to 4.4 s, about as long as the errors lasted. That breaks no promise.
 The check still never gives up an id that is really lost, and does not judge whether a cache kept its keys.
+
+## After flow control and hedging were rebuilt
+
+An independent check read the promises again, and repeated the runs with fresh seeds. All were release builds of d1abb00, and each was run once.
+
+| Seed | Faults | Operations | Took | Result |
+|--:|---|--:|--:|---|
+| 673552 | All, with the default settings, in four shares on 16 cores | 1,111,824 | 345 s | Passed |
+| 695448 | All, with the small settings of seed 644313 | 614,523 | 317 s | Passed |
+| 914605 | `--rooms 60 --pause-ms 2`, in two shares on four cores each, to overload the cluster | 371,301 | 137 s | **Failed** (e); the other 24 promises were kept |
+| 914605 | `--rooms 2 --only "kill executors" --rounds 3`, on four cores | 13,885 | | Passed |
+
+The 25 scripts that repeat known bugs from outside all passed on the same build, at the first try.
+
+**The two whole runs never saw a 429**, so they say nothing of a queue that sheds. The third run was added for that. It got 358,336 of them, with no
+wrong answer, and no write lost or applied twice.
+
+**(e) Three writes waited 17 to 24 s, against the check's limit of 15.** For the whole run the clients tried to write about five times as often as there was room for,
+and four attempts in five were refused. Nothing was stuck: the rate of answers held steady, and no attempt of those three took over 409 ms. But each was refused 32 to 36
+times before its 200, and the check's clients pause for a tenth of the time that they have waited. A retry has no seniority, so under lasting overload nothing bounds
+one request's wait. The promise of progress allows such refusals, and the check does not. Neither was changed, and the run was not repeated. The check
+stopped each share at its first long wait, so only three faults met the overload: executors killed, caches stuttering and a gateway killed.
+
+**The limits for killed executors were missed in one run**, which the check prints and does not judge. Reads' and writes' p99 were 53 and 128 ms with seed 673552, against
+20 and 50. With two rooms, which is how the guarantees measure them, they were 7 and 20 ms (seed 695448), and 20 and 44 (the last run).
+
+The check still does not judge these, which flow control could break:
+
+- That a fault alone causes no 429, or that a 429 is prompt, has `Retry-After` and names the right node. It accepts any that is retryable.
+- That a request has its 30 s. It accepts any 504, and never times reads of many cold keys, for which storage has 3 s.
+- That one function's flood spares the others; waking from zero, and scaling by load.
