@@ -110,7 +110,7 @@ impl Plan {
             settings,
             tuning: ledger::Tuning::drawn(random.bits()),
             network,
-            key_cost: Duration::from_micros(random.pick(&[0, 0, 0, 30])),
+            key_cost: Duration::from_micros(random.pick(&[0, 0, 0, 300])),
             turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
             habits,
             slow_motion,
