@@ -24,12 +24,15 @@ failed. Tests are in the constant's own crate, but `overload::` is the simulator
 | | | 1 s | `writes_that_are_stuck_hold_up_no_others` |
 | gateway `routing` | `ABANDONED_WAIT` | 0 | + `a_client_that_half_closes_is_served_after_a_short_wait` |
 | | | huge | `queries_whose_clients_have_gone_make_way` |
-| | the 2 beside `lag` | 1 | + `overload::a_gateway_that_is_short_names_itself_more_often_than_others` |
+| | the 4 beside `lag` | 2 | + `overload::a_refusal_names_the_gateway_that_is_short` |
 | gateway `executors` | `FULL` | 0, huge | `overload_spills_to_the_neighbours_and_no_further` |
 | | `FULL_LASTS` | 0 | `neighbours_that_are_full_too_are_seldom_asked` |
 | | `LOYALTY` | 0; huge | `a_user_stays_on_one_executor`; `a_hot_affinity_spreads` |
 | | `MIN_TIMEOUT` | 0 | `executors_that_stall_by_turns_do_not_pass_a_request_back_and_forth` |
-| wire `timing` | the factor 2 | 1 | `only_queueing_counts_and_the_node_that_is_short_is_named` |
+| wire `timing` | the factor 2 | 1 | `the_node_that_is_short_is_named` |
+| | `INTERVAL` | 0 | `neither_distance_nor_a_stutter_is_a_standing_queue` |
+| | `OwnTurns` | removed | `overload::a_refusal_names_the_relay_that_is_short`; its 4 and its 8 were not tried apart |
+| subscription `reads` | `TIME_PER_KEY` | 0 | **None.** Only some seeds of the simulation showed the need for it |
 | wire `hop` | `MAX_TIMEOUT` | huge | `the_timeout_follows_the_round_trips_and_their_spread` |
 | | `MIN_BACKOFF`; `MAX_BACKOFF` | 0; huge | `a_suspect_gets_one_probe_in_each_back_off` |
 | | `ANSWERS_PER_HEDGE`; `MAX_SAVED_HEDGES` | 0; 0, huge | `hedges_are_paid_for_by_answers` |
@@ -46,7 +49,7 @@ Limit the memory of such runs: with a huge `TARGET` or `AT_REST`, the window's u
 
 ## Which node a refusal names
 
-One role is short in the simulator, with no distance between machines. The goal is nine in ten. The last three miss it, and their tests are ignored.
+One role is short in the simulator, with no distance between machines. The goal is nine in ten. At first the last three missed it:
 
 | Short | Named | With its factor at 1 | At 4 |
 |---|---|---|---|
@@ -57,3 +60,4 @@ One role is short in the simulator, with no distance between machines. The goal 
 
 The likely cause is that a busy node's turns are alternately long and short. A request that is taken in a short one, and whose answer from further on
 waits behind a long one, blames the next node. A factor of 8 gave the relay 63%, and a moving average of its lateness 57%, so neither was kept.
+All four are now over nine in ten: the gateway has the factor 4, and a relay or cache server times its own turns, and claims a wait that a few of them explain.

@@ -125,7 +125,7 @@ mod tests {
             }
             transit.standing().as_millis()
         };
-        let found = [&[50][..], &[90, 80, 70, 60, 50], &[90, 80], &[50]].map(&mut standing_after);
+        let found = [&[50][..], &[50, 60, 70, 80, 90], &[90, 80], &[50]].map(&mut standing_after);
         assert_eq!(found, [0, 0, 30, 0]);
     }
 
