@@ -70,6 +70,7 @@ Begin with the first two.
 | [busy-callees](busy-callees.md) | Executors that waited for a core, and the chains that were run again for it |
 | [reads-before-catching-up](reads-before-catching-up.md) | A store whose backlog kept its reads waiting |
 | [one-flow-control](one-flow-control.md) | Replacing all of those rules with one mechanism, and where it still fails |
+| [steering-by-queues](steering-by-queues.md) | Telling a queue from distance, and bursts and faults on separate machines |
 | [local-routing](local-routing.md) | Gateways × executors, removed |
 | [a-quiet-fleet](a-quiet-fleet.md) | What controllers hear from 200 machines, and not replacing a lost zone |
 | [scaling-by-cpu-time](scaling-by-cpu-time.md) | How many executors to run |
