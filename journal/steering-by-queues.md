@@ -90,3 +90,15 @@ On one machine, at 48,000 requests/s on 8 cores, a0410c8 and d1abb00 ran in turn
 | CPU a request | 153; 140; **136** µs | 145; 146; **134** |
 | Reads' p99 | 154,653 unanswered; 16.8; **10.4** ms | 33.6, with 4,207 unanswered; 25.4; **10.6** |
 | Within the limits | No; no; **yes** | No; no; **yes** |
+
+On the separate machines, after run 3, the old mechanism (292c022) and the new ran in turns, twice each. Each was restarted, sent 23,000 cold pages a second for 69 s, and then stairs from 37,000 to 60,000/s.
+Neither kept the limits for a whole stair by then, so the fall of the peak is not the new mechanism's doing, and this finds no peak for either.
+
+| | Old | New |
+|---|---|---|
+| Refused while every page was cold | 289,779; 167,772 | 0; 0 |
+| The longest read then | 4.2 s; 4.2 s | 594 ms; 266 ms |
+| Refused on the stairs | 14,379; 13,162 | 0; 0 |
+| Reads' p99 on the stairs, in the best and worst 5 s | 29 and 71 ms; 23 and 463 | 17 and 51; 26 and 58 |
+
+The drivers were saturated for some seconds of both old cold runs, and in neither new one.
