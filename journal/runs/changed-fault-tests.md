@@ -169,3 +169,15 @@ cache server passes, so nothing guards them. 300 µs would.
 **Some of the collapse remains, as seed 328 shows.** In its last 10 s, 37 tries of audits missed 36,135 keys. The cache server asked relays for 120,403, and those asked four stores for
 130,829, which is about three times what they can read. Reads took up to their whole 3 s, so no try with 700 ms was answered. A cache server's hedges have no budget, and a read goes on,
 and is hedged, after every request that wanted it has ended. No answer was wrong. This was not tried on real processes, where a key costs far less.
+
+## A seventh review: an outrun relay
+
+This covers the changes up to `f0ff074`, by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The store's test reads have 40 s and not 3, after a test failed (`e63773a`) | Justified. The test moves the clock on by 27 s in the middle of a read, which a store must now drop. No assertion changed, and deadlines have their own test |
+| The unit test of a stutter has rising transits, not falling ones (`f0ff074`) | Stricter. The old one ended on its least transit, so it passed with no interval. Worked through by a model of `Transit`, the new one fails with 10 ms or less |
+| `a_node_that_stutters_is_not_taken_for_a_queue` is gone (`f0ff074`) | **Not needed.** It did not guard the interval, but it passed, and the unit test does not show that a whole cluster refuses nothing while storage stutters |
+| The new `misses_do_not_keep_waiting_for_a_relay_that_others_outrun` got 300 ms for its first guess of 150, and one slow relay in each zone for both of one zone's | **Fitted to the code, in both its limit and its workload.** No promise or older test is eased, and it does guard the fix: p99s by second are 139 to 267 ms, and 509 to 717 without it. But 150 ms is not met, and by its author's account the fix gains little when both of a zone's relays are slow, which no scenario covers |
+| A simulated key costs 300 µs (`e02f85a`) | Stricter, and what the sixth review asked for |

@@ -101,3 +101,15 @@ The check still does not judge these, which flow control could break:
 - That a fault alone causes no 429, or that a 429 is prompt, has `Retry-After` and names the right node. It accepts any that is retryable.
 - That a request has its 30 s. It accepts any 504, and never times reads of many cold keys, for which storage has 3 s.
 - That one function's flood spares the others; waking from zero, and scaling by load.
+
+## After the last change to hedging
+
+Caches then began to hedge sooner past a relay that another has outrun (`919d538`), so an independent check repeated the default run, once, on a release build of f0ff074.
+Seed 192802, with all faults in four shares on 16 cores, **passed**: 1,129,424 operations in 340 s. So did the 25 scripts that repeat known bugs. The small settings and the
+overload were not repeated, and this run too saw no 429.
+
+**The limits for killed executors were missed again.** Reads' and writes' p99 were 63 and 127 ms, against 20 and 50.
+
+**Reading that change found a defect that the run did not.** A cache that counts its relay as outrun no longer challenges it for small reads, and goes on counting it so after it has
+recovered. If the relay then goes deaf, the cache is slow to leave it. In the simulator, with relays that were slow, then well for 3 s, then deaf, pages' p99 in the next
+four seconds was 180, 197, 75 and 98 ms. Without the change it was 197, 9, 10 and 10, as it also was with a challenge for every overdue read. No request failed.
