@@ -102,3 +102,10 @@ Neither kept the limits for a whole stair by then, so the fall of the peak is no
 | Reads' p99 on the stairs, in the best and worst 5 s | 29 and 71 ms; 23 and 463 | 17 and 51; 26 and 58 |
 
 The drivers were saturated for some seconds of both old cold runs, and in neither new one.
+
+## Left open
+
+- **A cache that has been outrun is slow to leave a relay that then goes deaf**, for seconds and not one. `Reads::patrol` challenges a relay only while it takes a read to be
+  queued there, and should do so for any overdue read. [An independent check](runs/outside-check.md) found this after the last long simulation.
+- That check's p99 with executors killed was 53 and 63 ms for reads on this mechanism, and 19 before it, in single runs of four clusters side by side. We do not know why.
+- Once a queue sheds, clients that retry at once keep it shedding, and a retry has no seniority. Three writes in a long overload were refused over 30 times each.

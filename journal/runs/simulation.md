@@ -13,7 +13,9 @@ Every run used seeds that no earlier run had. Each failure was fixed before the 
 | af9f1f8 | 52,000 | 44000000 | None |
 | 2a57c0c | 50,000 | 45000000 | 1: an agent that was removed from the map stopped tending its executors (ca8cceb) |
 | ca8cceb | 50,000 | 46000000 | 1: a leader that had just thawed called good keys early (6c8ca2c) |
-| **6c8ca2c** | **50,000** | 47000000 | **None** |
+| 6c8ca2c | 50,000 | 47000000 | None |
+| d1abb00 | 38,794, then stopped | 31000000 | 1: a cache waited too long for a relay that was slow but ticked (919d538) |
+| **e02f85a** | **50,000** | 33000000 | **None** |
 
 The three changes to the simulation itself were each reviewed by someone who had not written them. The fixes in 3edec2d and ca8cceb have only their seeds as tests, and the
 second changes its seed's course before the fault that had shown it. It [has since been replaced](../second-readings.md#three-late-changes), with tests.

@@ -191,6 +191,25 @@ fn a_lost_machines_users_move_to_cold_caches_without_a_refusal() {
     });
 }
 
+/// Each storage machine runs for two fifths of the time, and catches up whenever it does.
+#[test]
+fn a_node_that_stutters_is_not_taken_for_a_queue() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, USERS);
+        let traffic = [usual(0.5, USERS), vec![Traffic("page", 150.0, USERS.end..1 << 40)]].concat();
+        let (start, relays) = (rig.cluster.world.now(), rig.cluster.nodes_with(Role::Relay));
+        let hosts: Vec<_> = relays.into_iter().map(|node| rig.cluster.nodes[node].host).collect();
+        for _ in 0..80 {
+            hosts.iter().for_each(|&host| rig.cluster.world.pause(host));
+            rig.offer(&traffic, 30 * MILLISECOND);
+            hosts.iter().for_each(|&host| rig.cluster.world.resume(host));
+            rig.offer(&traffic, 20 * MILLISECOND);
+        }
+        rig.finish(start);
+        rig.pages(&(start..rig.cluster.world.now())).assert_all_answered();
+    });
+}
+
 /// One relay of each zone takes up to 80 ms for a turn. It still ticks, so the machines that it feeds stay with it.
 #[test]
 fn misses_do_not_keep_waiting_for_a_relay_that_others_outrun() {
