@@ -15,9 +15,9 @@ use crate::lane::Lane;
 use crate::mix::Action;
 use crate::page::{self, Counts, Shown, THREAD_LENGTH, TIMELINE_LENGTH};
 use crate::population::STARS;
-use crate::report::Class;
+use crate::report::{Class, Pages};
 use crate::session::{Post, Session};
-use crate::text::{self, Nonce};
+use crate::text::{self, LOADED, Nonce};
 
 /// How many posts of a timeline the user may go on to act on.
 const IN_VIEW: usize = 4;
@@ -69,11 +69,11 @@ impl Visit<'_> {
 
     /// `own` is a post that the user has just made.
     async fn timeline(&mut self, action: Action, own: Option<&str>) -> Outcome {
-        let (due, is_first) = (self.due, self.session.last_read.replace(self.due).is_none());
+        let due = self.due;
         let response = self.send(action, json!({"user": self.session.name})).await?;
         let items = page::timeline(response.body())?;
         if self.lane.window(due).is_some() {
-            self.count_page(&items, is_first, response.stats.misses > 0);
+            self.count_page(&items, response.stats.misses);
         }
         if let Some(own) = own {
             self.find_own(own, &items, TIMELINE_LENGTH)?;
@@ -95,16 +95,12 @@ impl Visit<'_> {
         Ok(())
     }
 
-    fn count_page(&self, items: &[Shown], is_first: bool, waited: bool) {
+    fn count_page(&self, items: &[Shown], misses: u64) {
         let totals = &mut self.lane.report.borrow_mut().totals;
-        totals.pages += 1;
-        totals.first_pages += u64::from(is_first);
-        totals.later_pages_that_waited += u64::from(waited && !is_first);
-        totals.cold_pages += u64::from(self.cold);
-        totals.first_cold_pages += u64::from(self.cold && is_first);
+        let pages = if self.cold { &mut totals.cold_pages } else { &mut totals.other_pages };
+        *pages += Pages { count: 1, that_missed: u64::from(misses > 0), misses };
         totals.posts_shown += items.len() as u64;
-        totals.new_posts_shown +=
-            items.iter().filter(|item| item.nonce.run() == self.lane.run).count() as u64;
+        totals.new_posts_shown += items.iter().filter(|item| item.nonce.run() != LOADED).count() as u64;
     }
 
     async fn old_thread(&mut self, old: &OldThread) -> Outcome {

@@ -28,9 +28,14 @@ pub struct Args {
 }
 
 impl Args {
+    /// How many of the users are not absent.
+    pub(crate) fn present_users(&self) -> u32 {
+        (f64::from(self.data.users) * (1.0 - self.traffic.absent)).round() as u32
+    }
+
     /// Whether data may have to be imported, which needs [`Target::hence`].
     pub fn may_import(&self) -> bool {
-        !self.drivers.through_calls && !matches!(self.step, Some(Step::Merge { .. } | Step::Run))
+        !self.drivers.through_calls && !matches!(self.step, Some(Step::Merge { .. } | Step::Warm | Step::Run))
     }
 
     /// Whether [`Args::target`] must be filled in.
@@ -43,6 +48,8 @@ impl Args {
 pub(crate) enum Step {
     /// Creates the users' posts and follows, and stops
     Load,
+    /// Has every user who is not absent read a page and open a thread, as fast as the cluster answers
+    Warm,
     /// Offers load to data that `load` made with the same data options
     Run,
     /// Searches for the highest rate within the limits, starting from --rate
@@ -73,6 +80,9 @@ pub struct Target {
     /// PEM file of the authority that signed the gateways' certificates, for https
     #[arg(long, global = true)]
     pub ca: Option<PathBuf>,
+    /// Speaks HTTP/2 on few connections, as a load balancer does
+    #[arg(long, global = true)]
+    pub http2: bool,
     /// Without it, data can be loaded only through calls.
     #[arg(skip)]
     pub hence: Option<Hence>,
@@ -126,9 +136,15 @@ pub(crate) struct Traffic {
     /// Repeats the traffic of the run that printed it [default: new for each run, and shared through --start-at]
     #[arg(long, global = true)]
     pub traffic_seed: Option<u64>,
-    /// Share of requests that are cold: pages of users who have been away, and threads from the archive
+    /// Share of the users who are absent: they never call, except for one cold page
+    #[arg(long, global = true, default_value_t = 0.206, value_parser = share)]
+    pub absent: f64,
+    /// Share of requests that are cold pages. Each run goes on with the absent users that earlier runs left
     #[arg(long, global = true, default_value_t = 0.05, value_parser = share)]
     pub cold: f64,
+    /// Share of requests that open a thread from the archive, which are cold too
+    #[arg(long, global = true, default_value_t = 0.002, value_parser = share)]
+    pub old_threads: f64,
     /// steady, step (tenfold), stairs, evening, or SECONDS:MULTIPLE,.. of the rate, like 30:0.7,20:2,30:0.7
     #[arg(long, global = true, default_value = "steady")]
     pub shape: Shape,
@@ -153,6 +169,9 @@ pub(crate) struct Traffic {
     /// Share of writes sent twice at once under one key
     #[arg(long, global = true, default_value_t = 0.005)]
     pub duplicate: f64,
+    /// Arrivals are rounded up to this many microseconds, so that one wake-up and one packet serve several
+    #[arg(long, global = true, default_value_t = 250, value_parser = clap::value_parser!(u64).range(1..))]
+    pub grain_us: u64,
     /// Seconds between the end of the load and the audit
     #[arg(long, global = true, default_value_t = 3)]
     pub settle: u32,
@@ -165,10 +184,14 @@ impl Traffic {
             + self.mix.share(&[Action::Hide, Action::Block])
     }
 
-    /// The share of arriving reads that must be cold, for `--cold` of all requests to be.
-    pub fn cold_reads(&self) -> f64 {
-        self.cold * self.requests_per_arrival()
-            / self.mix.share(&[Action::Timeline, Action::Page, Action::Thread])
+    /// The chance that an arrival with this action is cold, for the cold shares of all requests to be as asked.
+    pub fn chance_of_cold(&self, action: Action) -> f64 {
+        let (share, among): (f64, &[Action]) = match action {
+            Action::Timeline | Action::Page => (self.cold, &[Action::Timeline, Action::Page]),
+            Action::Thread => (self.old_threads, &[Action::Thread]),
+            _ => return 0.0,
+        };
+        share * self.requests_per_arrival() / self.mix.share(among)
     }
 }
 
@@ -188,13 +211,13 @@ pub(crate) struct Drivers {
     /// Threads of each driver [default: one for each 8,000 requests/s; one with --driver]
     #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
     pub threads: Option<u32>,
-    /// Most connections of each thread
+    /// Most connections of each thread, or streams with --http2
     #[arg(long, global = true, default_value_t = 512)]
     pub connections: usize,
     /// Loads the data by calling the app, and not with `hence import`
     #[arg(long, global = true)]
     pub through_calls: bool,
-    /// Requests in flight while loading through calls, for each thread
+    /// Requests in flight while warming, or loading through calls, for each thread
     #[arg(long, global = true, default_value_t = 128)]
     pub loaders: usize,
 }

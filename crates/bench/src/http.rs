@@ -1,4 +1,4 @@
-//! One attempt at one call, over kept-alive HTTP/1.1.
+//! One attempt at one call, over kept-alive HTTP/1.1 or over [`http2`](crate::http2).
 //!
 //! A driver has to outrun the cluster that it measures on a fraction of the cores, so this is the
 //! least client that will do: one write, usually one read, and no header map.
@@ -18,6 +18,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::Target;
+use crate::http2;
 
 /// Room for a typical page, so that it arrives in one read.
 const FIRST_READ: usize = 16 << 10;
@@ -45,6 +46,22 @@ pub struct Response {
 }
 
 impl Response {
+    /// An answer with no body yet. `header` finds a header by its name in lower case, or returns an empty text.
+    pub(crate) fn new<'a>(status: u16, header: impl Fn(&'static str) -> &'a str) -> Response {
+        Response {
+            status,
+            token: header("hence-session").to_owned(),
+            stats: Stats::parse(header("hence-stats")),
+            load: header("hence-load").parse().ok(),
+            bytes: Vec::new(),
+            body_start: 0,
+        }
+    }
+
+    pub(crate) fn extend_body(&mut self, piece: &[u8]) {
+        self.bytes.extend_from_slice(piece);
+    }
+
     pub fn body(&self) -> &[u8] {
         &self.bytes[self.body_start..]
     }
@@ -89,8 +106,8 @@ impl std::ops::AddAssign for Stats {
     }
 }
 
-trait Stream: AsyncRead + AsyncWrite + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 /// One thread's connections to one gateway.
 pub struct Gateway {
@@ -99,6 +116,8 @@ pub struct Gateway {
     app: String,
     fixed_headers: String,
     idle: RefCell<Vec<Box<dyn Stream>>>,
+    /// With `--http2`, these carry every request.
+    http2: Option<http2::Pool>,
     places: Semaphore,
 }
 
@@ -128,6 +147,7 @@ impl Gateway {
                 "Host: {authority}\r\nAuthorization: Bearer {key}\r\nContent-Type: application/json\r\n"
             ),
             idle: RefCell::default(),
+            http2: target.http2.then(|| http2::Pool::new(url, &target.app, key)).transpose()?,
             places: Semaphore::new(connections),
         })
     }
@@ -137,9 +157,12 @@ impl Gateway {
         self.places.available_permits() == 0
     }
 
-    /// Sends the request once. Dropping the future closes its connection.
+    /// Sends the request once. Dropping the future closes its connection, or resets its stream.
     pub async fn send(&self, request: Request<'_>) -> io::Result<Response> {
         let _place = self.places.acquire().await.map_err(io::Error::other)?;
+        if let Some(pool) = &self.http2 {
+            return pool.send(request, async || self.connect().await).await;
+        }
         let idle = self.idle.borrow_mut().pop();
         let mut stream = match idle {
             Some(stream) => stream,
@@ -219,14 +242,7 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<(Response, usize)>> {
         found.and_then(|header| str::from_utf8(header.value).ok()).unwrap_or_default()
     };
     let length = header("content-length").parse().ok().filter(|&length| length <= LARGEST_ANSWER);
-    let response = Response {
-        status: head.code.unwrap_or_default(),
-        token: header("hence-session").to_owned(),
-        stats: Stats::parse(header("hence-stats")),
-        load: header("hence-load").parse().ok(),
-        bytes: Vec::new(),
-        body_start,
-    };
+    let response = Response { body_start, ..Response::new(head.code.unwrap_or_default(), header) };
     Ok(Some((response, length.ok_or_else(|| io::Error::other("an answer has no Content-Length"))?)))
 }
 
@@ -242,9 +258,10 @@ fn connector(target: &Target) -> Result<TlsConnector> {
         kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
         ..ring::default_provider()
     };
-    let config = ClientConfig::builder_with_provider(Arc::new(provider))
+    let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
+    config.alpn_protocols.extend(target.http2.then(|| b"h2".to_vec()));
     Ok(Arc::new(config).into())
 }

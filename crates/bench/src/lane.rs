@@ -14,6 +14,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, sleep_until};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::absent::Absent;
 use crate::actions::Visit;
 use crate::anomaly::Anomaly;
 use crate::args::{Args, Part};
@@ -23,7 +24,7 @@ use crate::http::{Request, Response};
 use crate::mix::Action;
 use crate::pace::Pacer;
 use crate::page::{self, Counts, digest};
-use crate::population::{Population, STARS, Zipf, scatter};
+use crate::population::{Population, STARS, Zipf};
 use crate::proportions::Proportions;
 use crate::report::{Class, Effort, Report, Run};
 use crate::schedule::Schedule;
@@ -67,7 +68,8 @@ pub fn run_all(args: &Args) -> Result<Report> {
         lanes: drivers.driver.count * threads,
         options: xxh3_64(format!("{data:?}{traffic:?}").as_bytes()),
     };
-    ensure!(run.lanes <= data.users, "there are more driver threads than users");
+    ensure!(run.lanes <= args.present_users(), "there are more driver threads than present users");
+    ensure!(traffic.cold == 0.0 || args.present_users() < data.users, "cold pages need --absent users");
     let wait =
         Duration::from_millis(run.start_ms).checked_sub(unix_time()).context("--start-at has passed")?;
     let start = Instant::now() + wait;
@@ -93,7 +95,8 @@ pub struct Lane {
     pub written: RefCell<Written>,
     tally_one_in: u64,
     activity: Zipf,
-    /// By slot. A session is taken out while it awaits an answer.
+    absent: Absent,
+    /// Of the present users, the most active first. A session is taken out while it awaits an answer.
     sessions: RefCell<Vec<Option<Box<Session>>>>,
     recent_readers: RefCell<VecDeque<u32>>,
     in_flight: Cell<usize>,
@@ -102,9 +105,9 @@ pub struct Lane {
 impl Lane {
     async fn new(args: &Args, part: Part, run: &Run, start: Instant) -> Result<Rc<Lane>> {
         let (population, schedule) = (Population::new(&args.data), Schedule::new(&args.traffic));
-        let slots = part.size(args.data.users);
+        let slots = part.size(args.present_users());
         let session = |slot| {
-            let user = part.member(slot);
+            let user = population.by_activity(part.member(slot));
             Some(Box::new(Session::new(user, population.name(user))))
         };
         let additions = schedule.requests() * args.traffic.mix.share(&[Action::React, Action::Reply]);
@@ -120,12 +123,14 @@ impl Lane {
             written: RefCell::new(Written::new(part)),
             tally_one_in: (additions / TALLIED_POSTS).ceil().max(1.0) as u64,
             activity: Zipf::new(slots, args.traffic.activity),
+            absent: Absent::new(args, part),
             sessions: RefCell::new((0..slots).map(session).collect()),
             recent_readers: RefCell::default(),
             in_flight: Cell::new(0),
             population,
         };
         lane.post_viral(run).await?;
+        lane.reserve_absent(run, &schedule).await?;
         if args.drivers.driver.count > 1 {
             lane.rendezvous(run).await?;
         }
@@ -133,20 +138,45 @@ impl Lane {
     }
 
     /// Makes a post under a key that every lane of the run uses, so that all learn the same id.
-    async fn post_once(&self, run: &Run, name: &str, user: &str, token: &str) -> Result<(Nonce, Response)> {
+    async fn post_once(
+        &self,
+        run: &Run,
+        name: &str,
+        user: &str,
+        nonce: Nonce,
+        token: &str,
+    ) -> Result<Response> {
         let key = format!("{name}-{}-{}", run.options, run.start_ms);
-        let nonce = Nonce::new(self.run, xxh3_64(key.as_bytes()));
         let text = text::compose(nonce, user, "", self.args.data.text_bytes);
         let arguments = &json!({"user": user, "text": text}).to_string();
         let request = Request { function: "post", arguments, key: &key, token, affinity: user };
-        Ok((nonce, self.client.insist(request).await?))
+        self.client.insist(request).await
+    }
+
+    /// A nonce that every lane of the run gives the post with this name.
+    fn common_nonce(&self, run: &Run, name: &str) -> Nonce {
+        Nonce::new(self.run, xxh3_64_with_seed(name.as_bytes(), run.options ^ run.start_ms))
+    }
+
+    /// Learns how many absent users earlier runs have reserved, and reserves the next for this one.
+    /// Each run leaves the total in the nonce of a post, so the app itself remembers it.
+    async fn reserve_absent(&self, run: &Run, schedule: &Schedule) -> Result<()> {
+        let user = &self.population.name(format_args!("absent-from-{}", self.args.present_users()));
+        let response = self.client.ask("timeline", &json!({"user": user}).to_string()).await?;
+        let posts = page::timeline(response.body()).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
+        let earlier = posts.iter().filter(|post| post.nonce.run() != self.run);
+        let reserved = earlier.map(|post| post.nonce.random() >> 16).max().unwrap_or(0);
+        let total = self.absent.reserve(reserved, schedule.requests() * self.args.traffic.cold);
+        self.post_once(run, &format!("absent-{total}"), user, Nonce::new(self.run, total << 16), "")
+            .await
+            .map(drop)
     }
 
     /// Fails unless every lane is about to start. Each reacts to one post, and waits for the others' reactions.
     /// A lane that ran at another time would take the others' posts and counts for anomalies.
     async fn rendezvous(&self, run: &Run) -> Result<()> {
         let (user, name) = (&self.population.name("drivers"), format!("drivers-{}", run.lanes));
-        let (_, posted) = self.post_once(run, &name, user, "").await?;
+        let posted = self.post_once(run, &name, user, self.common_nonce(run, &name), "").await?;
         let id = page::created(posted.body()).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
         let (key, token) = (&format!("{id}-{}", self.part.index), &posted.token);
         let arguments = &json!({"user": user, "post": id}).to_string();
@@ -175,7 +205,9 @@ impl Lane {
         for number in 0..self.args.traffic.viral_posts {
             let author = number % STARS;
             let user = self.population.name(author);
-            let (nonce, response) = self.post_once(run, &format!("viral-{number}"), &user, &token).await?;
+            let name = format!("viral-{number}");
+            let nonce = self.common_nonce(run, &name);
+            let response = self.post_once(run, &name, &user, nonce, &token).await?;
             let id = page::created(response.body()).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
             let counts = Counts::default();
             self.report.get_mut().tallies.insert(digest(id), Tally::new(id.into(), counts));
@@ -218,11 +250,11 @@ impl Lane {
 
     fn arrive(self: &Rc<Self>, due: Instant, mut rng: Rng) {
         let action = self.args.traffic.mix.draw(rng.f64());
-        let cold = Class::of(action) == Class::Read && rng.f64() < self.args.traffic.cold_reads();
+        let cold = rng.f64() < self.args.traffic.chance_of_cold(action);
         let session = match action {
             _ if self.in_flight.get() >= MOST_IN_FLIGHT => None,
-            Action::Timeline | Action::Page if cold => self.absent_session(&mut rng),
-            _ => self.idle_session(action, &mut rng),
+            Action::Timeline | Action::Page if cold => Some((None, self.absent_session())),
+            _ => self.idle_session(action, &mut rng).map(|(slot, session)| (Some(slot), session)),
         };
         let Some((slot, mut session)) = session else {
             self.report.borrow_mut().totals.unsent += 1;
@@ -236,29 +268,29 @@ impl Lane {
             if let Err(Some(anomaly)) = done {
                 lane.note(anomaly);
             }
+            lane.in_flight.set(lane.in_flight.get() - 1);
+            let Some(slot) = slot else { return };
             if action == Action::Timeline {
                 let mut readers = lane.recent_readers.borrow_mut();
                 readers.truncate(RECENT_READERS - 1);
                 readers.push_front(slot);
             }
             lane.sessions.borrow_mut()[slot as usize] = Some(session);
-            lane.in_flight.set(lane.in_flight.get() - 1);
         });
     }
 
-    /// Of several users drawn with no regard to how active they are, the one who has been away the longest.
-    fn absent_session(&self, rng: &mut Rng) -> Option<(u32, Box<Session>)> {
-        let mut sessions = self.sessions.borrow_mut();
-        let drawn = std::iter::repeat_with(|| rng.usize(..sessions.len())).take(DRAWS);
-        let idle = drawn.filter_map(|slot| Some((slot, sessions[slot].as_ref()?.last_read)));
-        let (slot, _) = idle.min_by_key(|&(_, last_read)| last_read)?;
-        Some((slot as u32, sessions[slot].take()?))
+    /// A session for the next absent user. It is not kept, as the user does not call again.
+    fn absent_session(&self) -> Box<Session> {
+        let (rank, is_reused) = self.absent.next();
+        self.report.borrow_mut().totals.absent_reused += u64::from(is_reused);
+        let user = self.population.by_activity(rank);
+        Box::new(Session::new(user, self.population.name(user)))
     }
 
     fn idle_session(&self, action: Action, rng: &mut Rng) -> Option<(u32, Box<Session>)> {
         let (mut sessions, readers) = (self.sessions.borrow_mut(), self.recent_readers.borrow());
         (0..DRAWS).find_map(|draw| {
-            let mut slot = scatter(self.activity.draw(rng.f64()), sessions.len() as u32);
+            let mut slot = self.activity.draw(rng.f64());
             let sees_nothing = sessions[slot as usize].as_ref().is_some_and(|idle| idle.in_view.is_empty());
             // Among millions, most users have not read yet. One who just did acts in their place.
             if action.needs_post() && sees_nothing && draw < readers.len().min(DRAWS / 2) {

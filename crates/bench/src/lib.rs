@@ -4,8 +4,8 @@
 //! were answered, and timed from that moment. A stall therefore shows as the latency that users
 //! would have had, instead of as a lower rate.
 //!
-//! **Cold requests.** A share of the reads are pages of users who have been away, and old threads that
-//! nobody has open. The report says how like the target the run was in other ways too ([`proportions`]).
+//! **Cold requests.** A share of the requests are the first pages of [`absent`] users, and a few are old threads
+//! that nobody has open. The report says how like the target the run was in other ways too ([`proportions`]).
 //!
 //! **Many drivers, no channel.** The work is split into [`lane`]s, one to a thread, on any number
 //! of machines. Lanes share nothing but their arguments, and check through the app that all start together:
@@ -19,6 +19,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod absent;
 mod actions;
 mod anomaly;
 mod archive;
@@ -27,6 +28,7 @@ mod audit;
 mod balancer;
 mod client;
 pub mod http;
+mod http2;
 mod lane;
 mod latency;
 mod lines;
@@ -45,6 +47,7 @@ mod summary;
 mod tally;
 mod text;
 mod threads;
+mod warm;
 
 use anyhow::{Result, bail};
 
@@ -58,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     let report = match &args.step {
         Some(Step::Merge { files, widen }) => Report::read_all(files)?.widened(*widen),
         Some(Step::Load) => return load::ensure_loaded(&args),
+        Some(Step::Warm) => return warm::visit_all(&args),
         Some(Step::Run) => lane::run_all(&args)?,
         Some(Step::Find) => {
             load::ensure_loaded(&args)?;

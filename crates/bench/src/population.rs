@@ -42,6 +42,11 @@ impl Population {
         format!("{}{user}", self.prefix)
     }
 
+    /// The user who is at this rank by activity, which has nothing to do with popularity. The absent come last.
+    pub fn by_activity(&self, rank: u32) -> u32 {
+        scatter(rank, self.data.users)
+    }
+
     /// Differs for other data options.
     pub fn fingerprint(&self) -> String {
         format!("{:016x}", self.seed)

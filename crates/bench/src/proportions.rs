@@ -16,8 +16,10 @@ const TARGET_USERS_PER_RATE: f64 = 40e6 / 1.5e6;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proportions {
     pub users: u32,
+    /// Those of the users who are not absent.
+    pub present: u32,
     pub follows: u32,
-    /// Users for each request a second that is offered, on average.
+    /// Present users for each request a second that is offered, on average.
     pub users_per_rate: f64,
     /// How long it takes for a page of new posts to reach a user with the mean number of follows, at the
     /// warm-up's rate. `None` if nobody posts.
@@ -33,8 +35,9 @@ impl Proportions {
             schedule.first_rate() * post_share * f64::from(data.follows) / f64::from(data.users);
         Proportions {
             users: data.users,
+            present: args.present_users(),
             follows: data.follows,
-            users_per_rate: (10.0 * f64::from(data.users) / schedule.mean_rate()).round() / 10.0,
+            users_per_rate: (10.0 * f64::from(args.present_users()) / schedule.mean_rate()).round() / 10.0,
             turnover_s: (received_per_s > 0.0)
                 .then(|| (TIMELINE_LENGTH as f64 / received_per_s).ceil() as u32),
         }
@@ -56,11 +59,11 @@ impl Proportions {
 
 impl fmt::Display for Proportions {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Proportions { users, follows, users_per_rate, .. } = self;
+        let Proportions { users, present, follows, users_per_rate, .. } = self;
         write!(
             out,
-            "{users} users with {follows} follows each: {users_per_rate:.1} users for each request a second \
-             (the target has {TARGET_USERS_PER_RATE:.0})"
+            "{users} users with {follows} follows each, of whom {present} are present: {users_per_rate:.1} for each \
+             request a second (the target has {TARGET_USERS_PER_RATE:.0})"
         )
     }
 }
@@ -77,9 +80,10 @@ mod tests {
 
     #[test]
     fn at_the_target_a_page_takes_five_minutes_to_turn_over() {
-        let target = proportions("--users 40000000 --rate 1500000");
+        let target = proportions("--users 40000000 --absent 0 --rate 1500000");
         assert_eq!((target.users_per_rate, target.turnover_s), (26.7, Some(316)));
         assert!(target.warning(315).is_some() && target.warning(316).is_none());
+        assert_eq!(proportions("--users 340000 --rate 10000").users_per_rate, 27.0);
         assert!(proportions("--mix reads").warning(u32::MAX).is_some());
     }
 }

@@ -91,17 +91,39 @@ pub struct Totals {
     pub audited: u64,
     /// Should have been audited, but could not be read.
     pub unaudited: u64,
-    /// Timelines that were asked for after the warm-up, and those that were their user's first of the run.
-    pub pages: u64,
-    pub first_pages: u64,
-    /// The same, of the cold ones alone.
-    pub cold_pages: u64,
-    pub first_cold_pages: u64,
-    /// Posts on those timelines, and those of them that were made in this run.
+    /// Timelines of absent users, and of the others, that were asked for after the warm-up.
+    pub cold_pages: Pages,
+    pub other_pages: Pages,
+    /// Posts on those timelines, and those of them that were made since the data was loaded.
     pub posts_shown: u64,
     pub new_posts_shown: u64,
-    /// Timelines that missed the cache, although their user had loaded one before.
-    pub later_pages_that_waited: u64,
+    /// Cold pages, the warm-up's included, whose user had been used before because all the absent had been.
+    pub absent_reused: u64,
+}
+
+/// How often some timelines missed the cache, as `Hence-Stats` says.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Pages {
+    pub count: u64,
+    /// How many of them missed at least once.
+    pub that_missed: u64,
+    pub misses: u64,
+}
+
+impl std::ops::AddAssign for Pages {
+    fn add_assign(&mut self, other: Pages) {
+        self.count += other.count;
+        self.that_missed += other.that_missed;
+        self.misses += other.misses;
+    }
+}
+
+impl std::fmt::Display for Pages {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let mean = |sum: u64| sum as f64 / self.count.max(1) as f64;
+        let (percent, misses) = (100.0 * mean(self.that_missed), mean(self.misses));
+        write!(out, "{percent:.1}% missed the cache, with {misses:.1} misses a page")
+    }
 }
 
 impl std::ops::AddAssign for Totals {
@@ -115,11 +137,9 @@ impl std::ops::AddAssign for Totals {
         self.unsent += other.unsent;
         self.audited += other.audited;
         self.unaudited += other.unaudited;
-        self.pages += other.pages;
-        self.first_pages += other.first_pages;
         self.cold_pages += other.cold_pages;
-        self.first_cold_pages += other.first_cold_pages;
-        self.later_pages_that_waited += other.later_pages_that_waited;
+        self.other_pages += other.other_pages;
+        self.absent_reused += other.absent_reused;
         self.posts_shown += other.posts_shown;
         self.new_posts_shown += other.new_posts_shown;
     }

@@ -7,9 +7,6 @@ use fastrand::Rng;
 
 use crate::args::Traffic;
 
-/// Arrivals are rounded up to this, so that one wake-up serves several at a high rate.
-const GRAIN_MICROS: u64 = 250;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Phase {
     seconds: f64,
@@ -51,6 +48,7 @@ impl FromStr for Shape {
 pub struct Schedule {
     phases: Vec<Phase>,
     rate: f64,
+    grain_us: u64,
 }
 
 impl Schedule {
@@ -63,7 +61,7 @@ impl Schedule {
             }
         };
         phases.insert(0, Phase { seconds: traffic.warm_up.into(), ..phases[0] });
-        Schedule { phases, rate: traffic.rate }
+        Schedule { phases, rate: traffic.rate, grain_us: traffic.grain_us }
     }
 
     pub fn length(&self) -> Duration {
@@ -100,7 +98,7 @@ impl Schedule {
             phase_start = end;
             std::iter::from_fn(move || {
                 at -= (1.0 - rng.f64()).ln() / rate;
-                (at < end).then(|| Duration::from_micros(((at * 1e6) as u64).next_multiple_of(GRAIN_MICROS)))
+                (at < end).then(|| Duration::from_micros(((at * 1e6) as u64).next_multiple_of(self.grain_us)))
             })
         })
     }

@@ -3,8 +3,6 @@
 //! A session has one request in flight at most, so all that it remembers happened before the
 //! answer being checked.
 
-use std::time::Instant;
-
 use crate::anomaly::{Anomaly, require};
 use crate::page::{Counts, Shown, digest};
 use crate::text::Nonce;
@@ -37,8 +35,6 @@ pub struct Session {
     pub strays: bool,
     /// A few posts of the last timeline.
     pub in_view: Vec<Post>,
-    /// When the user last asked for a timeline in this run.
-    pub last_read: Option<Instant>,
     /// A hide or block got no answer, so any post may yet vanish.
     pub unsure: bool,
     seen: Vec<Seen>,

@@ -120,7 +120,9 @@ impl Summary {
                 .map(|w| w.requests_per_s)
                 .fold(0.0, f64::max),
             drivers_were_the_limit: driver_trouble(report, &windows, limits),
-            too_short: run.proportions.warning(run.warm_up_s),
+            // Earlier runs on the same load may have turned the pages over.
+            too_short: (run.proportions.warning(run.warm_up_s))
+                .filter(|_| 2 * report.totals.new_posts_shown <= report.totals.posts_shown),
             driver_micros_per_request: cpu_s * 1e6 / requests,
             lanes_reported: report.efforts.len(),
             run,
@@ -163,17 +165,18 @@ impl Summary {
         let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
         let (totals, Period { reads, cold_reads, writes, barriers, .. }) = (&self.totals, &self.overall);
         writeln!(out, "{}", self.run.proportions)?;
-        writeln!(
-            out,
-            "{:.1}% of requests were cold; {:.0}% of cold pages and {:.0}% of all were their user's first of the run",
-            percent(cold_reads.answered, reads.answered + writes.answered + barriers.answered),
-            percent(totals.first_cold_pages, totals.cold_pages),
-            percent(totals.first_pages, totals.pages),
-        )?;
+        let cold = percent(cold_reads.answered, reads.answered + writes.answered + barriers.answered);
+        writeln!(out, "{cold:.1}% of requests were cold. Of cold pages, {}", totals.cold_pages)?;
+        writeln!(out, "Of other pages, {}", totals.other_pages)?;
         let new = percent(totals.new_posts_shown, totals.posts_shown);
-        writeln!(out, "{new:.0}% of the posts on pages were made in this run")?;
-        let waited = percent(totals.later_pages_that_waited, totals.pages - totals.first_pages);
-        writeln!(out, "{waited:.1}% of returning users' pages waited for a miss")?;
+        writeln!(out, "{new:.0}% of the posts on pages were made since the load")?;
+        if totals.absent_reused > 0 {
+            let reused = totals.absent_reused;
+            writeln!(
+                out,
+                "Warning: the absent users are used up, so {reused} cold pages were not their user's first"
+            )?;
+        }
         writeln!(out, "--traffic-seed {} draws this traffic again", self.run.traffic_seed)?;
         self.too_short.iter().try_for_each(|reason| writeln!(out, "Warning: {reason}"))
     }

@@ -39,6 +39,11 @@ impl Nonce {
         (self.0 >> 48) as u16
     }
 
+    /// The inverse of [`Nonce::new`], but for the lowest 16 bits, which a nonce has no room for.
+    pub fn random(self) -> u64 {
+        self.0 << 16
+    }
+
     /// What a text claims, unchecked.
     pub fn of(text: &str) -> Option<Nonce> {
         u64::from_str_radix(text.get(..NONCE_DIGITS)?, 16).ok().map(Nonce)

@@ -41,7 +41,14 @@ impl Cluster {
                 .disable_cleanup(options.keep)
                 .tempdir()?,
             controller: ([127, 0, 0, 1], 0).into(),
-            target: bench::Target { urls: Vec::new(), key: None, app: name.clone(), ca: None, hence: None },
+            target: bench::Target {
+                urls: Vec::new(),
+                key: None,
+                app: name.clone(),
+                ca: None,
+                http2: false,
+                hence: None,
+            },
         };
         if options.keep {
             crate::show("the cluster's folder", cluster.folder.path().display());

@@ -190,6 +190,7 @@ impl Cluster {
             key: Some(self.hence(&["key", APP])?),
             app: APP.to_owned(),
             ca: Some(self.folder.join("cluster/credentials/authority.pem")),
+            http2: false,
             hence: None,
         })
     }

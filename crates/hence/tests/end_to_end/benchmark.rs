@@ -46,3 +46,14 @@ fn drivers_run_only_if_they_start_together() {
     assert!(both(1, fails).iter().all(|complaint| complaint.contains("only 1 of 2")));
     assert!(both(0, succeeds).iter().all(|table| table.ends_with("PASS: no wrong answer")));
 }
+
+#[test]
+fn runs_over_http2_go_on_with_the_absent_users_that_are_left() {
+    let cluster = loaded();
+    // Of 100 absent users, a run uses about 40 and reserves 66.
+    let options = format!("{SMALL} --http2 --absent 0.5 --cold 0.2 --no-limits");
+    cluster.run(&format!("bench warm {options}"));
+    let tables = [(); 3].map(|()| cluster.run(&format!("bench run {options}")));
+    assert!(tables.iter().all(|table| table.ends_with("PASS: no wrong answer")), "{tables:?}");
+    assert!(!tables[0].contains("used up") && tables[2].contains("used up"), "{tables:?}");
+}
