@@ -6,9 +6,6 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 
-/// How far a writer may run ahead of the disk.
-const WRITE_BEHIND_BYTES: u64 = 4 << 20;
-
 // SAFETY: it takes no pointers.
 static PAGE_BYTES: LazyLock<u64> = LazyLock::new(|| unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64);
 
@@ -76,7 +73,8 @@ pub fn advise_needed(file: &File, extent: Range<u64>) {
     }
 }
 
-/// Starts writing out an extent that was just appended, and waits for all that is well before it.
+/// Waits until all before an extent that was just appended has been written out, and then starts on the extent.
+/// So a commit or a read finds at most one extent of this file ahead of it at the disk.
 /// This makes nothing durable. An error must be heeded, as a later sync may not report it again.
 pub fn write_behind(file: &File, extent: Range<u64>) -> io::Result<()> {
     let sync = |extent: Range<u64>, flags| {
@@ -89,7 +87,7 @@ pub fn write_behind(file: &File, extent: Range<u64>) -> io::Result<()> {
             _ => Ok(()),
         }
     };
-    sync(0..extent.start.saturating_sub(WRITE_BEHIND_BYTES), libc::SYNC_FILE_RANGE_WAIT_BEFORE)?;
+    sync(0..extent.start, libc::SYNC_FILE_RANGE_WAIT_BEFORE)?;
     // A page that is only partly filled would be written again.
     sync(
         extent.start / *PAGE_BYTES * *PAGE_BYTES..extent.end / *PAGE_BYTES * *PAGE_BYTES,

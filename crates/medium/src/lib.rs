@@ -6,9 +6,12 @@
 //!
 //! A store also asks what the kernel has cached (`cache`), and reads the rest in batches (`direct`).
 //!
-//! It also has the [`Format`] mark that every data folder carries.
+//! It also has the [`Format`] mark that every data folder carries, and the [`budget`] that the background work of
+//! a ledger and a store share.
 
+pub mod budget;
 mod cache;
+mod cpu;
 mod direct;
 mod format;
 mod salvage;

@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use causal::Time;
 use lattice::{Place, Span};
+use medium::budget::Pacer;
 use wire::Space;
 use wire::map::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,7 +36,6 @@ use crate::engine::{
     Cell, Engine, Fault, Merge, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Slice, Sweep, Version,
 };
 use crate::layout::Merger;
-use crate::leisure::Pacer;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
 
@@ -45,6 +45,10 @@ const FANOUT: usize = 6;
 const TIER_RATIO: f64 = 3.8;
 /// Folds wait for merges when there are this many runs.
 const MAX_RUNS: usize = 48;
+/// How long the background budget may delay a step. That shrinks to nothing as the runs near half of their limit.
+const MAX_STEP_DELAY: Duration = Duration::from_secs(4);
+/// A step is delayed by at most this part of `purge_after`, so that a sweep ends in time on a busy machine.
+const STEP_DELAYS_A_PURGE: u32 = 10_000;
 /// The part of some bytes that may be dead before they are rewritten, on a full disk and on a roomy one.
 const MIN_GARBAGE: f64 = 0.05;
 const MAX_GARBAGE: f64 = 0.45;
@@ -158,7 +162,9 @@ impl Compactor {
         let is_due = |_: &mut Collector| self.idle_under.replace(limits) != Some(limits);
         let Some(mut collector) = self.collector.take_if(is_due) else { return };
         let engine = engine.clone();
-        workers.run(Lane::Merge, move || {
+        let room = 1.0 - engine.version().runs.len() as f64 / (MAX_RUNS / 2) as f64;
+        let max_delay = MAX_STEP_DELAY.min(limits.purge_after / STEP_DELAYS_A_PURGE).mul_f64(room.max(0.0));
+        workers.run_within(Lane::Merge, max_delay, move || {
             let has_worked = match step(&engine, limits, &mut collector) {
                 // It is tried again when the rows next change.
                 Err(Fault::Full(_)) => false,

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use causal::Time;
 use lattice::Place;
+use medium::budget::Pacer;
 
 use crate::engine::pack::{begin_frame, end_frame, take_frame};
 use crate::engine::{
@@ -21,6 +22,7 @@ use crate::spans::Spans;
 pub struct Export {
     merger: Merger,
     reader: Reader,
+    pacer: Pacer,
 }
 
 impl Export {
@@ -35,16 +37,19 @@ impl Export {
 
     /// Goes through the slices of some runs, newest first.
     pub fn of_runs(runs: Vec<Vec<Slice>>) -> Result<Export> {
-        Ok(Export { merger: Merger::new(runs, true)?, reader: Reader::new(Rows::default(), Mode::Scan) })
+        let reader = Reader::new(Rows::default(), Mode::Scan);
+        Ok(Export { merger: Merger::new(runs, true)?, reader, pacer: Pacer::default() })
     }
 
     /// Writes the next few rows, if any, without reading their blobs. Returns false at the end.
     pub fn step(&mut self, sink: &mut Sink) -> Result<bool> {
+        self.pacer.tick();
         self.merger.step(sink)
     }
 
     /// Like [`Export::step`], but it reads blobs, so that every value is inline.
     pub fn step_inline(&mut self, sink: &mut Sink) -> Result<bool> {
+        self.pacer.tick();
         self.merger.step(&mut |key, cell| match cell {
             Cell::Blob(blob) => sink(key, Cell::Inline(&self.reader.read_blob(blob, key.place)?)),
             cell => sink(key, cell),
@@ -105,7 +110,9 @@ impl Ingest {
 
     /// Adds the next frame. One that is unsound, out of order or outside the spans is [`Fault::Malformed`].
     pub fn add(&mut self, frame: Bytes) -> Result<()> {
+        let mut pacer = Pacer::default();
         read_page(frame, &mut |key, cell| {
+            pacer.tick();
             if self.spans.contains(key.place) { self.writer.push(key, cell) } else { Err(Fault::Malformed) }
         })
     }

@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use causal::{Stamp, Time, View, assert_rule};
 use lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Text, Write};
+use medium::budget::{self, Pacer};
 
 use crate::engine::{Mode, Reader, Result, RowKey, Rows, Sink};
 use crate::layout::{self, Delta, collection, feed, scalar, versions};
-use crate::leisure::Pacer;
 use crate::spans::Spans;
 
 /// Sets, maps and versions are read before they are written. This many go to the disk together.
 const KEYS_A_PREFETCH: usize = 64;
 /// How far ahead ids are fetched from memory, where they lie all over the records.
 const TOUCHES_AHEAD: usize = 12;
+/// To sort this many takes about half a millisecond.
+const TOUCHES_A_SORT: usize = 32 << 10;
 
 /// The records, in order, that the rows in some spans lack. Their other writes are passed over.
 pub struct Backlog {
@@ -67,7 +69,7 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
         let all = layout::changed_ids(entry.write).map(|id| Touch { place: Place::of(id), entry: index, id });
         touches.extend(all.filter(|touch| entry.spans.contains(touch.place)));
     }
-    touches.sort_unstable_by_key(|touch| u128::from(touch.place.0) << 64 | touch.entry as u128);
+    sort(&mut touches);
 
     let reader = Reader::new(rows, Mode::Waiting);
     let (feeds, due, visits) = Default::default();
@@ -89,6 +91,18 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
     let Folder { due, visits, .. } = folder;
     let origin = Origin { stamp: VISIT, view: View::default() };
     Ok((!visits.is_empty()).then(|| Contested { due, record: Arc::new(Record { origin, writes: visits }) }))
+}
+
+/// Sorts by place and then by entry, a part at a time so that the background budget can pause it.
+fn sort(touches: &mut [Touch]) {
+    let order = |touch: &Touch| u128::from(touch.place.0) << 64 | touch.entry as u128;
+    budget::pace();
+    if touches.len() <= TOUCHES_A_SORT {
+        return touches.sort_unstable_by_key(order);
+    }
+    let (lower, _, higher) = touches.select_nth_unstable_by_key(touches.len() / 2, order);
+    sort(lower);
+    sort(higher);
 }
 
 struct Folder<'a> {

@@ -24,7 +24,6 @@ pub mod fuzz;
 mod history;
 pub mod import;
 mod layout;
-mod leisure;
 mod machine;
 mod ration;
 mod replica;

@@ -9,12 +9,12 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
+use medium::budget;
 use wire::{Io, Moment};
 
 use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
 use crate::import::Staged;
-use crate::leisure;
 use crate::replica::{Ingested, Reread, Written};
 use crate::serve::{Get, Rest};
 use crate::survey::Paged;
@@ -39,10 +39,22 @@ pub enum Lane {
     LargeRead,
 }
 
+impl Lane {
+    /// How long the background budget may delay one of its jobs, unless the job says otherwise. It is `None` for
+    /// the lanes that requests wait for, which are outside the budget.
+    fn max_delay(self) -> Option<Duration> {
+        match self {
+            // Folds and merges name their own. The frontier or an operator is waiting for the rest.
+            Lane::Write | Lane::Merge | Lane::Import => Some(Duration::ZERO),
+            // A job is about a megabyte, so each thread gets through 50 MB a second or more on a full machine.
+            Lane::Copy | Lane::Bulk => Some(Duration::from_millis(15)),
+            Lane::Read | Lane::LargeRead => None,
+        }
+    }
+}
+
 /// Threads that no request waits for have a third of the weight of one that serves.
 const NICENESS: i32 = 5;
-/// A repair keeps four threads busy, and together they should still weigh much less than one that serves.
-const COPY_NICENESS: i32 = 15;
 
 /// The threads of [`Lane::Read`].
 pub const READ_THREADS: usize = 8;
@@ -141,10 +153,10 @@ impl Workers {
                 };
                 let work = move || {
                     if lane < Lane::Read as usize {
-                        leisure::give_way(if lane == Lane::Copy as usize { COPY_NICENESS } else { NICENESS });
+                        // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
+                        unsafe { libc::nice(NICENESS) };
                     }
-                    let next = || leisure::idle(|| jobs.take());
-                    while next().is_some_and(|job| report.send(timed(job)).is_ok()) {
+                    while jobs.take().is_some_and(|job| report.send(timed(job)).is_ok()) {
                         wake();
                     }
                 };
@@ -160,10 +172,31 @@ impl Workers {
         Workers { pool: Pool::Simulated(Vec::new()), reading_nanoseconds: Arc::default() }
     }
 
+    /// Queues a job. Its outcome comes from [`Workers::finished`].
     pub fn run(&mut self, lane: Lane, job: impl FnOnce() -> Result<Done> + Send + 'static) {
+        match lane.max_delay() {
+            Some(max_delay) => self.run_within(lane, max_delay, job),
+            None => self.add(lane, Box::new(job)),
+        }
+    }
+
+    /// Queues a background job, which the budget may delay by up to `max_delay`.
+    pub fn run_within(
+        &mut self,
+        lane: Lane,
+        max_delay: Duration,
+        job: impl FnOnce() -> Result<Done> + Send + 'static,
+    ) {
+        match self.pool {
+            Pool::Threads { .. } => self.add(lane, Box::new(move || budget::run(max_delay, job))),
+            Pool::Simulated(_) => self.add(lane, Box::new(job)),
+        }
+    }
+
+    fn add(&mut self, lane: Lane, job: Job) {
         match &mut self.pool {
-            Pool::Threads { lanes, .. } => lanes[lane as usize].add(Box::new(job)),
-            Pool::Simulated(jobs) => jobs.push((None, Box::new(job))),
+            Pool::Threads { lanes, .. } => lanes[lane as usize].add(job),
+            Pool::Simulated(jobs) => jobs.push((None, job)),
         }
     }
 

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use medium::Ballast;
+use medium::{Ballast, budget};
 use wire::Table;
 
 use super::{Chore, Disk, FreeSpace, Inspection};
@@ -16,6 +17,8 @@ const DRAFT: &str = "draft";
 const OPEN_FILES: usize = 64;
 /// A commit may have to wait for whatever a chore has written and not synced.
 const SYNC_EVERY: u64 = 512 << 10;
+/// How long the background budget may delay a step of a scrub, and so the chores behind it.
+const MAX_SCRUB_DELAY: Duration = Duration::from_millis(5);
 /// Enough for the batches that are in flight when a disk fills, and for hours of empty ones.
 const BALLAST_BYTES: u64 = 32 << 20;
 
@@ -53,7 +56,9 @@ impl FolderDisk {
         let (place, report, its_ballast) = (folder.clone(), progress.clone(), ballast.clone());
         let thread = thread::Builder::new().name("ledger-chores".into()).spawn(move || {
             for chore in chores {
-                if let Err(error) = perform(&place, &its_ballast, chore) {
+                // A failover may be waiting for any other chore.
+                let max_delay = if let Chore::Inspect(_) = chore { MAX_SCRUB_DELAY } else { Duration::ZERO };
+                if let Err(error) = budget::run(max_delay, || perform(&place, &its_ballast, chore)) {
                     return drop(report.error.set(error));
                 }
                 report.done.fetch_add(1, Ordering::Release);
@@ -148,7 +153,11 @@ fn perform(folder: &Path, ballast: &Ballast, chore: Chore) -> io::Result<()> {
     match chore {
         Chore::Put { name, bytes } => ballast.insist(|| {
             let file = File::create(folder.join(DRAFT))?;
-            file.write_all_at(&bytes, 0)?;
+            // A whole table at once would fill the disk's queue, ahead of commits.
+            for (offset, piece) in (0..).step_by(medium::PIECE_BYTES).zip(bytes.chunks(medium::PIECE_BYTES)) {
+                file.write_all_at(piece, offset)?;
+                medium::write_behind(&file, offset..offset + piece.len() as u64)?;
+            }
             file.sync_data()?;
             fs::rename(folder.join(DRAFT), folder.join(&name))
         })?,
@@ -189,6 +198,7 @@ fn inspect(folder: &Path, inspection: Inspection) -> io::Result<()> {
         && let Some(piece) = reader.next_piece()?
     {
         bytes.extend_from_slice(piece);
+        budget::pace();
     }
     inspection.show(&bytes);
     Ok(())

@@ -94,6 +94,7 @@ impl Pass {
     /// Returns whether it came to the end of the table.
     fn read_table(&mut self, step: &mut Step) -> Result<bool> {
         while step.bytes < STEP_BYTES {
+            medium::budget::pace();
             let outcome = if let Some(blob) = self.blobs.pop() {
                 step.blob(blob)
             } else if self.segment < step.table.footer.segments.len() {

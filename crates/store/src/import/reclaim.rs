@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::engine::{Engine, Mode, Reader, Result, Rows, RunCursor, Slice, Staging};
-use crate::leisure::Pacer;
 use crate::spans::Spans;
+use medium::budget::Pacer;
 
 /// A file is worth rewriting if less than this share of it is in use.
 const MIN_USED_SHARE: f64 = 0.99;

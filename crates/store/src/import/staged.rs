@@ -18,12 +18,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use causal::Stamp;
 use lattice::{Kind, Place};
+use medium::budget::Pacer;
 use wire::message::import::Piece;
 
 use super::batch::Line;
 use crate::engine::pack::{Packed, put_chunk, put_number};
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
-use crate::leisure::Pacer;
 use crate::spans::Spans;
 
 const AGE_BYTES: usize = 10;

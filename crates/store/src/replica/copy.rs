@@ -212,10 +212,14 @@ impl Copy {
         transfer.is_writing = true;
         let (engine, mut imports) = (engine.clone(), engine.version().imports.clone());
         imports.extend(self.imports.iter().copied());
-        // It has to outpace the folds, so it must not have the low priority of other copying.
-        workers.run(Lane::Bulk, move || match spill.replay(&engine, &spans, &mut runs, &imports, replay) {
-            Err(fault @ Fault::Failed(_)) => Err(fault),
-            outcome => Ok(Done::Ingested(Ingested { id, tables: outcome.map(|()| Tables::Finished(runs)) })),
+        // It has to outpace the folds, so it is not delayed as other copying is.
+        workers.run_within(Lane::Bulk, Duration::ZERO, move || {
+            match spill.replay(&engine, &spans, &mut runs, &imports, replay) {
+                Err(fault @ Fault::Failed(_)) => Err(fault),
+                outcome => {
+                    Ok(Done::Ingested(Ingested { id, tables: outcome.map(|()| Tables::Finished(runs)) }))
+                }
+            }
         });
     }
 

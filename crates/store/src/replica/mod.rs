@@ -12,6 +12,7 @@
 mod copy;
 mod load;
 mod reread;
+mod schedule;
 mod spill;
 mod write;
 
@@ -190,6 +191,7 @@ impl Replica {
         self.copies.retain(|copy| copy.spans.iter().all(|span| self.needed.covers(span)));
         let left = map.ranges.iter().filter(|range| !range.leaving.is_empty() && range.needs(self.node));
         self.writer.awaited = left.map(|range| range.handover + map.settings.request_limit).collect();
+        self.writer.schedule.adopt(&map, self.node);
         self.map = map;
         if held != self.held {
             self.hold(held);

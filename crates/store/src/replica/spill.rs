@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lattice::{Family, Place, Record, Span};
+use medium::budget::Pacer;
 
 use crate::engine::{
     Cell, Engine, Fault, Imports, Mode, Reader, Result, RowKey, Rows, RunCursor, RunWriter, Slice,
@@ -20,7 +21,6 @@ use crate::engine::{
 use crate::fold::{Backlog, fold};
 use crate::history::weigh;
 use crate::layout::Merger;
-use crate::leisure::Pacer;
 use crate::spans::Spans;
 
 /// A temporary file of records, in order. Its clones share the file.

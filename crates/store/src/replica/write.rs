@@ -5,6 +5,7 @@
 //! the disk says exactly what it holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::{Time, assert_rule, rules};
 use follow::Advance;
@@ -13,6 +14,7 @@ use wire::map::Map;
 use wire::{Io, Moment};
 
 use super::copy::{Copied, Copy};
+use super::schedule::{Schedule, Unfolded};
 use super::spill::{Replay, Spill};
 use crate::engine::{Checkpoint, Engine, Fault, Result, Slice, Version};
 use crate::fold::{Backlog, Contested, fold};
@@ -21,14 +23,11 @@ use crate::space::RETRY_WHEN_FULL;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
 
-/// How many folds there are in the time that history is kept. Rarer folds write a busy key less
-/// often, and leave more for a restart to replay.
-const FOLDS_A_HISTORY: u32 = 2;
 /// A fold stops short of the frontier by this part of that time. History is lost in a restart, and
 /// this keeps the snapshots that executors were using readable after one.
 const SHORT_OF_FRONTIER: u32 = 80;
-/// A fold is called for once the records take about this part of the store's memory.
-const FOLD_SHARE: u64 = 16;
+/// A replay folds records in batches of this part of the store's memory.
+const REPLAY_SHARE: u64 = 16;
 /// A fold spills the records of each copy that has more than this part of the store's memory.
 const SPILL_SHARE: u64 = 64;
 
@@ -105,10 +104,7 @@ pub struct Writer {
     retry: Option<Moment>,
     /// The base of the fold under way, and what it makes whole.
     folding: Option<(Time, Spans)>,
-    next_fold: Option<Moment>,
-    /// The part of the usual weight that calls for the next fold. It is drawn at random, as stores that
-    /// share the load equally would otherwise all fold at the same moment.
-    heavy_at: f64,
+    pub schedule: Schedule,
     /// A former replica is let go once the rows pass one of these times, so each calls for a fold.
     pub awaited: Vec<Time>,
     /// They are forgotten in a restart or a move, and then shrink when they are next written.
@@ -131,8 +127,7 @@ impl Writer {
             busy: false,
             retry: None,
             folding: None,
-            next_fold: None,
-            heavy_at: 1.0,
+            schedule: Schedule::default(),
             awaited: Vec::new(),
             contested: Vec::new(),
             held: Spans::default(),
@@ -200,7 +195,7 @@ impl Writer {
     /// Writes nothing for a while, as the disk has been found full.
     pub fn block(&mut self, now: Moment) {
         self.retry = Some(now + RETRY_WHEN_FULL);
-        self.next_fold = self.retry;
+        self.schedule.hurry();
     }
 
     /// Takes the outcome of the job under way.
@@ -218,13 +213,12 @@ impl Writer {
             Written::SetAside(spans) => self.damaged = self.damaged.difference(&spans),
             Written::Swept | Written::Spilled => {}
             Written::NoRoom => self.block(now),
-            Written::Damaged => self.next_fold = Some(now),
+            Written::Damaged => self.schedule.hurry(),
         }
     }
 
     /// Starts the most pressing job, unless one is under way. Returns when a fold is next due.
     pub fn poll(&mut self, mut chores: Chores, workers: &mut Workers, io: &mut dyn Io) -> Moment {
-        let interval = chores.map.settings.history / FOLDS_A_HISTORY;
         let now = io.now();
         if let Some(retry) = self.retry.filter(|&retry| now < retry) {
             return retry;
@@ -251,25 +245,23 @@ impl Writer {
             }
             return if self.busy { Moment::NEVER } else { now };
         }
-        // At random, so that the replicas of a range are not all busy at once.
-        let mut later = || now + interval.mul_f64(0.75 + (io.random() % 1000) as f64 / 2000.0);
-        let due = now >= *self.next_fold.get_or_insert_with(&mut later);
+        let unfolded = Unfolded::of(chores.history.as_ref().map(|it| &it.newest), &chores.map.settings);
+        let next_turn = self.schedule.poll(unfolded, io.wall(), now);
         if self.busy || chores.is_crowded {
             return Moment::NEVER;
         }
-        if self.fold(due, &mut chores, workers, now) || due {
+        if self.fold(unfolded, &mut chores, workers, now) || self.schedule.is_due() {
             self.retry = self.retry.filter(|_| self.busy);
-            self.next_fold = Some(later());
-            self.heavy_at = 0.5 + (io.random() % 1000) as f64 / 1000.0;
+            self.schedule.folded(now);
         }
-        self.next_fold.filter(|_| !self.busy).unwrap_or(Moment::NEVER)
+        next_turn
     }
 
     /// Returns whether a fold was called for.
-    fn fold(&mut self, due: bool, chores: &mut Chores, workers: &mut Workers, now: Moment) -> bool {
+    fn fold(&mut self, unfolded: Unfolded, chores: &mut Chores, workers: &mut Workers, now: Moment) -> bool {
         let Some(history) = &mut chores.history else { return false };
         let (newest, settings) = (&history.newest, &chores.map.settings);
-        let heavy = newest.weight as f64 > (settings.store_memory_bytes / FOLD_SHARE) as f64 * self.heavy_at;
+        let (due, heavy) = (self.schedule.is_due(), unfolded.is_urgent());
         let complete: Vec<Copy> = chores.copies.extract_if(.., |copy| copy.is_complete()).collect();
         let wanted = if heavy { newest.end } else { newest.end - settings.history / SHORT_OF_FRONTIER };
         let base = complete.iter().map(Copy::min_base).fold(wanted.max(newest.base), Time::max);
@@ -300,6 +292,8 @@ impl Writer {
             }
             return true;
         }
+        // A repair or a move waits for the folds that it calls for.
+        let max_delay = if copied.is_empty() && !awaited { unfolded.max_delay() } else { Duration::ZERO };
         self.folding = Some((base, whole.clone()));
         let job = Fold {
             after: newest.base,
@@ -309,7 +303,7 @@ impl Writer {
             replay: replay(chores.map),
             checkpoint: Checkpoint { cluster: self.cluster, map_version: chores.map.version, base, whole },
         };
-        self.run(workers, move |engine| append(spills).and_then(|()| job.run(engine)));
+        self.run_within(max_delay, workers, move |engine| append(spills).and_then(|()| job.run(engine)));
         true
     }
 
@@ -397,9 +391,18 @@ impl Writer {
     }
 
     fn run(&mut self, workers: &mut Workers, job: impl FnOnce(&Engine) -> Result<Written> + Send + 'static) {
+        self.run_within(Duration::ZERO, workers, job);
+    }
+
+    fn run_within(
+        &mut self,
+        max_delay: Duration,
+        workers: &mut Workers,
+        job: impl FnOnce(&Engine) -> Result<Written> + Send + 'static,
+    ) {
         self.busy = true;
         let engine = self.engine.clone();
-        workers.run(Lane::Write, move || match job(&engine) {
+        workers.run_within(Lane::Write, max_delay, move || match job(&engine) {
             Err(Fault::Full(_)) => Ok(Done::Written(Written::NoRoom)),
             outcome => Ok(Done::Written(engine.unless_damaged(outcome)?.unwrap_or(Written::Damaged))),
         });
@@ -408,7 +411,7 @@ impl Writer {
 
 fn replay(map: &Map) -> Replay {
     Replay {
-        batch_bytes: (map.settings.store_memory_bytes / FOLD_SHARE) as usize,
+        batch_bytes: (map.settings.store_memory_bytes / REPLAY_SHARE) as usize,
         history: map.settings.history,
     }
 }
