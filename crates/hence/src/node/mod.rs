@@ -91,11 +91,10 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     prepare_process(16_384);
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
-    if config.node.roles.contains_key(&Role::Agent) && !config.node.roles.contains_key(&Role::Store) {
-        // For its executors, whose allocator takes a huge page before they can say no.
-        huge_pages::allow(false);
-    }
     huge_pages::use_for_code();
+    // A thread that touches a new huge page stops while the kernel clears it, for up to 20 ms in a virtual machine.
+    // Executors inherit this too. Their allocator would take a huge page before they could say no.
+    huge_pages::allow(false);
     let _folder = lock_folder(Path::new(&config.node.dir))?;
     check_formats(&config.node)?;
     for (folder, format) in data_folders(&config.node) {
