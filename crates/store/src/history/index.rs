@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 
 use super::read::Memo;
 
-/// The longest chain. The next change gives its keys logs.
-const MAX_LINKS: u32 = 8;
+/// The longest chain. The next change gives its keys logs, which are quicker to read and several times dearer to add to.
+const MAX_LINKS: u32 = 32;
 
 /// A write of a record.
 #[derive(Clone, Copy)]
@@ -84,10 +84,10 @@ pub fn hash(place: Place, family: Family) -> u64 {
 }
 
 impl Index {
-    /// An empty index with room for about as much as this one holds.
+    /// An empty index with room for a little more than this one holds. To grow a large one stops reads for milliseconds.
     pub fn like(&self) -> Index {
-        let (chains, links) =
-            (HashTable::with_capacity(self.chains.len()), Vec::with_capacity(self.links.len()));
+        let chains = HashTable::with_capacity(self.chains.len() + self.chains.len() / 4);
+        let links = Vec::with_capacity(self.links.len() + self.links.len() / 4);
         Index { chains, links, logs: HashTable::new() }
     }
 

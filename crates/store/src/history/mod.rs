@@ -28,6 +28,10 @@ use wire::message::read::Unable;
 use crate::engine::{Rows, Version};
 use crate::spans::Spans;
 
+/// A fold stops short of the frontier, so the next generation begins behind. It takes in records this many times as
+/// fast as they come until it has caught up. All at once would stop reads for milliseconds.
+const CATCH_UP_SPEED: u32 = 4;
+
 pub struct History {
     /// Oldest first, each with the moment at which the next took over.
     older: VecDeque<(Generation, Moment)>,
@@ -68,21 +72,24 @@ impl History {
     /// Takes in the records up to `end`. While a fold up to `fold_base` is under way, they are indexed for the next
     /// generation too. Otherwise reads would wait for all of that when the fold ends.
     pub fn extend(&mut self, records: Vec<Arc<Record>>, end: Time, fold_base: Option<Time>) {
+        let stride = CATCH_UP_SPEED * end.since(self.newest.end);
         self.newest.extend(records, end);
-        self.next = fold_base.map(|base| self.take_next(base));
+        self.next = fold_base.map(|base| self.take_next(base, Some(stride)));
     }
 
-    /// Returns a generation with no rows yet, and all the records after `base`.
-    fn take_next(&mut self, base: Time) -> Generation {
+    /// Returns a generation with no rows yet, and the records after `base`: all of them, or `stride` more of them.
+    fn take_next(&mut self, base: Time, stride: Option<Duration>) -> Generation {
         let begun = self.next.take().filter(|next| next.base == base);
         let mut next = begun.unwrap_or_else(|| self.newest.empty_successor(base));
-        next.extend(self.newest.records(next.end, Time::MAX).iter().cloned(), self.newest.end.max(base));
+        let end = self.newest.end.max(base);
+        let end = stride.map_or(end, |stride| end.min(next.end + stride));
+        next.extend(self.newest.records(next.end, end).iter().cloned(), end);
         next
     }
 
     /// Begins a generation on the rows of a fold up to `base`.
     pub fn succeed(&mut self, rows: Rows, base: Time, whole: Spans, now: Moment) {
-        let mut next = self.take_next(base);
+        let mut next = self.take_next(base, None);
         next.take_over(&self.newest, rows, whole);
         self.older.push_back((std::mem::replace(&mut self.newest, next), now));
     }
@@ -114,5 +121,28 @@ impl History {
         let next = self.older.get(1).map_or(&self.newest, |(generation, _)| generation);
         let old = now.since(*superseded) >= age && self.frontier().since(next.base) >= age;
         self.older.pop_front_if(|_| old).map(|(generation, _)| generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causal::{Stamp, View};
+    use lattice::Origin;
+
+    use super::*;
+
+    #[test]
+    fn the_next_generation_catches_up_a_few_records_at_a_time() {
+        let mut history = History::new(Rows::default(), Time::ZERO, Span::ALL.into());
+        let mut indexed = Vec::new();
+        for step in 1..=200 {
+            let time = Time(1000 * step);
+            let origin = Origin { stamp: Stamp::new(time, 0), view: View::default() };
+            let fold_base = (step > 100).then_some(Time(50_000));
+            history.extend(vec![Arc::new(Record { origin, writes: Vec::new() })], time, fold_base);
+            indexed.push(history.next.as_ref().map_or(0, |next| next.records(Time::ZERO, Time::MAX).len()));
+        }
+        assert!(indexed.is_sorted_by(|before, after| after - before <= 4));
+        assert_eq!(indexed.last(), Some(&150));
     }
 }
