@@ -93,7 +93,8 @@ impl Gateway {
                 let parent = call.traceparent.filter(|_| self.export.is_some()).and_then(Parent::read);
                 request.traced = parent.is_some();
                 let (affinity, deadline) = (call.affinity.map(Text::from), now + request.time_left);
-                self.start(ticket, Job { request, affinity, parent, arrived: now, deadline }, now, io);
+                let job = Job { request, affinity, parent, arrived: now, first_attempt: None, deadline };
+                self.start(ticket, job, now, io);
             }
             Err(problem) => self.respond(ticket, Err(problem), Duration::ZERO),
         }

@@ -10,7 +10,10 @@ use wire::Moment;
 use wire::flow::{Hop, Overloaded};
 use wire::message::invoke::Stats;
 
+use crate::Ticket;
+use crate::pending::Job;
 use crate::queue::Queue;
+use crate::refusals::Refusals;
 use crate::window::Window;
 
 /// How often the window and the queue are judged. It is a few times what a congested call takes.
@@ -21,6 +24,8 @@ pub struct Lane {
     pub function: Text,
     pub window: Window,
     pub queue: Queue,
+    /// They are remembered while the queue sheds.
+    pub refusals: Refusals,
     round_ends: Moment,
     /// It backs off while executors say that they are overloaded.
     hop: Hop,
@@ -37,11 +42,20 @@ impl Lane {
             function,
             window: Window::default(),
             queue: Queue::default(),
+            refusals: Refusals::default(),
             round_ends: now + ROUND,
             hop: Hop::new(Duration::ZERO),
             bottleneck: None,
             unlogged: 0,
             log_at: now,
+        }
+    }
+
+    /// Has a call wait for its turn.
+    pub fn enqueue(&mut self, ticket: Ticket, job: &Job) {
+        match job.first_attempt {
+            Some(first_attempt) => self.queue.push_retry(ticket, job.arrived, first_attempt),
+            None => self.queue.push(ticket, job.arrived),
         }
     }
 
@@ -79,17 +93,22 @@ impl Lane {
             self.round_ends = now + ROUND;
             let was_busy = self.window.end_round(now);
             self.queue.end_round(self.window.in_flight(), backlog, was_busy, now);
+            if !self.queue.is_shedding(now) {
+                self.refusals = Refusals::default();
+            }
         }
     }
 
-    /// Logs a refusal, together with any others since the last line.
-    pub fn log_refusal(&mut self, app: &str, cause: Overloaded, now: Moment) {
+    /// Remembers a refusal for the call's retry, and logs it together with any others since the last line.
+    pub fn refused(&mut self, job: &Job, cause: Overloaded, now: Moment) {
+        self.refusals.add(&job.request, job.first_attempt.unwrap_or(job.arrived));
         self.unlogged += 1;
         if now >= self.log_at {
             self.log_at = now + LOG_EVERY;
             tracing::warn!(
-                "refused {} calls of {app}.{}, for want of {cause}; {:.0} may run at once",
+                "refused {} calls of {}.{}, for want of {cause}; {:.0} may run at once",
                 std::mem::take(&mut self.unlogged),
+                job.request.app,
                 self.function,
                 self.window.limit(),
             );

@@ -20,6 +20,7 @@ mod pending;
 mod problem;
 mod queue;
 mod reach;
+mod refusals;
 mod routing;
 mod trace;
 mod window;

@@ -8,6 +8,9 @@
 //! Until it is sure, a queue that grows sends its newest call first ([adaptive LIFO]). So whatever is
 //! answered is answered quickly, and the old calls are either refused or served once the excess has passed.
 //!
+//! Shedding alone is a lottery, which some client would lose every time. So calls that have been refused before wait
+//! apart, in the order of their first attempts, and every second call that is sent is the most senior of those.
+//!
 //! [adaptive LIFO]: https://queue.acm.org/detail.cfm?id=2839461
 
 use std::collections::VecDeque;
@@ -28,10 +31,19 @@ const SHORT_WAIT: Duration = Duration::from_millis(30);
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
 const SHEDDING_LASTS: Duration = Duration::from_secs(3);
 
+struct Retry {
+    ticket: Ticket,
+    arrived: Moment,
+    first_attempt: Moment,
+}
+
 #[derive(Default)]
 pub struct Queue {
     /// The calls, in order of arrival.
     calls: VecDeque<(Ticket, Moment)>,
+    /// The calls that have been refused before, the most senior first, and whether one of them goes next.
+    retries: VecDeque<Retry>,
+    is_turn_of_retries: bool,
     /// The highest backlog since the queue was last empty, and when it was reached.
     highest_backlog: u64,
     /// The same, of this function's calls alone, and how many have left the queue unserved.
@@ -46,11 +58,16 @@ pub struct Queue {
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.calls.len()
+        self.calls.len() + self.retries.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.calls.is_empty()
+        self.len() == 0
+    }
+
+    /// Whether it refuses what does not fit.
+    pub fn is_shedding(&self, now: Moment) -> bool {
+        now < self.shedding_until
     }
 
     fn longest_wait(&self, now: Moment) -> Duration {
@@ -59,7 +76,7 @@ impl Queue {
 
     /// Whether it is shedding and `is_excess`. If so, it goes on shedding.
     fn sheds(&mut self, is_excess: bool, now: Moment) -> bool {
-        let sheds = is_excess && now < self.shedding_until;
+        let sheds = is_excess && self.is_shedding(now);
         if sheds {
             self.shedding_until = now + SHEDDING_LASTS;
         }
@@ -68,7 +85,7 @@ impl Queue {
 
     /// Whether a call that arrives now is taken. A congested window is served in one or two targets.
     pub fn admits(&mut self, window: f32, now: Moment) -> bool {
-        !self.sheds(self.len() >= window as usize, now)
+        !self.sheds(self.calls.len() >= window as usize, now)
     }
 
     /// Adds a call. One that is to be sent again keeps its seniority.
@@ -77,22 +94,42 @@ impl Queue {
         self.calls.insert(place, (ticket, arrived));
     }
 
+    /// Adds a call that has been refused before. If there is no room, the most junior is soon [excess](Queue::pop_excess).
+    pub fn push_retry(&mut self, ticket: Ticket, arrived: Moment, first_attempt: Moment) {
+        let place = self.retries.partition_point(|other| other.first_attempt <= first_attempt);
+        self.retries.insert(place, Retry { ticket, arrived, first_attempt });
+    }
+
     /// Takes the call that is to be sent next.
     pub fn pop(&mut self, now: Moment) -> Option<Ticket> {
+        self.is_turn_of_retries = !self.is_turn_of_retries;
+        if (self.is_turn_of_retries || self.calls.is_empty())
+            && let Some(retry) = self.retries.pop_front()
+        {
+            return Some(retry.ticket);
+        }
         let is_newest_first =
             self.is_growing && self.growing_rounds > 0 && self.longest_wait(now) > SHORT_WAIT;
         if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|(ticket, _)| ticket)
     }
 
-    /// Takes a call that is to be refused, as it has waited too long for a queue that is shedding.
-    pub fn pop_stale(&mut self, now: Moment) -> Option<Ticket> {
-        let is_stale = self.sheds(self.longest_wait(now) > SHORT_WAIT, now);
-        self.calls.pop_front_if(|_| is_stale).map(|(ticket, _)| ticket)
+    /// Takes a call that is to be refused, as a queue that is shedding has no room for it or has kept it too long.
+    /// The most senior retry is never refused, so it is sure to be sent.
+    pub fn pop_excess(&mut self, window: f32, now: Moment) -> Option<Ticket> {
+        if self.sheds(self.longest_wait(now) > SHORT_WAIT, now) {
+            return self.calls.pop_front().map(|(ticket, _)| ticket);
+        }
+        let is_excess = |(place, retry): &(usize, &Retry)| {
+            *place >= window as usize || now.since(retry.arrived) > SHORT_WAIT
+        };
+        let (place, _) = self.retries.iter().enumerate().skip(1).rfind(is_excess)?;
+        self.sheds(true, now).then(|| self.retries.remove(place))?.map(|retry| retry.ticket)
     }
 
     /// Drops the calls that have ended some other way.
     pub fn retain(&mut self, is_pending: impl Fn(Ticket) -> bool) {
         self.calls.retain(|&(ticket, _)| is_pending(ticket));
+        self.retries.retain(|retry| is_pending(retry.ticket));
     }
 
     /// Counts a call that has left unserved, or a queue in which clients give up would never seem to grow.
@@ -147,6 +184,29 @@ mod tests {
     fn a_queue_that_grows_refuses_nothing_while_its_waits_are_short() {
         assert!(grown(100).admits(10.0, at(1000)));
         assert!(!grown(200).admits(10.0, at(1000)));
+    }
+
+    /// Returns an empty queue that is shedding.
+    fn shedding() -> Queue {
+        let mut queue = grown(200);
+        queue.retain(|_| false);
+        queue
+    }
+
+    #[test]
+    fn retries_go_by_seniority_and_take_no_more_than_half_of_the_turns() {
+        let mut queue = shedding();
+        (0..2).for_each(|ticket| queue.push(ticket, at(1000)));
+        [700, 500, 800, 600].into_iter().for_each(|first| queue.push_retry(first, at(1000), at(first)));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop(at(1000)))), [500, 0, 600, 1, 700, 800]);
+    }
+
+    #[test]
+    fn the_most_junior_retries_make_room_and_only_the_most_senior_waits_long() {
+        let mut queue = shedding();
+        [700, 500, 800, 600].into_iter().for_each(|first| queue.push_retry(first, at(1000), at(first)));
+        let mut excess = |now| Vec::from_iter(std::iter::from_fn(|| queue.pop_excess(2.0, at(now))));
+        assert_eq!([excess(1000), excess(2000)], [vec![800, 700], vec![600]]);
     }
 
     #[test]

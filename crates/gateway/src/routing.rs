@@ -116,15 +116,16 @@ impl Router {
     }
 
     /// Sends a request, queues it or refuses it.
-    pub fn start(&mut self, ticket: Ticket, job: Job, now: Moment, io: &mut dyn Io) {
+    pub fn start(&mut self, ticket: Ticket, mut job: Job, now: Moment, io: &mut dyn Io) {
         let no_memory = self.no_memory();
         let app = self.apps.entry(job.request.app.clone()).or_default();
         let number = app.lane_for(&job.request.function, now);
         let can_hold = app.can_hold(&job.request);
         let lane = &mut app.lanes[number];
-        if !can_hold || !lane.queue.admits(lane.window.limit(), now) {
+        job.first_attempt = lane.refusals.take(&job.request);
+        if !can_hold || job.first_attempt.is_none() && !lane.queue.admits(lane.window.limit(), now) {
             let cause = lane.bottleneck.filter(|_| can_hold).unwrap_or(no_memory);
-            lane.log_refusal(&job.request.app, cause, now);
+            lane.refused(&job, cause, now);
             let problem = if app.reach.is_empty() { Problem::NoExecutor } else { Problem::Overloaded(cause) };
             return self.finished.push((ticket, job, Err(problem)));
         }
@@ -136,7 +137,7 @@ impl Router {
             pending.send(ticket, executor, &app.reach, &mut self.executors, now, io);
             pending.window = lane.sent(now);
         } else {
-            lane.queue.push(ticket, pending.job.arrived);
+            lane.enqueue(ticket, &pending.job);
         }
         app.hold(&pending.job.request);
         self.next_expiry = self.next_expiry.min(pending.job.deadline);
@@ -265,7 +266,7 @@ impl Router {
         self.executors.release(pending.failed_on.expect("it had been sent"));
         let lane = lane_of(&mut self.apps, pending);
         lane.window.release();
-        lane.queue.push(ticket, pending.job.arrived);
+        lane.enqueue(ticket, &pending.job);
         self.resent += 1;
     }
 
@@ -297,7 +298,7 @@ impl Router {
             Problem::TimedOut
         } else {
             let cause = lane.bottleneck.unwrap_or(no_memory);
-            lane.log_refusal(&pending.job.request.app, cause, now);
+            lane.refused(&pending.job, cause, now);
             Problem::Overloaded(cause)
         };
         self.finish(ticket, Err(problem));
@@ -347,7 +348,7 @@ impl Router {
         let mut dropped = Vec::new();
         for App { reach, lanes, backlog, .. } in self.apps.values_mut() {
             for lane in lanes {
-                dropped.extend(std::iter::from_fn(|| lane.queue.pop_stale(now)));
+                dropped.extend(std::iter::from_fn(|| lane.queue.pop_excess(lane.window.limit(), now)));
                 while !lane.queue.is_empty()
                     && lane.has_room(now)
                     && let Some(ticket) = lane.queue.pop(now)
@@ -359,7 +360,7 @@ impl Router {
                         pending.send(ticket, to, reach, &mut self.executors, now, io);
                         pending.window = lane.sent(now);
                     } else {
-                        lane.queue.push(ticket, pending.job.arrived);
+                        lane.enqueue(ticket, &pending.job);
                         break;
                     }
                 }

@@ -66,6 +66,23 @@ fn a_burst_into_half_warm_caches_is_over_when_it_ends() {
     simulate(|round_trip| burst(round_trip, 2.0, 0..2 * USERS.end));
 }
 
+/// A burst makes the queues shed, and the retries of 6,000 clients keep them so. To serve each once takes about a second.
+#[test]
+fn a_client_that_keeps_retrying_gets_its_turn() {
+    simulate(|round_trip| {
+        for function in ["react", "page"] {
+            let (mut rig, users) = (Rig::warm(round_trip, 0..6000), 0..6000);
+            let start = rig.offer(&[Traffic(function, 5.0 * CAPACITY, USERS)], SECOND).end;
+            let longest = rig.persist(function, users, 12 * SECOND);
+            let span = start..rig.cluster.world.now();
+            rig.finish(start);
+            println!("The longest wait was {longest:?}");
+            assert!(rig.all(&span).answered_a_second() > 0.95 * CAPACITY, "{}", rig.all(&span));
+            assert!(longest < 3 * SECOND, "{longest:?}");
+        }
+    });
+}
+
 /// The stores need nearly three seconds to fill the caches, so this is an overload of them.
 #[test]
 fn a_step_from_no_executors_and_cold_caches_keeps_nobody_waiting() {

@@ -26,6 +26,7 @@ pub const MACHINES: usize = 3;
 /// Six stores read 24,000 keys a second between them, or 2,200 users who are not cached.
 const KEY_COST: Duration = Duration::from_micros(250);
 pub const MESSAGE_COST: Duration = Duration::from_micros(5);
+const MIN_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Calls of one function, at a rate a second, from a range of users.
 #[derive(Clone)]
@@ -42,6 +43,8 @@ pub fn usual(share: f64, users: Range<u64>) -> Vec<Traffic> {
 pub struct Request {
     pub function: &'static str,
     pub user: u64,
+    /// The number of the first attempt, whose key and arguments a retry has.
+    first_attempt: usize,
     due: Duration,
     machine: usize,
     /// The status, and how long it took to come.
@@ -144,15 +147,40 @@ impl Rig {
         }
     }
 
-    fn arrive(&mut self, function: &'static str, user: u64) {
-        self.requests.push(Request {
-            function,
-            user,
-            due: self.cluster.world.now(),
-            machine: 0,
-            ended: None,
-        });
-        self.send(self.requests.len() - 1);
+    /// Has each user call a function over and over, and retry each call until it is answered. As in `hence-check`,
+    /// the pause before a retry grows to a tenth of the time waited. Returns the longest that any call has waited.
+    pub fn persist(&mut self, function: &'static str, users: Range<u64>, length: Duration) -> Duration {
+        let (end, mut longest) = (self.cluster.world.now() + length, Duration::ZERO);
+        let mut attempts: Vec<_> = users.map(|user| self.arrive(function, user)).collect();
+        while self.cluster.world.now() < end {
+            let now = self.offer(&[], MILLISECOND).end;
+            for latest in &mut attempts {
+                let Request { user, first_attempt, due, ended, .. } = self.requests[*latest];
+                let waited = now - self.requests[first_attempt].due;
+                longest = longest.max(waited);
+                // The jitter keeps those who were refused together from coming back together.
+                let pause = MIN_RETRY_PAUSE.max(waited / 10).mul_f64(0.5 + (*latest % 101) as f64 / 100.0);
+                *latest = match ended {
+                    Some((200, _)) => self.arrive(function, user),
+                    Some((_, took)) if now >= due + took + pause => {
+                        self.attempt(function, user, first_attempt)
+                    }
+                    _ => *latest,
+                };
+            }
+        }
+        longest
+    }
+
+    fn arrive(&mut self, function: &'static str, user: u64) -> usize {
+        self.attempt(function, user, self.requests.len())
+    }
+
+    fn attempt(&mut self, function: &'static str, user: u64, first_attempt: usize) -> usize {
+        let (send, due) = (self.requests.len(), self.cluster.world.now());
+        self.requests.push(Request { function, user, first_attempt, due, machine: 0, ended: None });
+        self.send(send);
+        send
     }
 
     /// Hashes the user to a machine. Those of a machine that is down are spread over the others.
@@ -165,9 +193,9 @@ impl Rig {
             send,
             gateway: request.machine,
             function: request.function.into(),
-            arguments: format!(r#"{{"user": {user}, "nonce": {send}}}"#),
+            arguments: format!(r#"{{"user": {user}, "nonce": {}}}"#, request.first_attempt),
             session: String::new(),
-            key: Some(send.to_string()),
+            key: Some(request.first_attempt.to_string()),
             affinity: Some(user.to_string()),
         });
     }
