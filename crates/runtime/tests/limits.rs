@@ -196,7 +196,7 @@ fn nothing_outgrows_the_memory_limit() {
         "for (let i = 0; ; i++) counters.get(ctx, `${i}`);",
         "registers.put(ctx, 'b', { a: [[1], { b: 'é' }] }); await registers.getMany(ctx, Array(3e5).fill('b'))",
         "for (;;) ctx.call(bystander, 'x'.repeat(1 << 20));",
-        "let value = new Date(); for (let i = 0; i < 60; i++) value = [value, value]; return value",
+        "let value = new Date(); for (let i = 0; i < 60; i++) value = [value, value]; JSON.stringify(value)",
     ] {
         fails_alone(body, little_memory(), "used more than 16 MiB of memory");
     }
@@ -233,7 +233,7 @@ fn recursion_runs_out_of_stack() {
         "const down = () => down() + 1; down()",
         "const down = () => [0].map(down); down()",
         "const down = () => registers.put(ctx, 'a', { toJSON: down }); down()",
-        "let value = []; for (let i = 0; i < 1e5; i++) value = [value]; return value",
+        "let value = []; for (let i = 0; i < 1e5; i++) value = [value]; JSON.stringify(value)",
         "eval('['.repeat(1e5))",
     ] {
         fails_alone(body, Limits::default(), "stack");
@@ -255,6 +255,9 @@ fn results_are_limited() {
     fails_alone("return [new Date(), 'x'.repeat(4 << 20)]", Limits::default(), "larger than 4 MiB");
     let doubling = "let value = 0; for (let i = 0; i < 60; i++) value = [value, value]; return value";
     fails_alone(doubling, Limits::default(), "larger than 4 MiB");
+    fails_alone(&doubling.replacen('0', "new Date()", 1), little_memory(), "larger than 4 MiB");
+    let deep = "let value = []; for (let i = 0; i < 1e5; i++) value = [value]; return value";
+    fails_alone(deep, Limits::default(), "the result is nested too deeply");
     assert_eq!(app("return 'x'.repeat((4 << 20) - 2)", Limits::default()).call("main", "{}").len(), 4 << 20);
 }
 

@@ -31,6 +31,22 @@ fn results_are_what_stringify_makes() {
         "[[1, , 3], new Array(2), Object.assign([1], { length: 3 }), Object.freeze([1, [2]])]",
         "[new Proxy({ a: 1 }, {}), new Proxy([1], {})]",
         "Object.fromEntries(Array.from({ length: 100 }, (_, n) => ['key' + n, n]))",
+        "[{ b: 1, 4294967294: 2, 4294967295: 3, 2147483648: 4 }, { ['k'.repeat(40)]: 1, ['k'.repeat(23)]: 2 }]",
+        "[Array.from({ length: 2000 }, (_, n) => ({ ['k' + n]: n })), { k0: 0 }]",
+        "[new (class { #a = 1; b = 2; get c() { return 3 } })(), (class extends Array {}).of(1, 2)]",
+        "((list) => (list.splice(1, 1), list[5] = 5, list[4] = 4, list))([0, 1, 2])",
+        "[JSON.rawJSON('1e1000'), new Boolean(false), Object(Symbol()), (function () { return arguments })(1)]",
+        "['x'.repeat(5000) + '\\ud800'.repeat(5000), ('\\udc00' + 'x'.repeat(5000)).slice(0, 4000)]",
+        "({ a: { toJSON: (key) => key }, b: [{ toJSON: (key) => key }], c: { toJSON() {} }, d: [{ toJSON() {} }] })",
+        "({ toJSON: (key) => ({ key, toJSON: () => 7 }) })",
+        "Object.assign(() => {}, { toJSON: () => 7 })",
+        "(BigInt.prototype.toJSON = () => 7, [1n, Object(2n)])",
+        "({ get a() { delete this.b; this.c = 4; this.d = 5 }, b: 2, c: 3 })",
+        "({ get a() { Object.defineProperty(this, 'b', { enumerable: false }) }, b: 2 })",
+        "((list) => (list.push({ get a() { list.length = 0 }, b: {} }, 2, 3), list))([])",
+        "((list) => (list.push({ toJSON: () => list.push(...Array(99).keys()) }, 2), list))([])",
+        "((log) => [new Proxy({ a: 1 }, new Proxy({}, { get: (_, trap) => void log.push(trap) })), log])([])",
+        "({ a: 1, get b() { registers.put(ctx, 'a', { c: new Date(0) }); return 2 }, c: 3 })",
         "(Object.prototype.toJSON = () => 7, [{}])",
         "(Array.prototype.toJSON = () => 7, { a: [] })",
     ] {
@@ -41,7 +57,37 @@ fn results_are_what_stringify_makes() {
         assert_eq!([app.call("main", "{}"), app.call("main", "{}")], [expected.clone(), expected], "{value}");
     }
     assert_eq!(evaluate("return () => {}"), "null");
+    assert!(evaluate("return [1n]").contains("BigInt"));
     assert!(evaluate("const cycle = {}; cycle.self = cycle; return cycle").contains("circular"));
+}
+
+#[test]
+fn a_memos_result_is_not_copied_once_a_getter_has_given_all_arrays_a_to_json() {
+    let code = "const card = memo(() => ({ list: [] }));";
+    let body = "const it = await card.get(ctx, 'a'); return { it, get again() { Array.prototype.toJSON = () => 7; return it } }";
+    let result = App::new(&format!("{code} {}", with_main(body))).call("main", "{}");
+    assert_eq!(result, r#"{"it":{"list":[]},"again":{"list":7}}"#);
+}
+
+#[test]
+fn a_value_that_needs_the_engine_does_not_have_the_memos_beside_it_decoded() {
+    let code = "const card = memo(() => ({ list: Array(100_000).fill({}) }));";
+    let body = "const cards = await card.getMany(ctx, Array(10).fill('a')); cards.splice(0, 1); return [cards, new Date(0)]";
+    // Their text fits in this, and their objects would not.
+    let limits = runtime::Limits { memory_bytes: 16 << 20, ..Default::default() };
+    let result =
+        App::load(&support::bundle(&format!("{code} {}", with_main(body))), limits).call("main", "{}");
+    assert!(result.ends_with(r#"{}]}],"1970-01-01T00:00:00.000Z"]"#), "{result:.200}");
+}
+
+#[test]
+fn encodings_within_encodings_hold_little_between_them() {
+    let body = "const large = 'x'.repeat(3e6); let depth = 0;
+        const nest = () => ({ large, get more() { depth++; registers.put(ctx, 'a', nest()) } });
+        try { registers.put(ctx, 'a', nest()) } catch {}
+        return depth";
+    let result = evaluate(body);
+    assert!(result.parse().map_or(result.contains("bytes"), |depth: u32| depth < 20), "{result}");
 }
 
 const ECHO: &str = "export const echo = mutation(async (ctx, { value, text }) => {

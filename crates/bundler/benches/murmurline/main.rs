@@ -8,26 +8,17 @@ mod cached;
 #[path = "../../../runtime/tests/support/mod.rs"]
 mod support;
 
-use std::time::Duration;
-
 use cached::Cached;
 use lattice::{Family, Kind, Op, Write};
 use runtime::{Host, Limits, Runtime, Step};
 use serde_json::{Value, json};
-use support::{App, Memoizer};
+use support::{App, Memoizer, cpu_time};
 use wire::message::invoke::Outcome;
 
 const FOLLOWS: usize = 50;
 const CALLS: u32 = 1000;
 const REPEATS: usize = 25;
 const MEMO_BYTES: usize = 256 << 20;
-
-fn cpu_time() -> Duration {
-    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `now` is there to be written.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut now) };
-    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
-}
 
 fn is_wanted(name: &str) -> bool {
     std::env::var("ONLY").ok().is_none_or(|only| only == name)

@@ -1,20 +1,22 @@
 //! `JSON.stringify`, straight from the engine's memory into UTF-8.
 //!
-//! The walk here handles plain data and runs no JavaScript. At anything else (a getter, a `Date`, a
-//! proxy, a cycle) it gives up, and the engine's own `JSON.stringify` starts again from the top.
-//! An object that is still text is copied as it is.
+//! There is one walk, which takes the steps of the [specification] in their order. It reads plain data in place, and
+//! asks the engine only for the value that is something else: a getter's, a `Date`, a proxy. So one such value
+//! costs the rest of a page nothing. An object that is still text is copied as it is.
+//!
+//! [specification]: https://tc39.es/ecma262/#sec-serializejsonproperty
 
 use lattice::{Json, MAX_JSON_DEPTH};
 
-use super::shapes::Shapes;
 use super::{Codec, is_escaped, plain_prefix};
-use crate::quickjs::{Characters, Ref, Thrown, Type, Vm};
+use crate::quickjs::{Attempt, Characters, ErrorKind, Js, Key, Keys, Ref, Thrown, Type, Vm};
 
-/// Anything deeper may be a cycle.
-const DEEPEST_WALK: usize = 64;
+/// A lazy object's text is copied if it lies no deeper than this.
+const MAX_DEPTH_OF_COPY: usize = 64;
 /// How deeply the text of a lazy object may nest, so that no walk which copies it ends up too deep.
-pub const MAX_SPLICED_DEPTH: usize = MAX_JSON_DEPTH - DEEPEST_WALK;
-const MOST_SKIPPED: usize = 1 << 20;
+pub const MAX_SPLICED_DEPTH: usize = MAX_JSON_DEPTH - MAX_DEPTH_OF_COPY;
+/// A getter may begin another encoding, as by a write. No call is billed for their output, so all share this much.
+const MAX_NESTED_BYTES: usize = 32 << 20;
 const LARGEST_KEPT_BUFFER: usize = 64 << 10;
 
 pub enum Unencodable {
@@ -31,55 +33,19 @@ impl From<Thrown> for Unencodable {
     }
 }
 
-/// Why a walk ended early.
-enum Stop {
-    NotPlain,
-    TooLarge,
-    Thrown,
-}
-
-impl From<Thrown> for Stop {
-    fn from(_: Thrown) -> Stop {
-        Stop::Thrown
-    }
-}
-
 impl Codec {
-    pub fn encode(&self, vm: &Vm, value: Ref, most_bytes: usize) -> Result<Json, Unencodable> {
-        if value.type_of() == Type::Undefined {
-            return Err(Unencodable::Nothing);
-        }
-        if value.type_of() != Type::Object || !vm.plain_values_have_to_json()? {
-            match self.encode_plain(vm, value, most_bytes) {
-                Ok(json) => return Ok(json),
-                Err(Stop::NotPlain) => {}
-                Err(Stop::TooLarge) => return Err(Unencodable::TooLarge),
-                Err(Stop::Thrown) => return Err(Thrown.into()),
-            }
-        }
-        let text = vm.stringify(value)?;
-        match vm.text(text.get())? {
-            None => Err(Unencodable::Nothing),
-            Some(text) if text.len() > most_bytes => Err(Unencodable::TooLarge),
-            Some(text) if Json::depth(&text) > MAX_JSON_DEPTH => Err(Unencodable::TooDeep),
-            Some(text) => Ok(Json::from(&*text)),
-        }
-    }
-
-    fn encode_plain(&self, vm: &Vm, value: Ref, most_bytes: usize) -> Result<Json, Stop> {
-        let mut walk = Walk {
-            vm,
-            shapes: &mut self.shapes.borrow_mut(),
-            out: self.buffer.take(),
-            most_bytes,
-            skipped: 0,
-        };
+    /// Returns what `JSON.stringify(value)` would.
+    pub fn encode(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
+        let held: usize = self.suspended.borrow().iter().map(Vec::capacity).sum();
+        let max_bytes = if held > MAX_NESTED_BYTES { 0 } else { max_bytes };
+        let mut walk = Walk { vm, codec: self, out: self.buffer.take(), max_bytes, are_literals_data: None };
         walk.out.clear();
-        let json = walk.value(value, 0).and_then(|()| walk.reserve(0)).map(|()| {
-            debug_assert!(str::from_utf8(&walk.out).is_ok());
-            // SAFETY: the walk writes only ASCII, whole `str`s and whole `char`s.
-            Json::from(unsafe { str::from_utf8_unchecked(&walk.out) })
-        });
+        let json =
+            walk.member(Key::NONE, value, &Path::TOP, Place::Top).and_then(|()| walk.reserve(0)).map(|()| {
+                debug_assert!(str::from_utf8(&walk.out).is_ok());
+                // SAFETY: the walk writes only ASCII, whole `str`s and whole `char`s.
+                Json::from(unsafe { str::from_utf8_unchecked(&walk.out) })
+            });
         if walk.out.capacity() <= LARGEST_KEPT_BUFFER {
             self.buffer.set(walk.out);
         }
@@ -87,72 +53,161 @@ impl Codec {
     }
 }
 
-struct Walk<'a> {
-    vm: &'a Vm,
-    shapes: &'a mut Shapes,
-    out: Vec<u8>,
-    most_bytes: usize,
-    /// The bytes of the keys of undefined fields. They take time but no room.
-    skipped: usize,
+type Written = Result<(), Unencodable>;
+
+/// The objects that a value lies in, the innermost first.
+struct Path<'a> {
+    object: Ref<'a>,
+    outer: Option<&'a Path<'a>>,
+    depth: usize,
 }
 
-impl Walk<'_> {
+impl Path<'_> {
+    const TOP: Path<'static> = Path { object: Ref::UNDEFINED, outer: None, depth: 0 };
+
     #[inline]
-    fn reserve(&self, bytes: usize) -> Result<(), Stop> {
+    fn contains(&self, object: Ref) -> bool {
+        std::iter::successors(Some(self), |path| path.outer).any(|path| path.object.is_identical(object))
+    }
+}
+
+/// Where a value stands, which decides what precedes it, and what becomes of `undefined`.
+#[derive(Clone, Copy)]
+enum Place {
+    Top,
+    Element,
+    Field,
+}
+
+struct Walk<'a> {
+    vm: &'a Vm,
+    codec: &'a Codec,
+    out: Vec<u8>,
+    max_bytes: usize,
+    /// `None` if JavaScript has run since this was found out.
+    are_literals_data: Option<bool>,
+}
+
+impl<'a> Walk<'a> {
+    #[inline]
+    fn reserve(&self, bytes: usize) -> Written {
         self.vm.check_time()?;
-        if self.out.len() + bytes > self.most_bytes { Err(Stop::TooLarge) } else { Ok(()) }
+        if self.out.len() + bytes > self.max_bytes { Err(Unencodable::TooLarge) } else { Ok(()) }
     }
 
-    fn value(&mut self, value: Ref, depth: usize) -> Result<(), Stop> {
+    /// Asks the engine something that may run JavaScript. Should that never return, the output is not leaked.
+    fn ask<T>(&mut self, question: impl FnOnce(&'a Vm) -> Attempt<T>) -> Attempt<T> {
+        self.are_literals_data = None;
+        self.codec.suspended.borrow_mut().push(std::mem::take(&mut self.out));
+        let answer = question(self.vm);
+        self.out = self.codec.suspended.borrow_mut().pop().unwrap_or_default();
+        answer
+    }
+
+    /// Writes a value, or whatever stands for it, along with what precedes it.
+    #[inline(always)]
+    fn member(&mut self, key: Key, value: Ref, path: &Path, place: Place) -> Written {
+        if !matches!(value.type_of(), Type::Object | Type::Other) {
+            return self.converted(key, value, path, place);
+        }
+        self.compound_member(key, value, path, place)
+    }
+
+    fn compound_member(&mut self, key: Key, value: Ref, path: &Path, place: Place) -> Written {
+        if let Some(json) = self.vm.lazy_text(value)
+            && path.depth <= MAX_DEPTH_OF_COPY
+            && *self.are_literals_data.get_or_insert_with(|| self.vm.are_literals_data())
+        {
+            self.prefix(key, place)?;
+            self.reserve(json.len())?;
+            self.out.extend_from_slice(json.as_bytes());
+            return Ok(());
+        }
+        // A getter within it may take it out of its holder.
+        let mut value: Js = self.vm.keep(value);
+        if !self.vm.is_data(value.get()) {
+            value = self.ask(|vm| vm.to_json(value.get(), key))?;
+        }
+        self.converted(key, value.get(), path, place)
+    }
+
+    /// Writes the comma before a value, and the key of a field.
+    #[inline(always)]
+    fn prefix(&mut self, key: Key, place: Place) -> Written {
+        match place {
+            Place::Top => {}
+            Place::Element => self.out.push(b','),
+            Place::Field if self.codec.labels.write(key, &mut self.out) => {}
+            Place::Field => self.new_label(key)?,
+        }
+        Ok(())
+    }
+
+    fn new_label(&mut self, key: Key) -> Written {
+        let start = self.out.len();
+        self.out.push(b',');
+        self.string(self.vm.key_name(key)?.get())?;
+        self.out.push(b':');
+        self.codec.labels.insert(self.vm, key, &self.out[start..]);
+        Ok(())
+    }
+
+    /// Writes a value whose `toJSON` has had its say.
+    #[inline(always)]
+    fn converted(&mut self, key: Key, value: Ref, path: &Path, place: Place) -> Written {
+        self.reserve(0)?;
+        match (value.type_of(), place) {
+            (Type::Undefined, Place::Top) => return Err(Unencodable::Nothing),
+            (Type::Undefined, Place::Field) => return Ok(()),
+            _ => self.prefix(key, place)?,
+        }
         match value.type_of() {
             Type::String => return self.string(value),
             Type::Integer(digit @ 0..=9) => self.out.push(b'0' + digit as u8),
             Type::Integer(number) => {
                 self.out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes())
             }
-            Type::Object if depth < DEEPEST_WALK => return self.object(value, depth + 1),
+            Type::Object => return self.object(value, path),
             Type::Boolean(true) => self.out.extend_from_slice(b"true"),
             Type::Boolean(false) => self.out.extend_from_slice(b"false"),
-            // Times in milliseconds are too large for the engine's integers.
-            Type::Float(number) if number.abs() < 1e15 && (number as i64) as f64 == number => {
-                self.out.extend_from_slice(itoa::Buffer::new().format(number as i64).as_bytes());
-            }
-            Type::Float(number) if number.is_finite() => self.out.extend(self.vm.display(value)?.bytes()),
+            Type::Float(number) if number.is_finite() => self.float(number, value)?,
             Type::Null | Type::Undefined | Type::Float(_) => self.out.extend_from_slice(b"null"),
-            Type::Object | Type::Other => return Err(Stop::NotPlain),
+            Type::Other => return Err(self.refuse("BigInt are forbidden in JSON.stringify")),
         }
         Ok(())
     }
 
-    fn object(&mut self, object: Ref, depth: usize) -> Result<(), Stop> {
-        let start = self.out.len();
-        let brackets = if let Some(fields) = self.vm.plain_fields(object) {
-            let labels = self.shapes.labels(self.vm, fields)?.ok_or(Stop::NotPlain)?;
-            for (index, label) in labels.iter().enumerate() {
-                let value = fields.value(index).ok_or(Stop::NotPlain)?;
-                if value.type_of() != Type::Undefined {
-                    self.reserve(label.len())?;
-                    label.write(&mut self.out);
-                    self.value(value, depth)?;
-                } else {
-                    self.skipped += label.len();
-                    if self.skipped > MOST_SKIPPED {
-                        return Err(Stop::NotPlain);
-                    }
-                }
-            }
-            b"{}"
-        } else if let Some(json) = self.vm.lazy_text(object) {
-            self.reserve(json.len())?;
-            self.out.extend_from_slice(json.as_bytes());
-            return Ok(());
+    fn refuse(&self, message: &str) -> Unencodable {
+        self.vm.throw_new(ErrorKind::Type, message).into()
+    }
+
+    fn float(&mut self, number: f64, value: Ref) -> Written {
+        // Times in milliseconds are too large for the engine's integers.
+        if number.abs() < 1e15 && (number as i64) as f64 == number {
+            self.out.extend_from_slice(itoa::Buffer::new().format(number as i64).as_bytes());
         } else {
-            for element in self.vm.plain_elements(object).ok_or(Stop::NotPlain)? {
-                self.reserve(1)?;
-                self.out.push(b',');
-                self.value(*element, depth)?;
-            }
-            b"[]"
+            self.out.extend(self.vm.display(value)?.bytes());
+        }
+        Ok(())
+    }
+
+    fn object(&mut self, object: Ref, outer: &Path) -> Written {
+        if outer.contains(object) {
+            return Err(self.refuse("circular reference"));
+        }
+        let (path, start) = (Path { object, outer: Some(outer), depth: outer.depth + 1 }, self.out.len());
+        let brackets = if let Some(keys) = self.vm.keys_in_place(object) {
+            self.fields(&keys, &path)?
+        } else if let Some(elements) = object.elements() {
+            self.elements(elements.len(), &path)?
+        } else if self.vm.is_raw_json(object) {
+            self.out.extend(self.vm.display(self.vm.property(object, "rawJSON")?.get())?.bytes());
+            return Ok(());
+        } else if let Some(length) = self.ask(|vm| vm.array_length(object))? {
+            self.elements(length, &path)?
+        } else {
+            let keys = self.ask(|vm| vm.list_keys(object))?;
+            self.fields(&keys, &path)?
         };
         // Every member was written after a comma. The first one's becomes the bracket.
         match self.out.get_mut(start) {
@@ -163,9 +218,48 @@ impl Walk<'_> {
         Ok(())
     }
 
-    fn string(&mut self, string: Ref) -> Result<(), Stop> {
+    /// Writes the fields of the innermost object of a path, and returns its brackets.
+    fn fields(&mut self, keys: &Keys, path: &Path) -> Result<[u8; 2], Unencodable> {
+        check_depth(path)?;
+        for place in 0..keys.len() {
+            let Some(key) = keys.key(place) else { continue };
+            match keys.value_in_place(path.object, place) {
+                Some(value) => self.member(key, value, path, Place::Field)?,
+                None => self.member_from_engine(key, path, Place::Field)?,
+            }
+        }
+        Ok(*b"{}")
+    }
+
+    /// Does the same for an array. The output is too large long before an index is.
+    fn elements(&mut self, length: usize, path: &Path) -> Result<[u8; 2], Unencodable> {
+        check_depth(path)?;
+        for index in 0..length {
+            let key = Key::index(index as u32);
+            match path.object.element_in_place(index) {
+                Some(value) => self.member(key, value, path, Place::Element)?,
+                None => self.member_from_engine(key, path, Place::Element)?,
+            }
+        }
+        Ok(*b"[]")
+    }
+
+    fn member_from_engine(&mut self, key: Key, path: &Path, place: Place) -> Written {
+        let value = self.ask(|vm| vm.member(path.object, key))?;
+        self.member(key, value.get(), path, place)
+    }
+
+    fn string(&mut self, string: Ref) -> Written {
         match string.characters() {
-            Some(Characters::Latin1(mut rest)) => {
+            Some(characters) => self.characters(characters),
+            None => self.vm.with_characters(string, |characters| self.characters(characters))?,
+        }
+    }
+
+    #[inline(always)]
+    fn characters(&mut self, characters: Characters) -> Written {
+        match characters {
+            Characters::Latin1(mut rest) => {
                 self.reserve(rest.len())?;
                 self.out.push(b'"');
                 loop {
@@ -175,22 +269,20 @@ impl Walk<'_> {
                     character(&mut self.out, char::from(*byte));
                     rest = after;
                 }
-                self.out.push(b'"');
             }
-            Some(Characters::Utf16(units)) => {
+            Characters::Utf16(units) => {
                 self.reserve(units.len())?;
                 self.out.push(b'"');
                 wide_characters(&mut self.out, units);
-                self.out.push(b'"');
-            }
-            None => {
-                let text = self.vm.text(string)?.ok_or(Stop::NotPlain)?;
-                self.reserve(text.len())?;
-                quote(&mut self.out, text.as_bytes());
             }
         }
+        self.out.push(b'"');
         Ok(())
     }
+}
+
+fn check_depth(path: &Path) -> Written {
+    if path.depth > MAX_JSON_DEPTH { Err(Unencodable::TooDeep) } else { Ok(()) }
 }
 
 /// Text as it stands between the quotes of a JSON string.
@@ -201,7 +293,7 @@ pub fn escaped(text: &str) -> String {
 }
 
 /// Writes UTF-8 text as a JSON string.
-pub fn quote(out: &mut Vec<u8>, mut rest: &[u8]) {
+fn quote(out: &mut Vec<u8>, mut rest: &[u8]) {
     out.push(b'"');
     loop {
         let plain = plain_prefix::<false>(rest);

@@ -2,6 +2,7 @@
 
 mod decode;
 mod encode;
+mod labels;
 mod scan;
 mod shapes;
 
@@ -17,13 +18,21 @@ use crate::quickjs::Vm;
 /// One engine's encoder and decoder.
 pub struct Codec {
     shapes: RefCell<shapes::Shapes>,
+    labels: labels::Labels,
+    /// The output of the encodings that are waiting for JavaScript, the innermost last.
+    suspended: RefCell<Vec<Vec<u8>>>,
     /// Kept between encodings for its capacity.
     buffer: Cell<Vec<u8>>,
 }
 
 impl Codec {
     pub fn new(vm: &Vm) -> Codec {
-        Codec { shapes: RefCell::new(shapes::Shapes::new(vm)), buffer: Cell::default() }
+        Codec {
+            shapes: RefCell::new(shapes::Shapes::new(vm)),
+            labels: labels::Labels::new(),
+            suspended: RefCell::default(),
+            buffer: Cell::default(),
+        }
     }
 }
 

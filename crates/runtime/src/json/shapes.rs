@@ -1,52 +1,15 @@
-//! The shapes of the objects that an app keeps reading and returning.
+//! The shapes of the objects that an app keeps reading.
 //!
-//! For decoding they form a tree, with a key on each edge. The decoder walks it by comparing text,
-//! and casts the object whole from the mould where it ends up, without looking up a single name.
-//! For encoding, each shape has its keys ready as JSON. Objects that fit neither go the slow way.
+//! They form a tree, with a key on each edge. The decoder walks it by comparing text, and casts the object
+//! whole from the mould where it ends up, without looking up a single name. Other objects get a property at a time.
 
-use std::rc::Rc;
-
-use wire::Table;
-
-use crate::quickjs::{Attempt, Fields, Mould, Vm};
+use crate::quickjs::{Attempt, Mould, Vm};
 
 const MOST_SHAPES: usize = 1024;
 /// Beyond these, keys are probably data, and will not come again.
 const MOST_KEYS: usize = 32;
 const MOST_BRANCHES: usize = 32;
 const LONGEST_KEY: usize = 64;
-
-pub type Labels = Rc<[Label]>;
-
-/// What precedes a property's value: `,"name":`.
-pub struct Label {
-    text: Box<[u8]>,
-    /// Its first bytes, padded. Copying a fixed number takes no call.
-    head: [u8; 16],
-}
-
-impl Label {
-    fn new(name: &str) -> Label {
-        let mut text = vec![b','];
-        super::encode::quote(&mut text, name.as_bytes());
-        text.push(b':');
-        Label { head: std::array::from_fn(|at| text.get(at).copied().unwrap_or(0)), text: text.into() }
-    }
-
-    pub fn len(&self) -> usize {
-        self.text.len()
-    }
-
-    #[inline]
-    pub fn write(&self, out: &mut Vec<u8>) {
-        let end = out.len() + self.len();
-        match self.len() <= self.head.len() {
-            true => out.extend_from_slice(&self.head),
-            false => out.extend_from_slice(&self.text),
-        }
-        out.truncate(end);
-    }
-}
 
 /// A place in the tree: the keys read so far.
 #[derive(Clone, Copy)]
@@ -61,13 +24,12 @@ struct Node {
 pub struct Shapes {
     /// The first two are the roots: of objects that may change, and of frozen ones.
     tree: Vec<Node>,
-    labels: Table<Mould, Labels>,
 }
 
 impl Shapes {
     pub fn new(vm: &Vm) -> Shapes {
         let root = || Node { mould: vm.empty_mould(), branches: Vec::new() };
-        Shapes { tree: vec![root(), root()], labels: Table::default() }
+        Shapes { tree: vec![root(), root()] }
     }
 
     pub fn root(frozen: bool) -> Place {
@@ -103,33 +65,6 @@ impl Shapes {
         self.tree.push(Node { mould, branches: Vec::new() });
         self.tree[place.0].branches.push((label.into(), next));
         Ok(Some(next))
-    }
-
-    /// `None` if the object has more than plain values under string keys in the order they were added.
-    #[inline]
-    pub fn labels(&mut self, vm: &Vm, fields: Fields) -> Attempt<Option<Labels>> {
-        match self.labels.get(&fields.mould()) {
-            Some(labels) => Ok(Some(labels.clone())),
-            None => self.make_labels(vm, fields),
-        }
-    }
-
-    fn make_labels(&mut self, vm: &Vm, fields: Fields) -> Attempt<Option<Labels>> {
-        let mut labels = Vec::new();
-        for index in 0..fields.len() {
-            let Some(key) = fields.key(index) else { return Ok(None) };
-            let name = vm.key_value(key)?;
-            let Some(name) = vm.text(name.get())?.filter(|name| name != "toJSON" && !is_index(name)) else {
-                return Ok(None);
-            };
-            labels.push(Label::new(&name));
-        }
-        let labels = Labels::from(labels);
-        let small = labels.len() <= MOST_KEYS && labels.iter().all(|label| label.len() <= LONGEST_KEY);
-        if let Some(mould) = (small && self.labels.len() < MOST_SHAPES).then(|| fields.pin()).flatten() {
-            self.labels.insert(mould, labels.clone());
-        }
-        Ok(Some(labels))
     }
 }
 

@@ -1,13 +1,12 @@
 //! What can be asked of JavaScript values.
 
 use std::borrow::Cow;
-use std::{ptr, slice};
+use std::slice;
 
 use rquickjs_sys as sys;
 
 use super::escape::in_engine;
-use super::make::Known;
-use super::{Attempt, Fields, Js, Ref, Thrown, Type, Vm};
+use super::{Attempt, Js, Ref, Thrown, Type, Vm};
 
 pub enum Promise {
     Pending,
@@ -84,25 +83,12 @@ impl Vm {
 
     /// As `Object.keys`.
     pub fn keys(&self, object: Ref) -> Attempt<Vec<String>> {
-        let (mut table, mut count) = (ptr::null_mut(), 0);
-        let flags = (sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY) as _;
-        unsafe {
-            check(in_engine(|| {
-                sys::JS_GetOwnPropertyNames(self.context, &raw mut table, &raw mut count, object.raw(), flags)
-            }))?;
-            let key = |index| {
-                self.check_time()?;
-                self.display(self.key_value((*table.add(index)).atom)?.get())
-            };
-            let keys = (0..count as usize).map(key).collect();
-            sys::JS_FreePropertyEnum(self.context, table, count);
-            keys
-        }
-    }
-
-    /// The string or symbol that a live object's key stands for.
-    pub fn key_value(&self, key: sys::JSAtom) -> Attempt<Js> {
-        self.own(unsafe { sys::JS_AtomToValue(self.context, key) })
+        let keys = self.list_keys(object)?;
+        let name = |key| {
+            self.check_time()?;
+            self.display(self.key_name(key)?.get())
+        };
+        (0..keys.len()).filter_map(|place| keys.key(place)).map(name).collect()
     }
 
     /// `None` unless it is a promise.
@@ -116,24 +102,10 @@ impl Vm {
         }
     }
 
-    /// Of an object as a literal would make it.
-    #[inline]
-    pub fn plain_fields<'a>(&self, value: Ref<'a>) -> Option<Fields<'a>> {
-        value.fields(self.known.object_prototype)
-    }
-
     /// Of an array as a literal would make it, frozen or not.
     #[inline]
     pub fn plain_elements<'a>(&self, value: Ref<'a>) -> Option<&'a [Ref<'a>]> {
         value.plain_elements(self.known.array_prototype)
-    }
-
-    /// Whether someone may have given all objects or all arrays a `toJSON`. It runs no JavaScript.
-    pub fn plain_values_have_to_json(&self) -> Attempt<bool> {
-        let Known { array_prototype, object_prototype, to_json, .. } = self.known;
-        // Anything else above arrays could be a proxy. Nothing can be put above objects.
-        Ok(!array_prototype.has_prototype(object_prototype)
-            || check(unsafe { sys::JS_HasProperty(self.context, array_prototype.raw(), to_json) })?)
     }
 
     /// A string's text, borrowed if it is ASCII. `None` if it is not a string, or has a lone surrogate.
@@ -165,13 +137,6 @@ impl Vm {
             sys::JS_FreeCString(self.context, text);
             Ok(result)
         }
-    }
-
-    /// As `JSON.stringify(value)`.
-    pub fn stringify(&self, value: Ref) -> Attempt<Js> {
-        self.own(in_engine(|| unsafe {
-            sys::JS_JSONStringify(self.context, value.raw(), sys::JS_UNDEFINED, sys::JS_UNDEFINED)
-        }))
     }
 
     /// As `JSON.parse(text)`.

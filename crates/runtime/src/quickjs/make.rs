@@ -34,7 +34,6 @@ unsafe extern "C" {
 pub(super) struct Known {
     pub object_prototype: Ref<'static>,
     pub array_prototype: Ref<'static>,
-    pub to_json: sys::JSAtom,
     empty_mould: Mould,
     /// Of frozen arrays, by their length. Made as they are needed.
     array_moulds: RefCell<Vec<Mould>>,
@@ -64,7 +63,6 @@ impl Known {
                 object_prototype: Ref::new(sys::JS_GetPrototype(context, object)),
                 array_prototype: Ref::new(array_prototype),
                 array_moulds: vec![mould(empty_array)].into(),
-                to_json: sys::JS_NewAtom(context, c"toJSON".as_ptr()),
                 empty_mould: mould(object),
                 promise_mould: mould(promise),
                 promise_class: sys::JS_GetClassID(promise),

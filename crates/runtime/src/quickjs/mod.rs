@@ -12,6 +12,7 @@ mod heap;
 mod layout;
 mod lazy;
 mod make;
+mod members;
 mod meter;
 mod value;
 
@@ -27,6 +28,7 @@ use escape::{in_engine, out_of_engine};
 use heap::Heap;
 pub use layout::{Characters, Fields, Mould};
 pub use make::{ErrorKind, Frozen, Pending};
+pub use members::{Key, Keys};
 pub use value::{Js, Ref, Type};
 
 /// Of the thread's stack. Rust's threads have 2 MiB, and natives need some beyond this.

@@ -96,6 +96,12 @@ impl<'a> Ref<'a> {
         }
     }
 
+    /// Whether both are the same object.
+    #[inline]
+    pub fn is_identical(self, other: Ref) -> bool {
+        (self.payload, self.tag) == (other.payload, other.tag)
+    }
+
     pub fn is_nullish(self) -> bool {
         matches!(self.type_of(), Type::Undefined | Type::Null)
     }

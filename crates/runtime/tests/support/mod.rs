@@ -171,7 +171,8 @@ fn spin(time: Duration) {
     }
 }
 
-fn cpu_time() -> Duration {
+/// The CPU time that this thread has used.
+pub fn cpu_time() -> Duration {
     let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `now` is a valid place for the answer.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut now) };

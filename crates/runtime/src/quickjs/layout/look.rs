@@ -6,8 +6,7 @@ use std::slice;
 use rquickjs_sys as sys;
 
 use super::{
-    CLASS_ARRAY, CLASS_OBJECT, EXOTIC, FAST_ARRAY, INDEX_ATOM, Mould, Object, Property, Shape, StringHeader,
-    references,
+    CLASS_ARRAY, EXOTIC, FAST_ARRAY, INDEX_ATOM, Mould, Object, Property, Shape, StringHeader, references,
 };
 use crate::quickjs::Ref;
 
@@ -25,11 +24,6 @@ pub struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    /// Not pinned, so good only for comparing with those that are.
-    pub fn mould(self) -> Mould {
-        Mould(self.shape)
-    }
-
     /// `None` if only this object may have its shape.
     pub fn pin(self) -> Option<Mould> {
         // SAFETY: the object keeps its shape alive. A shared shape is copied before it is changed.
@@ -45,11 +39,18 @@ impl<'a> Fields<'a> {
         self.properties.len()
     }
 
-    /// The key of a property that is a plain, enumerable value.
-    pub fn key(self, index: usize) -> Option<sys::JSAtom> {
+    /// The key of a property that is enumerable.
+    #[inline]
+    pub(in crate::quickjs) fn enumerable_key(self, index: usize) -> Option<sys::JSAtom> {
         let property = self.properties[index];
-        let enumerable = (property.flags >> 26) & sys::JS_PROP_ENUMERABLE != 0;
-        (enumerable && self.value(index).is_some()).then_some(property.atom)
+        ((property.flags >> 26) & sys::JS_PROP_ENUMERABLE != 0).then_some(property.atom)
+    }
+
+    /// The element of an array that keeps them as properties, after its length, unless they are out of order.
+    #[inline]
+    fn element(self, index: usize) -> Option<Ref<'a>> {
+        let is_in_order = self.properties.get(index + 1)?.atom == index as u32 | INDEX_ATOM;
+        is_in_order.then(|| self.value(index + 1))?
     }
 
     /// `None` for an accessor or a deleted property.
@@ -120,10 +121,23 @@ impl<'a> Ref<'a> {
         object.opaque = opaque;
     }
 
-    /// Of an ordinary object with this prototype.
+    /// Its properties as they are now, if it still has the shape of those `listed`.
     #[inline]
-    pub(in crate::quickjs) fn fields(self, prototype: Ref) -> Option<Fields<'a>> {
-        self.own_fields().filter(|_| self.is_instance(CLASS_OBJECT, prototype))
+    pub(in crate::quickjs) fn own_fields_if_like(self, listed: Fields<'_>) -> Option<Fields<'a>> {
+        // SAFETY: the object is alive, and keeps its shape alive.
+        self.object().filter(|object| unsafe { (**object).shape } == listed.shape).map(|object| unsafe {
+            let properties = slice::from_raw_parts(listed.properties.as_ptr(), listed.len());
+            Fields { shape: listed.shape, properties, slots: (*object).slots }
+        })
+    }
+
+    /// An array's element, if it is plain to see. It lasts until JavaScript next runs.
+    #[inline]
+    pub fn element_in_place(self, index: usize) -> Option<Ref<'a>> {
+        match self.elements() {
+            Some(elements) => elements.get(index).copied(),
+            None => self.own_fields()?.element(index),
+        }
     }
 
     /// Of an array that is stored as one, and has no holes.
@@ -147,7 +161,7 @@ impl<'a> Ref<'a> {
             return (fields.len() == 1).then_some(elements);
         }
         let length = fields.len() - 1;
-        let in_order = (0..length).all(|index| fields.key(index + 1) == Some(index as u32 | INDEX_ATOM));
+        let in_order = (0..length).all(|index| fields.element(index).is_some());
         let whole = fields.value(0)?.as_number() == Some(length as f64);
         // SAFETY: each of these slots was just seen to hold a value.
         (in_order && whole).then(|| unsafe { Ref::slice(fields.slots.add(1), length) })

@@ -24,7 +24,7 @@ const EXTENSIBLE: u16 = 1 << 1;
 const EXOTIC: u16 = 1 << 3;
 const FAST_ARRAY: u16 = 1 << 4;
 /// Marks an atom that is an array index.
-const INDEX_ATOM: u32 = 1 << 31;
+pub const INDEX_ATOM: u32 = 1 << 31;
 
 /// A node of a circular list. Everything that the collector knows of begins with one.
 #[repr(C)]
