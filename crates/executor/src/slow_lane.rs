@@ -67,6 +67,10 @@ impl Executor {
         }
         let Some(call) = self.work.calls.get_mut(&id) else { return };
         call.writes = OwnWrites::inheriting(call.writes.inherited().to_vec());
+        // The attempt that was cut short may have asked for any amount, and nothing waits for that now.
+        if let Some(job) = self.work.jobs.get_mut(&call.job).filter(|job| job.run.missing == [id]) {
+            job.run.wants.clear();
+        }
         self.send_to_slow_lane(id, io);
     }
 }
