@@ -1,5 +1,6 @@
 //! What a gateway keeps for one app: its executors, and a lane for each function.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use lattice::Text;
@@ -61,13 +62,19 @@ impl App {
     }
 
     /// Returns what controllers are to be told of the calls, if that is due.
-    pub fn demand(&mut self, name: &Text, every: Duration, now: Moment) -> Option<Demand> {
+    pub fn demand(
+        &mut self,
+        name: &Text,
+        host: Option<IpAddr>,
+        every: Duration,
+        now: Moment,
+    ) -> Option<Demand> {
         let held = self.queued();
         let period = if held > 0 && self.reach.is_empty() { DEMAND_WHILE_NONE } else { every };
         let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period);
         (is_due && (self.calls > 0 || self.bytes > 0)).then(|| {
             self.reported = Some(now);
-            Demand { app: name.clone(), requests: std::mem::take(&mut self.calls), held: held as u32 }
+            Demand { app: name.clone(), requests: std::mem::take(&mut self.calls), held: held as u32, host }
         })
     }
 }

@@ -335,7 +335,7 @@ impl Router {
         }
         self.send_queued(now, io);
         for (name, app) in &mut self.apps {
-            if let Some(demand) = app.demand(name, report_every, now) {
+            if let Some(demand) = app.demand(name, self.host, report_every, now) {
                 report(demand, io);
             }
         }

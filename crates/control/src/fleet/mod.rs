@@ -11,6 +11,7 @@ mod scaler;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,8 +67,10 @@ pub struct Fleet {
     agents: BTreeMap<NodeId, Agent>,
     apps: BTreeMap<Text, App>,
     ejections: Ejections,
-    /// Calls reported since the last round.
-    called: Vec<Text>,
+    /// The apps that have been called since the last round, and on which machines if routing is local.
+    called: BTreeMap<Text, BTreeSet<NodeId>>,
+    /// The agent of each machine.
+    hosts: BTreeMap<IpAddr, NodeId>,
     listening_since: Moment,
     /// Until then it may be hearing some agents again and not yet others.
     recovered: Moment,
@@ -86,6 +89,7 @@ impl Fleet {
             apps,
             ejections: Ejections::default(),
             called,
+            hosts: hosts(map),
             listening_since: now,
             recovered: now,
             due: now,
@@ -95,6 +99,7 @@ impl Fleet {
 
     pub fn adopt(&mut self, map: &Map) {
         self.heartbeat = map.heartbeat(Role::Agent);
+        self.hosts = hosts(map);
         self.reconsider();
     }
 
@@ -124,11 +129,18 @@ impl Fleet {
     }
 
     pub fn demand(&mut self, demand: &Demand) {
-        if (demand.requests > 0 || demand.held > 0) && !self.called.contains(&demand.app) {
-            self.called.push(demand.app.clone());
-            if self.apps.get(&demand.app).is_none_or(|app| app.scaler.target() == 0) {
-                self.reconsider();
-            }
+        if demand.requests == 0 && demand.held == 0 {
+            return;
+        }
+        let agent = demand.host.and_then(|host| self.hosts.get(&host).copied());
+        self.called.entry(demand.app.clone()).or_default().extend(agent);
+        let is_first = |scaler: &Scaler| {
+            scaler.target() == 0
+                || agent
+                    .is_some_and(|agent| self.agents.contains_key(&agent) && scaler.local_need(agent) == 0)
+        };
+        if self.apps.get(&demand.app).is_none_or(|app| is_first(&app.scaler)) {
+            self.reconsider();
         }
     }
 
@@ -251,20 +263,19 @@ impl Fleet {
 
     /// Every controller does this, so that the next to lead knows the recent load.
     fn scale(&mut self, map: &Map, now: Moment) {
-        let cores = self.present(now).map(|(_, agent)| agent.roll.cores).sum();
-        let mut busy = BTreeMap::<Text, f32>::new();
-        for (app, cores) in self.present(now).flat_map(|(_, agent)| &agent.busy) {
-            *busy.entry(app.clone()).or_default() += cores;
-        }
         for (name, app) in &mut self.apps {
             let Some(deployed) = map.apps.get(name) else { continue };
-            let serving =
-                app.roster.as_ref().map_or(0, |roster| roster.slots.iter().flatten().count() as u32);
-            let busy = busy.get(name).copied().unwrap_or(0.0);
-            let load = scaler::Load { called: self.called.contains(name), busy, serving, cores };
+            let called = self.called.get(name);
+            let load = |node, agent: &Agent| scaler::Load {
+                called: called.is_some_and(|agents| agents.contains(node)),
+                busy: agent.busy.iter().find(|(app, _)| app == name).map_or(0.0, |(_, cores)| *cores),
+                cores: agent.roll.cores,
+            };
+            let present = self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
+            let machines = present.map(|(node, agent)| (*node, load(node, agent))).collect();
             // A shorter wait than a few of the gateways' reports could end between two of them.
             let idle = deployed.scale.idle.max(MISSED * self.heartbeat);
-            app.scaler.observe(Scale { idle, ..deployed.scale }, load, now);
+            app.scaler.observe(Scale { idle, ..deployed.scale }, called.is_some(), &machines, now);
         }
         self.called.clear();
     }
@@ -285,7 +296,7 @@ impl Fleet {
                 .flat_map(|(&node, agent)| agent.berths(name).map(move |&berth| (node, berth)))
                 .collect();
             let plan = app.plan.get_or_insert_with(|| Plan::adopt(&berths, now));
-            plan.revise(app.scaler.target(), &berths, &mut offers, now);
+            plan.revise(&app.scaler, &berths, &mut offers, now);
             for (node, slot) in plan.holders(&berths) {
                 assignments.entry(node).or_default().entry(name.clone()).or_default().insert(slot);
             }
@@ -298,4 +309,8 @@ impl Fleet {
             }
         }
     }
+}
+
+fn hosts(map: &Map) -> BTreeMap<IpAddr, NodeId> {
+    map.with_role(Role::Agent).map(|(node, address)| (address.ip(), node)).collect()
 }

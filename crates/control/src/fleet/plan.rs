@@ -1,5 +1,7 @@
 //! Which agent fills each of an app's slots.
 //!
+//! A machine that needs executors for its own gateway's calls comes first, and otherwise the least crowded.
+//!
 //! Slots that an operator or the load asks for are filled at once. One whose agent has gone is an
 //! **orphan**, and is in no such hurry. Its users are spread over the other executors already. Where
 //! those have every core, a successor adds no capacity, only a cold cache, and when a zone is lost a
@@ -14,6 +16,8 @@ use std::time::Duration;
 use wire::Moment;
 use wire::map::NodeId;
 use wire::message::fleet::{Berth, Roll, Stage};
+
+use super::scaler::Scaler;
 
 /// In each step, a calm machine may take an orphan for each core, and one slot in a hundred may move
 /// to even out the fleet.
@@ -32,11 +36,31 @@ pub struct Offer {
     taken: u32,
     /// How many of those are orphans that it has just been given for being calm.
     welcomed: u32,
+    /// Of the app whose plan is being revised: the slots that it has, and those that its gateway's calls need.
+    held: u32,
+    needed: u32,
+}
+
+/// What an executor is to its machine, from the most wanted to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    /// Without it, its gateway's calls would all cross the network.
+    First,
+    Needed,
+    Surplus,
 }
 
 impl Offer {
     pub fn new(roll: &Roll, machine_busy: f32) -> Offer {
-        Offer { cores: roll.cores, room: roll.room, calm: machine_busy < CALM, taken: 0, welcomed: 0 }
+        Offer {
+            cores: roll.cores,
+            room: roll.room,
+            calm: machine_busy < CALM,
+            taken: 0,
+            welcomed: 0,
+            held: 0,
+            needed: 0,
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -47,9 +71,25 @@ impl Offer {
         self.taken < self.cores
     }
 
-    /// Executors a core, in thousandths, if it ran `more` besides.
-    fn crowding(&self, more: u32) -> u64 {
-        u64::from(self.taken + more) * 1000 / u64::from(self.cores.max(1))
+    fn take(&mut self) {
+        self.taken += 1;
+        self.held += 1;
+    }
+
+    fn give_up(&mut self) {
+        self.taken -= 1;
+        self.held -= 1;
+    }
+
+    /// If it ran `more` besides, returns the worth of its last executor, and its executors a core in
+    /// thousandths. The lowest rank has the best claim to a slot.
+    fn rank(&self, more: u32) -> (Worth, u64) {
+        let worth = match self.held + more {
+            held if held > self.needed => Worth::Surplus,
+            0 | 1 => Worth::First,
+            _ => Worth::Needed,
+        };
+        (worth, u64::from(self.taken + more) * 1000 / u64::from(self.cores.max(1)))
     }
 }
 
@@ -81,17 +121,21 @@ impl Plan {
         self.unplaceable
     }
 
-    /// Leaves each slot where it is if it can, and gives the rest to the least crowded agents.
+    /// Leaves each slot where it is if it can, and gives the rest to the agents with the best claims.
     pub fn revise(
         &mut self,
-        count: u32,
+        scaler: &Scaler,
         berths: &[(NodeId, Berth)],
         offers: &mut BTreeMap<NodeId, Offer>,
         now: Moment,
     ) {
+        for (&node, offer) in offers.iter_mut() {
+            offer.held = 0;
+            offer.needed = scaler.local_need(node);
+        }
+        let count = scaler.target();
         self.slots.resize(count as usize, Slot::Wanted);
-        let mut take =
-            |node| offers.get_mut(&node).filter(|it| it.has_room()).map(|it| it.taken += 1).is_some();
+        let mut take = |node| offers.get_mut(&node).filter(|it| it.has_room()).map(Offer::take).is_some();
         for slot in &mut self.slots {
             if matches!(*slot, Slot::On(node) if !take(node)) {
                 *slot = Slot::Orphan;
@@ -112,8 +156,12 @@ impl Plan {
         }
         self.place_orphans(steps, offers);
         let vacant = self.slots.iter().filter(|slot| !matches!(slot, Slot::On(_))).count();
+        if vacant == 0 {
+            // A machine's first executor does not wait for a step.
+            while self.even_out(offers, |to, from| to == Worth::First && from != Worth::First) {}
+        }
         if steps && vacant == 0 {
-            (0..=count / 100).for_each(|_| self.even_out(offers));
+            (0..=count / 100).for_each(|_| _ = self.even_out(offers, |_, _| true));
         }
         let room: usize = offers.values().map(|offer| (offer.room - offer.taken) as usize).sum();
         self.unplaceable = vacant.saturating_sub(room);
@@ -131,14 +179,14 @@ impl Plan {
         self.trickle = trickle;
     }
 
-    /// Gives each slot of a kind to the least crowded agent that `accepts` it.
+    /// Gives each slot of a kind to the agent with the best claim that `accepts` it.
     fn fill(
         &mut self,
         kind: Slot,
         offers: &mut BTreeMap<NodeId, Offer>,
         mut accepts: impl FnMut(&mut Offer) -> bool,
     ) {
-        let next = |node: NodeId, offer: &Offer| offer.has_room().then(|| Reverse((offer.crowding(1), node)));
+        let next = |node: NodeId, offer: &Offer| offer.has_room().then(|| Reverse((offer.rank(1), node)));
         let mut queue: BinaryHeap<_> = offers.iter().filter_map(|(&node, offer)| next(node, offer)).collect();
         let mut vacant = self.slots.iter_mut().filter(|slot| **slot == kind).peekable();
         while let Some(slot) = vacant.peek_mut()
@@ -146,28 +194,36 @@ impl Plan {
         {
             let offer = offers.get_mut(&node).expect("the queue holds only agents with offers");
             if accepts(offer) {
-                (**slot, offer.taken) = (Slot::On(node), offer.taken + 1);
+                **slot = Slot::On(node);
+                offer.take();
                 queue.extend(next(node, offer));
                 vacant.next();
             }
         }
     }
 
-    /// Moves a slot of the most crowded agent, if some other would be less crowded with it. The slot
-    /// starts with a cold cache, so that must be one that can spare the time.
-    fn even_out(&mut self, offers: &mut BTreeMap<NodeId, Offer>) {
+    /// Moves a slot from the agent with the worst claim to one with a better, if it `is_due` by its worth to
+    /// each. The slot starts cold, so that must be one that can spare the time. Returns whether one moved.
+    fn even_out(
+        &mut self,
+        offers: &mut BTreeMap<NodeId, Offer>,
+        is_due: impl Fn(Worth, Worth) -> bool,
+    ) -> bool {
         let able =
             offers.iter().filter(|(_, offer)| offer.has_room() && (offer.calm || offer.has_spare_core()));
-        let best = able.map(|(&node, offer)| (offer.crowding(1), node)).min();
-        let worst = offers.iter().map(|(&node, offer)| (offer.crowding(0), node)).max();
+        let best = able.map(|(&node, offer)| (offer.rank(1), node)).min();
+        let worst = offers.iter().map(|(&node, offer)| (offer.rank(0), node)).max();
         if let Some(((after, to), (before, from))) = best.zip(worst)
             && after < before
+            && is_due(after.0, before.0)
             && let Some(slot) = self.slots.iter_mut().rfind(|slot| **slot == Slot::On(from))
         {
             *slot = Slot::On(to);
-            offers.entry(from).and_modify(|offer| offer.taken -= 1);
-            offers.entry(to).and_modify(|offer| offer.taken += 1);
+            offers.entry(from).and_modify(Offer::give_up);
+            offers.entry(to).and_modify(Offer::take);
+            return true;
         }
+        false
     }
 
     /// Who is to run each slot. An agent that a slot has moved from keeps it until its successor

@@ -1,18 +1,20 @@
-//! How many executors an app should have.
+//! How many executors an app should have, and which machines need them.
 //!
 //! The signal is the CPU time that its executors use. Requests in flight would also count those
 //! that wait for a disk, and would answer a slow ledger with executors that cannot help.
+//!
+//! An executor that waits costs a few megabytes, and gateways pack calls onto as few as the load needs. So
+//! there are far more than that: a machine has one for each core long before it is full.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use wire::Moment;
-use wire::map::Scale;
+use wire::map::{NodeId, Scale};
 
-/// The share of a core that an executor should use at the worst recent moment.
-const AIM: f32 = 0.65;
-/// Above this, CPU time no longer shows how much work is waiting, so the fleet doubles.
-const SATURATED: f32 = 0.85;
+/// There is room for this many times the worst recent load. So executors that are full, whose CPU time no
+/// longer shows how much work is waiting, become this many times as many at the next reading.
+const HEADROOM: f32 = 8.0;
 /// The fleet stays as large as it had to be at any time in this long.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A leaving executor's users miss the cache on their next one. To spread those misses, a step
@@ -20,48 +22,77 @@ const MEMORY: Duration = Duration::from_secs(10);
 const STEP_DOWN_EVERY: Duration = Duration::from_secs(1);
 const A_FEW: u32 = 16;
 
-#[derive(Clone, Copy)]
+/// An app's load on one machine, or on all together.
+#[derive(Clone, Copy, Default)]
 pub struct Load {
     /// Whether a gateway has seen a call since the last observation.
     pub called: bool,
-    /// Cores kept busy, and the executors that did so.
+    /// The cores that its executors have kept busy.
     pub busy: f32,
-    pub serving: u32,
-    /// Of all agents together. Load alone never asks for more executors than this.
+    /// Load alone never asks for more executors than this.
     pub cores: u32,
+}
+
+/// How many executors some load has lately needed.
+#[derive(Default)]
+struct Need {
+    last_call: Option<Moment>,
+    /// Recent needs, each later and smaller than the one before.
+    peaks: VecDeque<(Moment, u32)>,
+}
+
+impl Need {
+    /// Returns the need, which is zero once there has been no call for the `idle` time.
+    fn observe(&mut self, load: Load, idle: Duration, now: Moment) -> u32 {
+        if load.called {
+            self.last_call = Some(now);
+        }
+        let need = ((load.busy * HEADROOM).ceil() as u32).min(load.cores).max(1);
+        self.peaks.retain(|&(at, peak)| peak > need && now < at + MEMORY);
+        self.peaks.push_back((now, need));
+        if self.last_call.is_some_and(|call| now < call + idle) { self.peaks[0].1 } else { 0 }
+    }
 }
 
 pub struct Scaler {
     target: u32,
-    last_call: Option<Moment>,
-    /// Recent needs, each later and smaller than the one before.
-    peaks: VecDeque<(Moment, u32)>,
+    overall: Need,
+    /// Of the machines whose gateways have had calls, and prefer their own executors.
+    local: BTreeMap<NodeId, (Need, u32)>,
     stepped_down: Moment,
 }
 
 impl Scaler {
     /// Executors that are already `running` are taken to be needed, until the load is known.
     pub fn new(running: u32, now: Moment) -> Scaler {
-        let last_call = (running > 0).then_some(now);
-        Scaler { target: running, last_call, peaks: [(now, running)].into(), stepped_down: now }
+        let overall = Need { last_call: (running > 0).then_some(now), peaks: [(now, running)].into() };
+        Scaler { target: running, overall, local: BTreeMap::new(), stepped_down: now }
     }
 
     pub fn target(&self) -> u32 {
         self.target
     }
 
-    pub fn observe(&mut self, scale: Scale, load: Load, now: Moment) {
-        if load.called {
-            self.last_call = Some(now);
-        }
-        let saturated = load.busy > SATURATED * load.serving as f32;
-        let need = ((load.busy / AIM).ceil() as u32).max(if saturated { 2 * load.serving } else { 0 });
-        let need = need.min(load.cores).max(1);
-        self.peaks.retain(|&(at, peak)| peak > need && now < at + MEMORY);
-        self.peaks.push_back((now, need));
+    /// Returns how many executors a machine needs for its own gateway's calls.
+    pub fn local_need(&self, agent: NodeId) -> u32 {
+        self.local.get(&agent).map_or(0, |(_, count)| *count)
+    }
 
-        let awake = self.last_call.is_some_and(|call| now < call + scale.idle);
-        let wanted = if awake { self.peaks[0].1 } else { 0 }.max(scale.min).min(scale.max);
+    /// Takes the load of each machine that is present, and whether any gateway has been `called`.
+    pub fn observe(&mut self, scale: Scale, called: bool, machines: &BTreeMap<NodeId, Load>, now: Moment) {
+        for (&agent, _) in machines.iter().filter(|(_, load)| load.called) {
+            self.local.entry(agent).or_default();
+        }
+        self.local.retain(|agent, (need, count)| {
+            *count = machines.get(agent).map_or(0, |&load| need.observe(load, scale.idle, now));
+            *count > 0
+        });
+        let busy = machines.values().map(|load| load.busy).sum();
+        let cores = machines.values().map(|load| load.cores).sum();
+        let overall = self.overall.observe(Load { called, busy, cores }, scale.idle, now);
+        let local = self.local.values().map(|(_, count)| count).sum();
+
+        let wanted = overall.max(local).max(scale.min).min(scale.max);
         if wanted >= self.target || wanted == 0 {
             self.target = wanted;
         } else if now >= self.stepped_down + STEP_DOWN_EVERY {

@@ -37,11 +37,48 @@ impl Cluster {
                     .for_each(|(_, cpu)| *cpu += share);
                 // A real launcher wakes its agent.
                 self.world.drive(self.agents[index].address(AGENT), |_: &mut hence_control::Agent, _| {});
-                let demand = Demand { app: "app".into(), requests: (cores > 0.0).into(), held: 0 };
+                let demand =
+                    Demand { app: "app".into(), requests: (cores > 0.0).into(), held: 0, host: None };
                 self.world.send(self.client, Peer::At(self.controller(index)), Control::Demand(demand));
             }
             self.world.run_for(step);
         }
+    }
+
+    /// Runs with calls at these machines' own gateways, that would keep so many cores busy on each.
+    fn local_load(&mut self, cores: [f32; 3], span: Duration) {
+        let step = ms(10);
+        for _ in 0..span.div_duration_f32(step) as u32 {
+            for (index, cores) in cores.into_iter().enumerate() {
+                let running = &mut self.launchers[index].0.lock().unwrap().running;
+                let share = step.mul_f32((cores / running.len().max(1) as f32).clamp(0.001, 1.0));
+                running.values_mut().for_each(|(_, cpu)| *cpu += share);
+            }
+            for (index, cores) in cores.into_iter().enumerate() {
+                let agent = self.agents[index].address(AGENT);
+                self.world.drive(agent, |_: &mut hence_control::Agent, _| {});
+                let demand = Demand {
+                    app: "app".into(),
+                    requests: (cores > 0.0).into(),
+                    held: 0,
+                    host: Some(agent.ip()),
+                };
+                for controller in 0..3 {
+                    self.world.send(
+                        self.client,
+                        Peer::At(self.controller(controller)),
+                        Control::Demand(demand.clone()),
+                    );
+                }
+            }
+            self.world.run_for(step);
+        }
+    }
+
+    fn serving_by_machine(&self) -> [usize; 3] {
+        let roster = self.roster();
+        self.agents
+            .map(|agent| roster.slots.iter().flatten().filter(|it| it.ip() == agent.address(0).ip()).count())
     }
 
     fn running(&self) -> usize {
@@ -61,19 +98,42 @@ impl Cluster {
 fn the_fleet_follows_the_load_from_zero_and_back() {
     let mut cluster = Cluster::scaled(0, 100);
     assert_eq!(cluster.running(), 0);
-    cluster.load(0.5, ms(40));
+    cluster.load(0.1, ms(40));
     assert_eq!(cluster.serving(), 1);
-    cluster.load(0.5, ms(3000));
+    cluster.load(0.1, ms(3000));
     assert_eq!(cluster.serving(), 1);
 
-    cluster.load(5.0, ms(3000));
-    assert!((7..=12).contains(&cluster.serving()), "{}", cluster.serving());
+    cluster.load(1.3, ms(3000));
+    assert_eq!(cluster.serving(), 11);
     cluster.load(500.0, ms(3000));
     assert_eq!(cluster.serving(), 3 * CORES as usize);
-    cluster.load(1.0, ms(15_000));
+    cluster.load(0.2, ms(15_000));
     assert_eq!(cluster.serving(), 2);
     cluster.load(0.0, ms(8000));
     assert_eq!((cluster.serving(), cluster.running()), (0, 0));
+}
+
+#[test]
+fn a_machine_that_gets_calls_has_an_executor_at_once_and_a_loaded_one_has_one_for_each_core() {
+    let mut cluster = Cluster::scaled(0, 100);
+    cluster.local_load([0.0, 0.0, 0.01], ms(40));
+    assert_eq!(cluster.serving_by_machine(), [0, 0, 1]);
+    cluster.local_load([0.0, 0.01, 0.01], ms(40));
+    assert_eq!(cluster.serving_by_machine(), [0, 1, 1]);
+    cluster.local_load([0.0, 0.01, 5.0], ms(600));
+    assert_eq!(cluster.serving_by_machine()[2], CORES as usize);
+    cluster.local_load([0.0, 0.01, 0.0], ms(20_000));
+    assert_eq!(cluster.serving_by_machine(), [0, 1, 0]);
+    cluster.local_load([0.0; 3], ms(8000));
+    assert_eq!(cluster.running(), 0);
+}
+
+#[test]
+fn a_fixed_number_of_executors_go_where_the_calls_are() {
+    let mut cluster = Cluster::scaled(2, 2);
+    assert_eq!(cluster.serving_by_machine(), [1, 1, 0]);
+    cluster.local_load([0.01, 0.0, 0.01], ms(100));
+    assert_eq!(cluster.serving_by_machine(), [1, 0, 1]);
 }
 
 #[test]

@@ -222,6 +222,8 @@ pub struct Demand {
     pub requests: u32,
     /// Requests that are held because no executor can take them.
     pub held: u32,
+    /// The gateway's machine, if it prefers the executors there.
+    pub host: Option<std::net::IpAddr>,
 }
 
 /// A conditional change to the map. It does nothing if its condition no longer holds.
