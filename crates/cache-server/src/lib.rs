@@ -12,8 +12,10 @@
 
 mod apps;
 mod lateness;
+mod memory;
 mod misses;
 mod nearest;
 mod server;
 
+pub use memory::Memory;
 pub use server::CacheServer;

@@ -8,11 +8,12 @@ use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::miss::Miss;
 use wire::message::read::Unable;
-use wire::message::watch::Watch;
+use wire::message::watch::{Directory, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::apps::Apps;
 use crate::lateness::Lateness;
+use crate::memory::Memory;
 use crate::misses::{Misses, Outcome, Request};
 use crate::nearest;
 
@@ -37,6 +38,9 @@ pub struct CacheServer {
     next_patrol: Moment,
     next_clean_up: Moment,
     lateness: Lateness,
+    memory: Memory,
+    /// The size that executors were last told for their memo tables.
+    memo_table: Option<u64>,
 }
 
 impl CacheServer {
@@ -53,13 +57,43 @@ impl CacheServer {
             next_patrol: Moment(0),
             next_clean_up: Moment(0),
             lateness: Lateness::default(),
+            memory: Memory::default(),
+            memo_table: None,
+        }
+    }
+
+    /// Gives the sizes that apply where the settings have none.
+    pub fn with_memory(self, memory: Memory) -> CacheServer {
+        CacheServer { memory, ..self }
+    }
+
+    /// Returns the message that tells an executor the directory, with this machine's size for memo tables.
+    fn ready(&self) -> Option<Message> {
+        let mut directory = Directory::clone(self.subscriptions.directory()?);
+        directory.settings.memo_bytes =
+            Some(self.memory.memo_table(&directory.settings, self.apps.executors.len()));
+        Some(Miss::Ready(directory.into()).into())
+    }
+
+    fn tell_all_ready(&self, io: &mut dyn Io) {
+        if let Some(ready) = self.ready() {
+            self.apps.executors.keys().for_each(|&peer| io.send(peer, ready.clone()));
+        }
+    }
+
+    /// Tells executors if so many have come or gone that their memo tables have another size.
+    fn share_out_memos(&mut self, io: &mut dyn Io) {
+        let Some(directory) = self.subscriptions.directory() else { return };
+        let size = self.memory.memo_table(&directory.settings, self.apps.executors.len());
+        if self.memo_table.replace(size).is_some_and(|before| before != size) {
+            self.tell_all_ready(io);
         }
     }
 
     fn learn_map(&mut self, io: &mut dyn Io) {
         let Some(map) = self.uplink.map() else { return };
-        let (bytes, unread_changes) = (map.settings.cache_bytes as usize, map.settings.push_limit);
-        self.cache.limits = Limits { bytes, unread_changes, probation: false };
+        let bytes = map.settings.cache_bytes.unwrap_or(self.memory.cache_bytes) as usize;
+        self.cache.limits = Limits { bytes, unread_changes: map.settings.push_limit, probation: false };
         let relays = nearest::relays(map, self.uplink.node());
         self.subscriptions.prefer(relays, &map.settings, &mut self.cache, io);
     }
@@ -69,8 +103,8 @@ impl CacheServer {
         match message {
             Miss::Attach { app, secret } => {
                 self.apps.attach(peer, app, secret, &mut self.cache)?;
-                if let Some(directory) = self.subscriptions.directory() {
-                    io.send(peer, Miss::Ready(directory.clone()).into());
+                if let Some(ready) = self.ready() {
+                    io.send(peer, ready);
                 }
             }
             Miss::Declare(families) => self.apps.declare(peer, &families, &mut self.cache)?,
@@ -109,8 +143,8 @@ impl CacheServer {
     fn watched(&mut self, from: Peer, message: Watch, io: &mut dyn Io) {
         let was_ready = self.subscriptions.directory().is_some();
         let is_news = self.subscriptions.receive(from, message, &mut self.cache, io);
-        if let Some(directory) = self.subscriptions.directory().filter(|_| is_news || !was_ready) {
-            self.apps.executors.keys().for_each(|&peer| io.send(peer, Miss::Ready(directory.clone()).into()));
+        if is_news || !was_ready {
+            self.tell_all_ready(io);
         }
         self.take_fetched();
     }
@@ -191,6 +225,7 @@ impl Machine for CacheServer {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.share_out_memos(io);
         let now = io.now();
         self.turns.end(now);
         let clean_up = self.clean_up(now);

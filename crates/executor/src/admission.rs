@@ -68,7 +68,7 @@ impl Executor {
         let manifest = self.programs.manifest(job.scope.code, job.from, io);
         let (manifest, directory) = manifest.zip(self.link.ready(io))?;
 
-        self.work.memos.max_bytes = directory.settings.memo_bytes as usize;
+        self.work.memos.max_bytes = directory.settings.memo_bytes.unwrap_or(0) as usize;
         let frontier = self.work.cache.frontier();
         let (is_request, view) = (job.is_request(), &mut job.scope.view);
         if is_request {

@@ -17,22 +17,39 @@ const MAX_NESTING: usize = 512;
 /// The caller's name for a call: below 2^56, and not used again.
 pub type Ticket = u64;
 
+/// `Part` is a `&str`, except while the call is on its way from another thread.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Call<'a> {
-    pub app: &'a str,
-    pub function: &'a str,
+pub struct Call<Part> {
+    pub app: Part,
+    pub function: Part,
     /// The app's key.
-    pub bearer: &'a str,
+    pub bearer: Part,
     /// JSON. Empty stands for `{}`.
-    pub arguments: &'a str,
+    pub arguments: Part,
     /// Tokens, separated by commas.
-    pub session: Option<&'a str>,
+    pub session: Option<Part>,
     /// The idempotency key.
-    pub key: Option<&'a str>,
-    pub affinity: Option<&'a str>,
-    pub traceparent: Option<&'a str>,
+    pub key: Option<Part>,
+    pub affinity: Option<Part>,
+    pub traceparent: Option<Part>,
     /// How long the client will wait. The cluster's own limit applies if that is shorter.
     pub timeout: Option<Duration>,
+}
+
+impl<Part> Call<Part> {
+    pub(crate) fn map<Other>(&self, mut convert: impl FnMut(&Part) -> Other) -> Call<Other> {
+        Call {
+            app: convert(&self.app),
+            function: convert(&self.function),
+            bearer: convert(&self.bearer),
+            arguments: convert(&self.arguments),
+            session: self.session.as_ref().map(&mut convert),
+            key: self.key.as_ref().map(&mut convert),
+            affinity: self.affinity.as_ref().map(&mut convert),
+            traceparent: self.traceparent.as_ref().map(&mut convert),
+            timeout: self.timeout,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +77,12 @@ impl Directory {
     }
 
     /// The request that a call stands for. `nonce` makes a key for a mutation that comes without one.
-    pub fn check(&self, call: &Call, date: Time, nonce: impl FnOnce() -> u128) -> Result<Request, Problem> {
+    pub fn check(
+        &self,
+        call: &Call<&str>,
+        date: Time,
+        nonce: impl FnOnce() -> u128,
+    ) -> Result<Request, Problem> {
         let name =
             self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
         let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;

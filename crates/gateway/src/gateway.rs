@@ -82,8 +82,13 @@ impl Gateway {
         self.is_cache_stuck = Box::new(is_stuck);
     }
 
+    /// Says how long responses now wait for the threads that write them, which counts as queueing.
+    pub fn set_http_lag(&mut self, lag: Duration) {
+        self.router.http_lag = lag;
+    }
+
     /// Takes a call that has wholly arrived. It gets exactly one response, after some later `poll`.
-    pub fn call(&mut self, ticket: Ticket, call: Call, io: &mut dyn Io) {
+    pub fn call(&mut self, ticket: Ticket, call: Call<&str>, io: &mut dyn Io) {
         let now = io.now();
         let checked = self.directory.as_ref().ok_or(Problem::Starting).and_then(|known| {
             known.check(&call, self.date(now), || u128::from(io.random()) << 64 | u128::from(io.random()))

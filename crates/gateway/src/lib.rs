@@ -2,8 +2,7 @@
 //!
 //! [`Gateway`] is the protocol, a [`wire::Machine`] that takes [`Call`]s and gives responses. It
 //! checks each call, starts it under a barrier lease, places it on an executor, and places it again
-//! if that one dies or freezes. [`Server`] puts HTTP in front of it on the same thread, so a request
-//! costs two reads, two writes and no hand-off.
+//! if that one dies or freezes. [`Server`] puts HTTP in front of it, on the same thread or on several others.
 
 mod app;
 mod call;
@@ -27,6 +26,6 @@ mod window;
 
 pub use call::{Call, Response, Served, Ticket};
 pub use gateway::Gateway;
-pub use http::Server;
+pub use http::{Http, Server};
 pub use problem::Problem;
 pub use trace::Trace;

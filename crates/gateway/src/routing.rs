@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lattice::Text;
 use wire::cadence::HEARTBEAT;
-use wire::flow::{Overloaded, Resource, Timing};
+use wire::flow::{Overloaded, Resource, Timing, Wait};
 use wire::map::CodeId;
 use wire::message::control::Demand;
 use wire::message::invoke::{Answer, IdempotencyKey, Load, Refusal, Roster};
@@ -66,6 +66,8 @@ pub struct Router {
     due: Option<Moment>,
     /// How late its timer runs, as a moving average. It tells whether this thread is the one that is short of CPU.
     lag: Duration,
+    /// How long responses wait for the threads that write them.
+    pub http_lag: Duration,
     /// No request expires before this.
     next_expiry: Moment,
     pub finished: Vec<(Ticket, Job, Result<Answer, Problem>)>,
@@ -181,6 +183,10 @@ impl Router {
                     // An answer also waits for this thread.
                     if let Some(wait) = answer.stats.wait.as_mut().filter(|wait| wait.time / 4 <= self.lag) {
                         (wait.node, wait.resource) = (own_address, Resource::Cpu);
+                    }
+                    if self.http_lag > answer.stats.wait.map_or(Duration::ZERO, |wait| wait.time) {
+                        answer.stats.wait =
+                            Some(Wait { time: self.http_lag, node: own_address, resource: Resource::Cpu });
                     }
                     lane.answered(&answer.stats, pending.window, now);
                 }

@@ -61,6 +61,10 @@ impl Poller {
         self.control(libc::EPOLL_CTL_MOD, socket, token, interest)
     }
 
+    pub(crate) fn remove(&self, socket: &impl AsRawFd) -> io::Result<()> {
+        self.control(libc::EPOLL_CTL_DEL, socket, 0, 0)
+    }
+
     fn control(&self, operation: i32, socket: &impl AsRawFd, token: u64, interest: u32) -> io::Result<()> {
         let mut event = libc::epoll_event { events: interest, u64: token };
         // SAFETY: both descriptors are open, and `event` outlives the call.

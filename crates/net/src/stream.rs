@@ -46,6 +46,18 @@ impl Stream {
         Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0 })
     }
 
+    /// Takes it out of its poller's set, so that it can move to another thread.
+    pub fn unwatch(&mut self) -> io::Result<()> {
+        self.poller.remove(&self.socket)
+    }
+
+    /// Puts a stream that is [in no set](Stream::unwatch) into this one.
+    pub fn watch(&mut self, poller: &Poller, token: u64) -> io::Result<()> {
+        self.poller = poller.clone();
+        self.token = token;
+        poller.add(&self.socket, token, self.interest)
+    }
+
     /// Reads once. The result may be empty; the end of the stream is `UnexpectedEof`.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<&'a [u8]> {
         let mut raw = match self.socket.read(&mut scratch.raw) {

@@ -67,11 +67,11 @@ impl Plan {
             lease: millis(random.pick(&[400, 1000])),
             suspect_after: millis(random.pick(&[200, 300])),
             repair_after: millis(random.pick(&[800, 2500])),
-            cache_bytes: random.pick(&[1 << 10, 16 << 10, 16 << 20]),
-            memo_bytes: random.pick(&[8 << 10, 16 << 20, 16 << 20]),
+            cache_bytes: Some(random.pick(&[1 << 10, 16 << 10, 16 << 20])),
+            memo_bytes: Some(random.pick(&[8 << 10, 16 << 20, 16 << 20])),
             relay_cache_bytes: random.pick(&[1 << 10, 16 << 20]),
             push_limit: random.pick(&[0, 1, 4, 200]),
-            store_memory_bytes: random.pick(&[16 << 10, 64 << 10, 1 << 20, 1 << 30]),
+            store_memory_bytes: Some(random.pick(&[16 << 10, 64 << 10, 1 << 20, 1 << 30])),
             store_operations: random.pick(&[100, 400_000, 400_000, 400_000]),
             range_bytes: random.pick(&[2 << 10, 1 << 30, 1 << 30]),
             disk_reserve_bytes: 2 << 10,
@@ -84,7 +84,7 @@ impl Plan {
         let network = world::Config {
             delay: delay / 4..delay,
             timeout: millis(500)..millis(random.pick(&[1000, 8000])),
-            max_frame: if settings.store_memory_bytes <= 1 << 20 { small_pages } else { |_| MAX_FRAME },
+            max_frame: if settings.store_memory_bytes <= Some(1 << 20) { small_pages } else { |_| MAX_FRAME },
             decode: random.one_in(8),
             trace,
             ..world::Config::default()

@@ -82,7 +82,7 @@ impl Cluster {
             });
             hosts.push(host);
         }
-        let settings = Settings { tick: TICK, cache_bytes: 16 << 20, ..Settings::default() };
+        let settings = Settings { tick: TICK, cache_bytes: Some(16 << 20), ..Settings::default() };
         let (map, regions) = (control::found([7; 32], settings, 1, nodes), Regions::default());
         let region = regions.open("app", || 1).unwrap();
         start_roles(&mut world, &map, &hosts, &regions);

@@ -51,6 +51,8 @@ pub struct Store {
     /// The first frontier that it had. A folder that was set aside goes once every range is whole beyond it.
     first_frontier: Option<Time>,
     has_removed_set_aside: bool,
+    /// Its memory, unless the settings say.
+    default_memory: u64,
 }
 
 impl Store {
@@ -62,6 +64,12 @@ impl Store {
     /// A store with no threads or files, whose every choice comes from its `Io`.
     pub fn simulated(identity: Identity, disk: MemoryDisk) -> Store {
         Store::new(identity, Box::new(disk), Workers::simulated())
+    }
+
+    /// Gives it so many bytes for its caches and recent history, unless the settings say otherwise.
+    pub fn with_memory(mut self, bytes: u64) -> Store {
+        self.default_memory = bytes;
+        self
     }
 
     /// Has `charge` called for each key that it reads, so that reading takes simulated time.
@@ -92,6 +100,7 @@ impl Store {
             damages: 0,
             first_frontier: None,
             has_removed_set_aside: false,
+            default_memory: 1 << 30,
         }
     }
 
@@ -128,7 +137,7 @@ impl Store {
         let engine = match &self.engine {
             Some(engine) => engine,
             None => {
-                let cache_bytes = map.settings.store_memory_bytes / 4;
+                let cache_bytes = map.settings.store_memory_bytes.unwrap_or(self.default_memory) / 4;
                 let engine = match Engine::open(&*self.disk, cache_bytes) {
                     Err(fault @ Fault::Unreadable(_)) => {
                         tracing::error!(
@@ -148,7 +157,7 @@ impl Store {
             }
         };
         self.disk_version = engine.version().checkpoint.as_ref().map_or(0, |saved| saved.map_version);
-        self.replica = Replica::open(self.uplink.node(), map, engine.clone())?;
+        self.replica = Replica::open(self.uplink.node(), map, engine.clone(), self.default_memory)?;
         Ok(())
     }
 
@@ -220,7 +229,7 @@ impl Store {
         let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));
         let situation = Situation {
             import: self.uplink.map().and_then(|map| map.import.as_ref()),
-            memory_bytes: settings.store_memory_bytes,
+            memory_bytes: replica.memory() as u64,
             needed: replica.needed(),
             held: replica.held(),
             frontier: replica.history().map(History::frontier),

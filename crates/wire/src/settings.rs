@@ -33,10 +33,11 @@ pub struct Settings {
     /// The bytes that one store may copy from others in a second. Zero is no limit.
     #[serde(default)]
     pub copy_rate: u64,
-    /// Each serving machine's cache, for all of its apps together.
-    pub cache_bytes: u64,
+    /// Each serving machine's cache, for all of its apps together. With `None`, here and in the two other
+    /// sizes that have it, each machine goes by its own memory.
+    pub cache_bytes: Option<u64>,
     /// The results of memoized queries that each executor keeps.
-    pub memo_bytes: u64,
+    pub memo_bytes: Option<u64>,
     /// The most that a relay caches, however many machines it feeds.
     pub relay_cache_bytes: u64,
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
@@ -45,7 +46,7 @@ pub struct Settings {
     /// How many shards relays divide the keys into. With zero it follows the cluster's size.
     pub shards: u8,
     /// Each store's caches and recent history.
-    pub store_memory_bytes: u64,
+    pub store_memory_bytes: Option<u64>,
     /// The most of its disk that a store counts as its own. With zero, only the file system limits it.
     pub store_disk_bytes: u64,
     /// What stores leave free on their disks. A ledger member with less than this takes only deletes.
@@ -82,12 +83,12 @@ impl Default for Settings {
             scrub_rest: ten_minutes(),
             purge_after: a_day(),
             copy_rate: 0,
-            cache_bytes: 256 << 20,
-            memo_bytes: 32 << 20,
+            cache_bytes: None,
+            memo_bytes: None,
             relay_cache_bytes: 1 << 30,
             push_limit: 32,
             shards: 0,
-            store_memory_bytes: 1 << 30,
+            store_memory_bytes: None,
             store_disk_bytes: 0,
             disk_reserve_bytes: 64 << 20,
             store_operations: 400_000,

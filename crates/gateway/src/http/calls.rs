@@ -1,14 +1,26 @@
 //! From HTTP requests, of either version, to the gateway's calls.
 
-use wire::{Io, Moment};
+use wire::Moment;
 
+use super::queues::Outbox;
 use super::request::{Request, unescape};
 use super::response::Reply;
-use crate::{Call, Gateway, Problem, Ticket};
+use crate::{Call, Problem, Ticket};
 
-/// A ticket is a serial number, then this many bits of its connection's slot.
+/// A ticket is a serial number, then the number of its worker, and then its connection's slot there.
 pub const SLOT_BITS: u32 = 17;
-const SERIAL_BITS: u32 = 56 - SLOT_BITS;
+const WORKER_BITS: u32 = 5;
+const SERIAL_BITS: u32 = 56 - WORKER_BITS - SLOT_BITS;
+pub const MAX_WORKERS: usize = 1 << WORKER_BITS;
+
+pub fn new_ticket(serial: u64, worker: usize, slot: usize) -> Ticket {
+    ((serial % (1 << SERIAL_BITS)) << WORKER_BITS | worker as u64) << SLOT_BITS | slot as u64
+}
+
+/// Returns the number of the worker that a call came through.
+pub fn worker_of(ticket: Ticket) -> usize {
+    (ticket >> SLOT_BITS) as usize % MAX_WORKERS
+}
 
 /// Returns the slot of the connection that a call came on.
 pub fn slot_of(ticket: Ticket) -> usize {
@@ -17,31 +29,28 @@ pub fn slot_of(ticket: Ticket) -> usize {
 
 /// The gateway, as one connection sees it while it takes a step.
 pub struct Calls<'a> {
-    pub gateway: &'a mut Gateway,
-    pub io: &'a mut dyn Io,
-    /// The serial number of the latest call on any connection.
-    pub serial: &'a mut u64,
+    pub outbox: &'a mut Outbox,
     pub slot: usize,
     pub now: Moment,
 }
 
 /// What became of a request.
 pub enum Handled {
-    /// It is a call, whose response will come with this ticket.
+    /// The gateway has been asked, and its answer will come with this ticket.
     Started(Ticket),
     Answered(Reply<'static>),
 }
 
 impl Calls<'_> {
-    /// Starts a call, or answers anything else.
+    /// Passes on a call or a health check, and answers anything else.
     pub fn handle(&mut self, request: Request) -> Handled {
         let target = request.path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once("/call/"));
         let problem = match (request.method, request.path, target) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
                     let call = Call {
-                        app: &unescape(app),
-                        function: &unescape(function),
+                        app: &*unescape(app),
+                        function: &*unescape(function),
                         bearer: request.bearer,
                         arguments,
                         session: request.session.as_deref(),
@@ -50,19 +59,13 @@ impl Calls<'_> {
                         traceparent: request.traceparent,
                         timeout: request.timeout,
                     };
-                    *self.serial = (*self.serial + 1) % (1 << SERIAL_BITS);
-                    let ticket = *self.serial << SLOT_BITS | self.slot as u64;
-                    self.gateway.call(ticket, call, self.io);
-                    return Handled::Started(ticket);
+                    return Handled::Started(self.outbox.call(self.slot, call));
                 }
                 Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
             },
             ("OPTIONS", ..) => return Handled::Answered(Reply::preflight()),
             (_, _, Some(_)) => Problem::WrongMethod,
-            ("GET" | "HEAD", "/health", _) => match self.gateway.health(self.now) {
-                Ok(()) => return Handled::Answered(Reply::healthy()),
-                Err(problem) => problem,
-            },
+            ("GET" | "HEAD", "/health", _) => return Handled::Started(self.outbox.check_health(self.slot)),
             _ => Problem::NoSuchPath,
         };
         Handled::Answered(Reply::problem(&problem))
@@ -70,6 +73,6 @@ impl Calls<'_> {
 
     /// Tells the gateway that a call's client has given up. The call still gets its response.
     pub fn abandon(&mut self, ticket: Ticket) {
-        self.gateway.abandon(ticket, self.now);
+        self.outbox.abandon(ticket);
     }
 }

@@ -63,8 +63,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, now: Moment) -> Connection {
+    /// Every connection begins so, until it [wants HTTP/2](Connection::wants_http2).
+    pub fn http1(stream: Stream, now: Moment) -> Connection {
         Connection { version: Version::Http1(Http1::new(stream, now)), is_proven: false }
+    }
+
+    pub fn http2(http2: Http2) -> Connection {
+        Connection { version: Version::Http2(Box::new(http2)), is_proven: false }
+    }
+
+    pub fn is_http2(&self) -> bool {
+        matches!(self.version, Version::Http2(_))
     }
 
     pub fn protocol(&self) -> &dyn Protocol {
@@ -86,9 +95,9 @@ impl Connection {
         matches!(&self.version, Version::Http1(http1) if http1.wants_http2())
     }
 
-    pub fn into_http2(self, now: Moment) -> Connection {
-        let Version::Http1(http1) = self.version else { return self };
-        let (stream, unread) = http1.into_parts();
-        Connection { version: Version::Http2(Box::new(Http2::new(stream, unread, now))), ..self }
+    /// Returns the stream of a connection that wants HTTP/2, and what has been read from it.
+    pub fn into_parts(self) -> (Stream, Vec<u8>) {
+        let Version::Http1(http1) = self.version else { unreachable!("it speaks HTTP/2 already") };
+        http1.into_parts()
     }
 }

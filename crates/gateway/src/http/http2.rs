@@ -1,5 +1,5 @@
 //! One HTTP/2 connection (RFC 9113). The `h2` crate has the framing, header compression and flow
-//! control. It is polled from the gateway's own loop, so there is no runtime and no other thread.
+//! control. It is polled from its worker's own loop, so there is no runtime and no other thread.
 //!
 //! A stream is an [`Upload`] until its request is whole, then a [`Waiter`] while its call runs, and then a
 //! [`Download`] until the client has had room for its response. A limit that closes an HTTP/1.1 connection

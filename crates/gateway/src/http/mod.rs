@@ -1,7 +1,9 @@
-//! HTTP/1.1 and HTTP/2 in front of a [`Gateway`], on the gateway's own thread and `epoll` set.
+//! HTTP/1.1 and HTTP/2 in front of a [`Gateway`].
 //!
-//! No client can take the service from the rest. Each gets one read and a bounded time in a turn, and
-//! when connections or memory run short, those that have sat the longest and proved the least go.
+//! Three quarters of a gateway's time goes to sockets, TLS and framing, and those are the work of **workers**,
+//! each with its own connections. On a small machine the only worker runs within the gateway's turns. On a
+//! large one each has a thread. There is one [`Gateway`] either way, so a machine has one lease, one heartbeat
+//! and one window for each function, however many cores it has.
 
 mod calls;
 mod connection;
@@ -9,78 +11,88 @@ mod handshakes;
 mod http1;
 mod http2;
 mod pipe;
+mod queues;
 pub(crate) mod request;
 mod response;
+mod worker;
 
 use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use net::tls::Acceptor;
-use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
-use slab::Slab;
+use net::{Driver, Event, Host, Listener, Poller, Tenant, Waker};
 use wire::{Io, Machine, Message, Moment, Peer};
 
-use crate::Gateway;
-use calls::{Calls, SLOT_BITS, slot_of};
-use connection::{Connection, Protocol};
-use handshakes::HandshakeQueue;
-use response::Reply;
+use crate::{Gateway, Ticket};
+use calls::{MAX_WORKERS, worker_of};
+use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request};
+use worker::Worker;
 
-const LISTENER: u64 = u64::MAX;
-/// For requests that are partly received and responses that are partly sent, all together.
-const MAX_HELD_BYTES: usize = 256 << 20;
-/// Enough to empty the kernel's queue. Clients would time out in it, reconnect, and so keep it full.
-const ACCEPTS_A_TURN: usize = 4096;
-/// If this many have gathered, one that has closed its end has given up, and is not waiting for an answer.
-const CROWD: usize = 128;
-const CHECK_EVERY: Duration = Duration::from_secs(1);
+const MEASURE_LOAD_EVERY: Duration = Duration::from_secs(1);
+
+/// How a gateway takes calls.
+pub struct Http {
+    pub listener: Listener,
+    pub https: Option<Acceptor>,
+    /// How many threads to start for connections. With none, the gateway's own thread serves them.
+    pub threads: usize,
+    /// Those threads' window for [coalescing](Driver::coalescing) wake-ups.
+    pub window: Duration,
+}
 
 pub struct Server {
     gateway: Gateway,
-    listener: Listener,
-    https: Option<Acceptor>,
-    handshakes: HandshakeQueue,
-    poller: Poller,
-    scratch: Scratch,
-    connections: Slab<Connection>,
-    max_connections: usize,
-    held_bytes: usize,
-    /// Slots with a pipelined request to go on to, or with responses to send together.
-    resumable: Vec<usize>,
-    serial: u64,
-    next_check: Moment,
+    /// The only worker, if there are no threads for them.
+    own_worker: Option<Worker>,
+    /// These three have an item for each worker.
+    batches: Vec<Receiver<Batch>>,
+    inboxes: Arc<[Inbox]>,
+    answers: Vec<Vec<(Ticket, Answer)>>,
     machine_busy: Box<dyn FnMut() -> f32 + Send>,
-    /// A moving average of that.
+    /// A moving average of that, and when it is next measured.
     load: f32,
+    load_due: Moment,
 }
 
 impl Server {
-    /// `poller` is that of the driver that will run it.
-    pub fn new(
-        gateway: Gateway,
-        mut listener: Listener,
-        https: Option<Acceptor>,
-        poller: &Poller,
-    ) -> io::Result<Server> {
-        listener.watch(poller, LISTENER)?;
-        // A quarter are left for executors and the rest of the node.
-        let files = net::raise_file_limit().min(1 << SLOT_BITS) as usize;
-        Ok(Server {
+    /// `poller` and `waker` are those of the driver and the endpoint that will run it.
+    pub fn new(gateway: Gateway, http: Http, poller: &Poller, waker: Waker) -> io::Result<Server> {
+        let mut drivers = Vec::new();
+        for _ in 0..http.threads.min(MAX_WORKERS) {
+            drivers.push_mut(Driver::coalescing(http.window)?).add(None, None)?;
+        }
+        let wakers = if drivers.is_empty() {
+            vec![waker.clone()]
+        } else {
+            drivers.iter().map(Driver::waker).collect()
+        };
+        let (inboxes, deliveries): (Vec<_>, Vec<_>) = wakers.into_iter().map(Inbox::new).unzip();
+        let mut server = Server {
             gateway,
-            listener,
-            https,
-            handshakes: HandshakeQueue::new(files / 8),
-            poller: poller.clone(),
-            scratch: Scratch::default(),
-            connections: Slab::new(),
-            max_connections: files / 8 * 5,
-            held_bytes: 0,
-            resumable: Vec::new(),
-            serial: 0,
-            next_check: Moment(0),
+            own_worker: None,
+            batches: Vec::new(),
+            answers: inboxes.iter().map(|_| Vec::new()).collect(),
+            inboxes: inboxes.into(),
             machine_busy: Box::new(|| 0.0),
             load: 0.0,
-        })
+            load_due: Moment(0),
+        };
+        let (mut drivers, mut listener) = (drivers.into_iter(), Some(http.listener));
+        for (number, deliveries) in deliveries.into_iter().enumerate() {
+            let driver = drivers.next();
+            let (outbox, batches) = Outbox::new(number, driver.is_some().then(|| waker.clone()));
+            let (inboxes, poller) = (server.inboxes.clone(), driver.as_ref().map_or(poller, Driver::poller));
+            let worker =
+                Worker::new(inboxes, deliveries, outbox, listener.take(), http.https.clone(), poller)?;
+            server.batches.push(batches);
+            match driver {
+                Some(driver) => spawn(number, driver, worker)?,
+                None => server.own_worker = Some(worker),
+            }
+        }
+        Ok(server)
     }
 
     /// With local routing only clients can even out the machines' load, so answers tell them of it.
@@ -89,106 +101,49 @@ impl Server {
         self.machine_busy = Box::new(busy);
     }
 
-    fn accept(&mut self, io: &mut dyn Io) {
-        let most = ACCEPTS_A_TURN.min(self.max_connections / 8);
-        let sockets: Vec<Socket> = std::iter::from_fn(|| self.listener.accept()).take(most).collect();
-        let is_crowd = sockets.len() >= CROWD;
-        for socket in sockets.into_iter().filter(|socket| !(is_crowd && net::has_hung_up(socket))) {
-            match self.https {
-                Some(_) => self.handshakes.push(socket, io.now()),
-                None => self.open(socket, io),
+    fn take_requests(&mut self, io: &mut dyn Io) {
+        for batch in Vec::from_iter(self.batches.iter().flat_map(Receiver::try_iter)) {
+            for (ticket, request) in batch.requests() {
+                match request {
+                    Request::Call(call) => self.gateway.call(ticket, call, io),
+                    Request::Abandon => self.gateway.abandon(ticket, io.now()),
+                    Request::Health => {
+                        let health = Answer::Health(self.gateway.health(io.now()));
+                        self.answers[worker_of(ticket)].push((ticket, health));
+                    }
+                }
             }
         }
     }
 
-    fn open(&mut self, socket: Socket, io: &mut dyn Io) {
-        if self.connections.len() >= self.max_connections {
-            let room = self.max_connections - self.max_connections.div_ceil(32);
-            let excess = self.connections.len() - room;
-            for slot in self.least_deserving(|connection| !connection.has_calls()).take(excess) {
-                self.step(slot, io, |_, _, _| Err(io::ErrorKind::QuotaExceeded.into()));
-            }
+    fn deliver_answers(&mut self, now: Moment) {
+        while let Some((ticket, response)) = self.gateway.next_response() {
+            self.answers[worker_of(ticket)].push((ticket, Answer::Call(response)));
         }
-        let token = FIRST_HOST_TOKEN + self.connections.vacant_key() as u64;
-        if self.connections.len() < self.max_connections
-            && let Ok(stream) =
-                Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
-        {
-            self.connections.insert(Connection::new(stream, io.now()));
+        if now >= self.load_due {
+            self.load_due = now + MEASURE_LOAD_EVERY;
+            self.load = (self.load + (self.machine_busy)()) / 2.0;
         }
-    }
-
-    /// Returns the slots of the eligible connections, in the order in which they are to make room.
-    fn least_deserving<F: Fn(&dyn Protocol) -> bool>(
-        &self,
-        eligible: F,
-    ) -> impl Iterator<Item = usize> + use<F> {
-        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection.protocol()));
-        let mut candidates: Vec<_> = candidates
-            .map(|(slot, connection)| (connection.is_proven, connection.protocol().since(), slot))
-            .collect();
-        candidates.sort_unstable();
-        candidates.into_iter().map(|(_, _, slot)| slot)
-    }
-
-    /// Lets a connection take a step, and keeps the books after it. An error closes the connection.
-    fn step(
-        &mut self,
-        slot: usize,
-        io: &mut dyn Io,
-        step: impl FnOnce(&mut dyn Protocol, &mut Calls, &mut Scratch) -> io::Result<()>,
-    ) {
-        let Some(connection) = self.connections.get_mut(slot) else { return };
-        let now = io.now();
-        let calls = &mut Calls { gateway: &mut self.gateway, io, serial: &mut self.serial, slot, now };
-        self.held_bytes -= connection.protocol().held_bytes();
-        if step(connection.protocol_mut(), calls, &mut self.scratch).is_err() {
-            return self.connections.remove(slot).protocol_mut().abandon_calls(calls);
-        }
-        if connection.wants_http2() {
-            let switched = self.connections.remove(slot).into_http2(now);
-            assert_eq!(self.connections.insert(switched), slot, "a slab reuses the slot that was freed last");
-        }
-        let connection = self.connections[slot].protocol();
-        self.held_bytes += connection.held_bytes();
-        if connection.can_resume() {
-            self.resumable.push(slot);
-        }
-    }
-
-    fn limit_memory(&mut self, io: &mut dyn Io) {
-        if self.held_bytes <= MAX_HELD_BYTES {
-            return;
-        }
-        // At least one is above the mean, and an ordinary request is far below it.
-        let large = self.held_bytes / self.connections.len() / 2;
-        let is_large = move |connection: &dyn Protocol| connection.held_bytes() >= large;
-        for slot in self.least_deserving(is_large) {
-            while self.held_bytes > MAX_HELD_BYTES / 8 * 7
-                && self.connections.get(slot).map(Connection::protocol).is_some_and(is_large)
-            {
-                self.step(slot, io, |connection, _, _| connection.shed());
+        let load = self.gateway.routes_locally().then_some((self.load * 100.0) as u8);
+        for (inbox, answers) in self.inboxes.iter().zip(&mut self.answers).filter(|(_, it)| !it.is_empty()) {
+            let answers = Answers { answers: std::mem::take(answers), load };
+            match self.own_worker {
+                Some(_) => inbox.leave(Delivery::Answers(answers)),
+                None => inbox.send_answers(answers, now),
             }
         }
     }
 }
 
+fn spawn(number: usize, mut driver: Driver, mut worker: Worker) -> io::Result<()> {
+    // A panic ends the whole node, which is right: nobody else would serve this worker's connections.
+    let run = move || driver.run_all(&mut [Tenant::Host(&mut worker)]).expect("an HTTP worker has stopped");
+    std::thread::Builder::new().name(format!("http-{number}")).spawn(run).map(drop)
+}
+
 impl Host for Server {
     fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize {
-        if event.token == LISTENER {
-            self.accept(io);
-            return 0;
-        }
-        let serial = self.serial;
-        self.step((event.token - FIRST_HOST_TOKEN) as usize, io, |connection, calls, scratch| {
-            if event.writable {
-                connection.write(calls.now)?;
-            }
-            // If the slot has changed hands in this turn, this read merely finds nothing.
-            if event.readable { connection.read(scratch, calls) } else { Ok(()) }
-        });
-        self.limit_memory(io);
-        self.serial.saturating_sub(serial) as usize
+        self.own_worker.as_mut().map_or(0, |worker| worker.ready(event, io))
     }
 }
 
@@ -202,42 +157,47 @@ impl Machine for Server {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let now = io.now();
-        for socket in self.handshakes.admit(now) {
-            self.open(socket, io);
-        }
+        self.own_worker.iter_mut().for_each(Worker::hand_over);
+        self.take_requests(io);
+        let lags: Duration = self.inboxes.iter().map(|inbox| inbox.lag(io.now())).sum();
+        self.gateway.set_http_lag(lags / self.inboxes.len() as u32);
         let deadline = self.gateway.poll(io);
         // Executors can be at work while the responses are written.
         io.flush();
-        let load = self.gateway.routes_locally().then_some((self.load * 100.0) as u8);
-        while let Some((ticket, response)) = self.gateway.next_response() {
-            let slot = slot_of(ticket);
-            if let Some(connection) = self.connections.get_mut(slot) {
-                connection.is_proven |= response.is_ok();
-            }
-            let reply = Reply::to_call(&response, load);
-            self.step(slot, io, |connection, _, _| connection.respond(ticket, &reply, now));
-            self.limit_memory(io);
-        }
-        if now >= self.next_check {
-            self.next_check = now + CHECK_EVERY;
-            self.load = (self.load + (self.machine_busy)()) / 2.0;
-            for slot in self.connections.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
-                self.step(slot, io, |connection, _, _| connection.expire(now));
-            }
-        }
-        let serial = self.serial;
-        let mut resumable = std::mem::take(&mut self.resumable);
-        resumable.sort_unstable();
-        resumable.dedup();
-        for slot in resumable {
-            self.step(slot, io, |connection, calls, _| connection.resume(calls));
-        }
-        let has_new_calls = self.serial != serial;
-        if !has_new_calls && self.resumable.is_empty() && self.handshakes.is_empty() {
-            deadline.min(self.listener.poll(now))
-        } else {
-            now
+        self.deliver_answers(io.now());
+        deadline.min(self.own_worker.as_mut().map_or(Moment::NEVER, |worker| worker.poll(io)))
+    }
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    #[test]
+    fn a_few_http2_connections_are_spread_evenly_whatever_comes_between_them() {
+        let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (address, driver) = (listener.address(), Driver::new(None, None).unwrap());
+        let gateway = Gateway::new(follow::Identity { node: 1, pid: 0, controllers: Vec::new() });
+        let http = Http { listener, https: None, threads: 3, window: Duration::ZERO };
+        let server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
+        let counts = || Vec::from_iter(server.inboxes.iter().map(|it| it.http2_connections.load(Relaxed)));
+        // Every third is HTTP/2, so they are all dealt to one worker.
+        let open = |_| {
+            let mut streams = [(); 3].map(|()| TcpStream::connect(address).unwrap());
+            streams[0].write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+            streams[0].read_exact(&mut [0]).unwrap();
+            streams
+        };
+        let streams = Vec::from_iter((0..6).map(open));
+        assert_eq!(counts(), [2, 2, 2]);
+        drop(streams);
+        while counts() != [0, 0, 0] {
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 }

@@ -37,6 +37,17 @@ fn a_bottleneck_behind_the_executors_is_kept_busy_and_no_more() {
 }
 
 #[test]
+fn responses_that_wait_for_http_threads_count_as_queueing_for_the_gateways_cpu() {
+    let mut rig = rig(Duration::ZERO, 2 * MILLISECOND);
+    rig.offer(10, 1000);
+    assert!(rig.last_problem.is_none());
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.set_http_lag(40 * MILLISECOND));
+    rig.offer(10, 1000);
+    let Some(Problem::Overloaded(cause)) = rig.last_problem else { panic!("{:?}", rig.last_problem) };
+    assert!(cause.resource == Resource::Cpu && cause.node != rig.executors[0]);
+}
+
+#[test]
 fn writes_that_are_stuck_hold_up_no_others() {
     let mut rig = rig(Duration::ZERO, Duration::ZERO);
     let mut others = Vec::new();

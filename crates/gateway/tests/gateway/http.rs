@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use follow::Identity;
-use hence_gateway::{Gateway, Server};
+use hence_gateway::{Gateway, Http, Server};
 use net::tls::Acceptor;
 use net::{Driver, Listener};
 use wire::{Address, Machine};
@@ -24,10 +24,10 @@ fn once_ready(address: Address) -> Address {
 
 /// Starts a gateway, with stand-ins behind it. It is not ready at once.
 pub fn start_gateway(https: Option<Acceptor>) -> Address {
-    start_gateway_for(Executor::default(), https)
+    start_gateway_for(Executor::default(), https, 0)
 }
 
-fn start_gateway_for(executor: Executor, https: Option<Acceptor>) -> Address {
+fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize) -> Address {
     fn start<M: Machine + Send + 'static>(make: impl FnOnce(Address) -> M) -> Address {
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, mut machine) = (listener.address(), make(listener.address()));
@@ -41,7 +41,8 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>) -> Address {
     std::thread::spawn(move || {
         let (mut driver, gateway) =
             (Driver::new(None, None).unwrap(), Gateway::new(Identity { node: 9, pid: 0, controllers }));
-        let mut server = Server::new(gateway, listener, https, driver.poller()).unwrap();
+        let http = Http { listener, https, threads, window: Duration::ZERO };
+        let mut server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         driver.run_all(&mut [net::Tenant::Host(&mut server)])
     });
     address
@@ -112,6 +113,21 @@ fn post(target: &str, headers: &str, body: &str) -> String {
 }
 
 #[test]
+fn clients_of_several_threads_each_get_their_own_answers() {
+    let address = once_ready(start_gateway_for(Executor::default(), None, 3));
+    let mut clients = Vec::from_iter((0..12).map(|_| Client::to(address)));
+    for round in 0..20 {
+        let body = |client: usize, call: usize| format!("[{round},{client},{call}]");
+        for (number, client) in clients.iter_mut().enumerate() {
+            client.send([0, 1].map(|call| post("app/call/echo", "", &body(number, call))).concat());
+        }
+        for (number, client) in clients.iter_mut().enumerate() {
+            assert_eq!([client.answer().body, client.answer().body], [body(number, 0), body(number, 1)]);
+        }
+    }
+}
+
+#[test]
 fn answers_are_as_the_contract_says() {
     let mut client = client();
     let answer = client.ask(post("app/call/ech%6F", "", "[1]"));
@@ -153,7 +169,7 @@ fn bad_calls_are_explained_and_keep_their_connection() {
 fn a_429_names_the_resource_and_the_node() {
     let mut executor = Executor::default();
     executor.refusal = Some(BUSY);
-    let mut client = Client::to(once_ready(start_gateway_for(executor, None)));
+    let mut client = Client::to(once_ready(start_gateway_for(executor, None, 0)));
     // A call whose client has half closed is refused after a short wait, so this needs no flood.
     client.send(post("app/call/echo", "", ""));
     std::thread::sleep(Duration::from_millis(500));

@@ -27,7 +27,7 @@ pub struct Sent {
     pub took: Duration,
 }
 
-pub fn call<'a>(function: &'a str, affinity: Option<&'a str>) -> Call<'a> {
+pub fn call<'a>(function: &'a str, affinity: Option<&'a str>) -> Call<&'a str> {
     Call { app: "app", bearer: "app", function, affinity, ..Call::default() }
 }
 
@@ -55,7 +55,7 @@ impl Rig {
         Rig { world, gateway, controllers, executors, calls: Vec::new(), last_problem: None }
     }
 
-    pub fn send(&mut self, call: Call) -> usize {
+    pub fn send(&mut self, call: Call<&str>) -> usize {
         let ticket = self.calls.len();
         self.calls.push(Sent { at: self.world.now(), status: None, took: Duration::MAX });
         self.world.drive(self.gateway, |gateway: &mut Gateway, io| gateway.call(ticket as u64, call, io));

@@ -6,15 +6,30 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use wire::{Routing, Settings};
 
-/// How a flag's number becomes a setting, and back.
-struct Unit<T>(fn(u32) -> T, fn(T) -> u128);
+/// How a flag's number becomes a setting, and how a setting is written as one.
+struct Unit<T>(fn(u32) -> T, fn(T) -> String);
 
-const COUNT: Unit<u32> = Unit(|count| count, u128::from);
-const SMALL_COUNT: Unit<u8> = Unit(|count| count.try_into().unwrap_or(u8::MAX), u128::from);
-const MEGABYTES: Unit<u64> = Unit(|count| u64::from(count) << 20, |bytes| (bytes >> 20).into());
+const COUNT: Unit<u32> = Unit(|count| count, |count| count.to_string());
+const SMALL_COUNT: Unit<u8> = Unit(|count| count.try_into().unwrap_or(u8::MAX), |count| count.to_string());
+const MEGABYTES: Unit<u64> = Unit(|count| u64::from(count) << 20, |bytes| (bytes >> 20).to_string());
+const MEMORY: Unit<Option<u64>> = Unit(
+    |count| (count != AUTO).then(|| MEGABYTES.0(count)),
+    |bytes| bytes.map_or("auto".into(), MEGABYTES.1),
+);
 const MILLISECONDS: Unit<Duration> =
-    Unit(|count| Duration::from_millis(count.into()), |span| span.as_millis());
-const SECONDS: Unit<Duration> = Unit(|count| Duration::from_secs(count.into()), |span| span.as_secs().into());
+    Unit(|count| Duration::from_millis(count.into()), |span| span.as_millis().to_string());
+const SECONDS: Unit<Duration> =
+    Unit(|count| Duration::from_secs(count.into()), |span| span.as_secs().to_string());
+
+/// The number that stands for `auto`, which has each machine go by its own memory.
+const AUTO: u32 = u32::MAX;
+
+/// Reads a flag's number, or `auto` if that is its default.
+fn parse(text: &str, least: u32, default: &str) -> Result<u32> {
+    let number = if text == "auto" && text == default { AUTO } else { text.parse()? };
+    ensure!(number >= least, "the least is {least}");
+    Ok(number)
+}
 
 #[derive(Clone, Copy, clap::ValueEnum, Serialize, Deserialize)]
 enum RoutingFlag {
@@ -39,7 +54,7 @@ macro_rules! flags {
         #[command(next_help_heading = "Settings")]
         #[serde(default)]
         pub struct Tuning {$(
-            #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range($least..))]
+            #[arg(long, value_name = "N", value_parser = |text: &str| parse(text, $least, &$unit.1(Settings::default().$setting)))]
             #[arg(help = format!("{} [default: {}]", $help, $unit.1(Settings::default().$setting)))]
             $flag: Option<u32>,
         )*
@@ -58,7 +73,7 @@ macro_rules! flags {
             pub fn flags(settings: &Settings) -> Vec<(String, String)> {
                 let flag = |name: &str| format!("--{}", name.replace('_', "-"));
                 vec![
-                    $((flag(stringify!($flag)), $unit.1(settings.$setting).to_string()),)*
+                    $((flag(stringify!($flag)), $unit.1(settings.$setting)),)*
                     (flag("routing"), format!("{:?}", settings.routing).to_lowercase()),
                 ]
             }
@@ -67,12 +82,12 @@ macro_rules! flags {
 }
 
 flags! {
-    cache_mb: cache_bytes in MEGABYTES, 0.., "Each serving machine's cache, which its executors share";
-    memo_mb: memo_bytes in MEGABYTES, 0.., "The results of memos that each executor keeps";
+    cache_mb: cache_bytes in MEMORY, 0.., "Each serving machine's cache, which its executors share; auto is half of its memory";
+    memo_mb: memo_bytes in MEMORY, 0.., "The results of memos that each executor keeps; auto shares out a sixteenth of the machine's memory";
     relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "The most that a relay caches. It takes only 16 MB for each machine that it feeds";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
     shards: shards in SMALL_COUNT, 0.., "How many shards relays divide the keys into, each with three relays or more; 0 follows the cluster's size";
-    store_memory_mb: store_memory_bytes in MEGABYTES, 1.., "Each store's caches and recent history";
+    store_memory_mb: store_memory_bytes in MEMORY, 1.., "Each store's caches and recent history; auto is a quarter of its machine's memory";
     store_disk_mb: store_disk_bytes in MEGABYTES, 0.., "The most of its disk that a store counts as its own; 0 is all";
     disk_reserve_mb: disk_reserve_bytes in MEGABYTES, 0.., "What is left free on each storage disk, for the ledgers";
     store_operations: store_operations in COUNT, 1.., "Keys that a store should read and write a second, at most";

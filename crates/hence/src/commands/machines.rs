@@ -11,6 +11,7 @@ use wire::Address;
 use wire::map::{Node, Role};
 
 use crate::cluster::{self, Cluster, Credentials, Description, Tuning};
+use crate::node::Resources;
 use crate::terminal::print;
 
 /// How far above a node's `--port` its metrics and console are.
@@ -138,9 +139,15 @@ pub struct Join {
     /// Hold no data until disk use or load calls for another store
     #[arg(long)]
     spare: bool,
-    /// The cores that its executors may keep busy [default: all]
+    /// The cores that it counts on, for its executors and its gateway's threads [default: all]
     #[arg(long, value_name = "N")]
     cores: Option<u32>,
+    /// The memory that it sizes its cache, memo tables and store from [default: all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    memory_mb: Option<u32>,
+    /// Threads that serve a gateway's connections; with 0 its own thread does [default: one for three cores, from five up]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=32))]
+    http_threads: Option<u8>,
     /// The most executors that it runs
     #[arg(long, value_name = "N", default_value_t = 1000)]
     executors: u16,
@@ -220,8 +227,12 @@ impl Join {
             spare: self.spare,
         };
         let ports = (port + 100..(port + 100).saturating_add(self.executors)).collect();
-        let executors =
-            control::AgentConfig { host: ip, ports, cores: self.cores.unwrap_or_else(crate::node::cores) };
+        let machine = Resources::of_machine();
+        let resources = Resources {
+            cores: self.cores.unwrap_or(machine.cores),
+            memory_bytes: self.memory_mb.map_or(machine.memory_bytes, |megabytes| u64::from(megabytes) << 20),
+        };
+        let executors = control::AgentConfig { host: ip, ports, cores: resources.cores };
         crate::node::serve(
             cluster,
             crate::node::Config {
@@ -229,6 +240,8 @@ impl Join {
                 listen_everywhere: self.listen_everywhere,
                 window: self.coalesce_us.map(std::time::Duration::from_micros),
                 thread_per_role: self.thread_per_role,
+                http_threads: self.http_threads.map(usize::from),
+                resources,
                 has_own_address: true,
                 watch: Address::new(ip, port + WATCH_PORT),
                 http,

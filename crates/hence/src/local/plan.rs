@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use wire::Address;
 use wire::map::{Node, Role};
 
-use crate::node::{Config, cores};
+use crate::node::{Config, Resources};
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
 /// On a serving machine's address, further gateways count from here, after the serving node's roles.
@@ -153,7 +153,16 @@ impl Plan {
 
     pub fn config(&self, planned: &Planned, cluster: &Path) -> Config {
         let first = self.port + FIRST_EXECUTOR_OFFSET;
+        // The serving machines divide the cores, which they use the most. Stores have shares of the memory too.
+        let (host, serving) = (Resources::of_machine(), self.count(Role::Agent).max(1));
+        let resources = Resources {
+            cores: host.cores.div_ceil(serving as u32),
+            memory_bytes: host.memory_bytes / (serving + self.count(Role::Store)) as u64,
+        };
         Config {
+            resources,
+            // Further gateways have threads of their own already.
+            http_threads: (self.count(Role::Gateway) > serving).then_some(0),
             node: self.node(planned, cluster),
             listen_everywhere: false,
             window: None,
@@ -164,7 +173,7 @@ impl Plan {
             executors: control::AgentConfig {
                 host: self.host(planned).into(),
                 ports: (first..first.saturating_add(EXECUTORS_PER_AGENT)).collect(),
-                cores: cores().div_ceil(self.count(Role::Agent).max(1) as u32),
+                cores: resources.cores,
             },
         }
     }

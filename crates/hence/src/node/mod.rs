@@ -6,6 +6,7 @@
 mod enrol;
 mod executor;
 mod huge_pages;
+mod resources;
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -22,6 +23,8 @@ use wire::map::{Node, Role};
 use wire::{Address, Machine};
 
 pub use executor::Executor;
+pub use resources::Resources;
+use resources::cores;
 
 use crate::cluster::Cluster;
 use crate::watch;
@@ -38,10 +41,14 @@ pub struct Config {
     pub node: Node,
     /// Listen on every address of the machine, not only the one that other nodes are told.
     pub listen_everywhere: bool,
-    /// The window for coalescing wake-ups, on all threads. By default only a gateway's has one.
+    /// The window for coalescing wake-ups, on all threads. By default only those that read HTTP have one.
     pub window: Option<Duration>,
     /// Whether the pairs in `THREAD_MATES` get a thread each. By default they do unless the machine is small.
     pub thread_per_role: Option<bool>,
+    /// How many threads serve a gateway's connections, beside its own. By default that follows the cores.
+    pub http_threads: Option<usize>,
+    /// What the node may use of its machine.
+    pub resources: Resources,
     /// Whether processes with this node's IP address are on its machine. On a local cluster's 127.0.0.1
     /// they only stand for other machines.
     pub has_own_address: bool,
@@ -82,10 +89,6 @@ fn data_folders(node: &Node) -> impl Iterator<Item = (PathBuf, medium::Format)> 
     })
 }
 
-pub fn cores() -> u32 {
-    std::thread::available_parallelism().map_or(1, |count| count.get() as u32)
-}
-
 /// Returns only with the reason that the node cannot go on.
 pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     prepare_process(16_384);
@@ -107,13 +110,20 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     let advise = |error| anyhow!("{error:#}; free the port, or choose another --port");
     let listen =
         |address, how: fn(Address) -> std::io::Result<Listener>| bind(locally(address), how).map_err(advise);
+    let http_threads = config.http_threads.unwrap_or(config.resources.http_threads());
     let mut http = match config.http.take() {
-        Some((address, https)) => Some((listen(address, Listener::bind_public)?, https)),
+        Some((address, https)) => Some(gateway::Http {
+            listener: listen(address, Listener::bind_public)?,
+            https,
+            threads: http_threads,
+            window: config.window.unwrap_or(GATEWAY_WINDOW),
+        }),
         None => None,
     };
     let (mut threads, mut vitals) = (Vec::new(), watch::Vitals(Vec::new()));
     for roles in roles_by_thread(&config) {
-        let usual = if roles.contains(&Role::Gateway) { GATEWAY_WINDOW } else { Duration::ZERO };
+        let usual =
+            if roles.contains(&Role::Gateway) && http_threads == 0 { GATEWAY_WINDOW } else { Duration::ZERO };
         let (mut driver, mut wakers) = (Driver::coalescing(config.window.unwrap_or(usual))?, Vec::new());
         for role in roles {
             let (address, tls) = (config.node.roles[&role], cluster.tls.as_ref());
@@ -145,6 +155,8 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     );
 
     let regions = cache::Regions::default();
+    let cache_memory = config.resources.cache_memory(&config.node.roles);
+    let store_memory = config.resources.store_memory(&config.node.roles);
     let (ended, first_to_end) = mpsc::channel();
     for (driver, roles) in threads {
         let mut starts = Vec::new();
@@ -154,12 +166,16 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
             let start = match role {
                 Role::Gateway => {
                     let http = http.take().expect("a gateway has an address for HTTP");
-                    gateway(identity, http, vitals.clone(), driver.poller().clone())
+                    gateway(identity, http, vitals.clone(), driver.poller().clone(), waker)
                 }
                 Role::Relay => machine(|| Ok(relay::Relay::new(identity, crate::random_seed()))),
-                Role::Cache => machine(|| Ok(cache_server::CacheServer::new(identity, regions))),
+                Role::Cache => machine(move || {
+                    Ok(cache_server::CacheServer::new(identity, regions).with_memory(cache_memory))
+                }),
                 Role::Ledger => ledger(identity, dir),
-                Role::Store => machine(|| Ok(store::Store::on_disk(identity, dir, move || waker.wake()))),
+                Role::Store => machine(move || {
+                    Ok(store::Store::on_disk(identity, dir, move || waker.wake()).with_memory(store_memory))
+                }),
                 Role::Controller => controller(identity, cluster.registry()?, waker),
                 Role::Agent => agent(identity, config.executors.clone(), regions, waker),
             };
@@ -215,9 +231,10 @@ fn machine<M: Machine + 'static>(make: impl FnOnce() -> Result<M> + Send + 'stat
 
 fn gateway(
     identity: Identity,
-    (http, https): (Listener, Option<net::tls::Acceptor>),
+    http: gateway::Http,
     vitals: watch::Vitals,
     poller: Poller,
+    waker: Waker,
 ) -> Start {
     Box::new(move || {
         let mut gateway = gateway::Gateway::new(identity);
@@ -225,7 +242,7 @@ fn gateway(
         if let Some(export) = watch::traces::exporter() {
             gateway.trace_to(export);
         }
-        let mut server = gateway::Server::new(gateway, http, https, &poller)?;
+        let mut server = gateway::Server::new(gateway, http, &poller, waker)?;
         let mut processors = control::Processors::default();
         server.report_load(move || processors.busy());
         Ok(Started::Host(Box::new(server)))

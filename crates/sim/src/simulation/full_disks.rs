@@ -36,7 +36,7 @@ impl Simulation {
             self.cluster.nodes_with(Role::Store).into_iter().for_each(|node| self.cluster.kill(node));
             self.wait(LOOK_EVERY);
         }
-        if self.plan.settings.store_memory_bytes >= ENOUGH_MEMORY {
+        if self.plan.settings.store_memory_bytes >= Some(ENOUGH_MEMORY) {
             self.workload.audit(self.now(), &mut self.cluster.history.borrow_mut());
             self.await_until(self.now() + TO_CONVERGE, |this| {
                 let is_answered = this.cluster.history.borrow().audit().is_some();

@@ -94,7 +94,7 @@ impl Rig {
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
         let node = Node { name, zone, dir, roles, url: None, draining: false, spare: false };
-        let settings = Settings { store_memory_bytes: memory as u64, ..Settings::default() };
+        let settings = Settings { store_memory_bytes: Some(memory as u64), ..Settings::default() };
         let mut map = control::found([0; 32], settings, 1, vec![node]);
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };

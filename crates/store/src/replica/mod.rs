@@ -88,11 +88,18 @@ pub struct Replica {
     advanced: Option<Moment>,
     /// Since when the ledgers have had a gap after the rows, and no peer has sent better ones.
     stranded: Option<Moment>,
+    /// Its memory, unless the settings say.
+    default_memory: u64,
 }
 
 impl Replica {
     /// `None` if the map is too old to act on, or has no ranges yet.
-    pub fn open(node: NodeId, map: &Arc<Map>, engine: Arc<Engine>) -> Result<Option<Replica>> {
+    pub fn open(
+        node: NodeId,
+        map: &Arc<Map>,
+        engine: Arc<Engine>,
+        default_memory: u64,
+    ) -> Result<Option<Replica>> {
         let version = engine.version();
         let cluster =
             u64::from_le_bytes(blake3::derive_key("hence store disk", &map.secret).as_chunks().0[0]);
@@ -126,6 +133,7 @@ impl Replica {
             load: Load::default(),
             advanced: None,
             stranded: None,
+            default_memory,
         };
         replica.hold(given.union(&strays));
         replica.adopt(map.clone());
@@ -167,8 +175,8 @@ impl Replica {
     }
 
     /// The bytes that the store may use. A quarter is the engine's index, and half is history.
-    fn memory(&self) -> usize {
-        self.map.settings.store_memory_bytes as usize
+    pub fn memory(&self) -> usize {
+        self.map.settings.store_memory_bytes.unwrap_or(self.default_memory) as usize
     }
 
     /// How much of a survey or a copy is held at a time.
@@ -438,6 +446,7 @@ impl Replica {
         let mut next = self.writer.poll(
             write::Chores {
                 map: &self.map,
+                memory_bytes: memory as u64,
                 history: self.history.as_mut(),
                 copies: &mut self.copies,
                 bulk: self.bulk.as_ref(),
@@ -476,6 +485,7 @@ impl Replica {
         let situation = reread::Situation {
             engine: &self.engine,
             map: &self.map,
+            memory_bytes: self.memory() as u64,
             frontier: self.history.as_ref().filter(|_| is_ready).map(History::frontier),
             lacking: &|| self.lacking(),
         };

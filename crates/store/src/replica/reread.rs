@@ -36,6 +36,7 @@ const MEMORY_SHARE: u64 = 16;
 pub struct Situation<'a> {
     pub engine: &'a Arc<Engine>,
     pub map: &'a Map,
+    pub memory_bytes: u64,
     /// `None` while the replica can take no copy.
     pub frontier: Option<Time>,
     /// The spans that are neither whole nor on their way.
@@ -210,7 +211,7 @@ impl Rereader {
         workers: &mut Workers,
         io: &mut dyn Io,
     ) -> Option<Copy> {
-        let is_heavy = replay.weight > store.map.settings.store_memory_bytes / MEMORY_SHARE;
+        let is_heavy = replay.weight > store.memory_bytes / MEMORY_SHARE;
         if !is_heavy && let Some(advance) = replay.follower.advance() {
             replay.weight += advance.records.iter().map(|record| weigh(record) as u64).sum::<u64>();
             replay.records.extend(advance.records);

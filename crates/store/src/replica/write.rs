@@ -87,6 +87,7 @@ impl BulkRecord {
 /// What there may be to write.
 pub struct Chores<'a> {
     pub map: &'a Map,
+    pub memory_bytes: u64,
     pub history: Option<&'a mut History>,
     pub copies: &'a mut Vec<Copy>,
     pub bulk: Option<&'a BulkRecord>,
@@ -230,22 +231,36 @@ impl Writer {
             });
         }
         if !self.busy {
-            chores.copies.iter_mut().for_each(|copy| copy.replay(&self.engine, replay(chores.map), workers));
+            chores
+                .copies
+                .iter_mut()
+                .for_each(|copy| copy.replay(&self.engine, replay(chores.map, chores.memory_bytes), workers));
             // A sweep costs little, and makes room for the rest.
             self.sweep(chores.may_sweep, workers);
         }
         if let Some(bulk) = chores.bulk {
             if let (false, Some(history)) = (self.busy, chores.history) {
                 match &bulk.change {
-                    BulkChange::Import(id) => self.fold_import(*id, bulk, history, chores.map, workers, now),
-                    BulkChange::Discard(spans) => {
-                        self.fold_discard(spans, bulk, history, chores.map, workers, now)
+                    BulkChange::Import(id) => {
+                        self.fold_import(*id, bulk, history, (chores.map, chores.memory_bytes), workers, now)
                     }
+                    BulkChange::Discard(spans) => self.fold_discard(
+                        spans,
+                        bulk,
+                        history,
+                        (chores.map, chores.memory_bytes),
+                        workers,
+                        now,
+                    ),
                 }
             }
             return if self.busy { Moment::NEVER } else { now };
         }
-        let unfolded = Unfolded::of(chores.history.as_ref().map(|it| &it.newest), &chores.map.settings);
+        let unfolded = Unfolded::of(
+            chores.history.as_ref().map(|it| &it.newest),
+            &chores.map.settings,
+            chores.memory_bytes,
+        );
         let next_turn = self.schedule.poll(unfolded, io.wall(), now);
         if self.busy || chores.is_crowded {
             return Moment::NEVER;
@@ -281,7 +296,7 @@ impl Writer {
         let copied = Vec::from_iter(complete.into_iter().map(|copy| copy.finish(base)));
         let whole = copied.iter().fold(newest.whole.clone(), |whole, copy| whole.union(&copy.backlog.spans));
         // The records that copies keep would otherwise outlive the history's, which are bounded.
-        let is_heavy = |copy: &&mut Copy| copy.weight as u64 > settings.store_memory_bytes / SPILL_SHARE;
+        let is_heavy = |copy: &&mut Copy| copy.weight as u64 > chores.memory_bytes / SPILL_SHARE;
         let spills = chores.copies.iter_mut().filter(is_heavy);
         let spills = Vec::from_iter(spills.map(|copy| copy.spill(&self.engine, newest.end)));
         if whole.is_empty() {
@@ -300,7 +315,7 @@ impl Writer {
             backlog,
             copied,
             import: None,
-            replay: replay(chores.map),
+            replay: replay(chores.map, chores.memory_bytes),
             checkpoint: Checkpoint { cluster: self.cluster, map_version: chores.map.version, base, whole },
         };
         self.run_within(max_delay, workers, move |engine| append(spills).and_then(|()| job.run(engine)));
@@ -314,7 +329,7 @@ impl Writer {
         id: Time,
         import: &BulkRecord,
         history: &mut History,
-        map: &Map,
+        (map, memory_bytes): (&Map, u64),
         workers: &mut Workers,
         now: Moment,
     ) {
@@ -341,7 +356,7 @@ impl Writer {
             backlog: Backlog { spans: whole.clone(), records },
             copied: Vec::new(),
             import: Some((id, staging.prepared.within(&whole))),
-            replay: replay(map),
+            replay: replay(map, memory_bytes),
             checkpoint: Checkpoint { cluster: self.cluster, map_version: map.version, base, whole },
         };
         self.run(workers, move |engine| job.run(engine));
@@ -354,7 +369,7 @@ impl Writer {
         spans: &Spans,
         discard: &BulkRecord,
         history: &mut History,
-        map: &Map,
+        (map, memory_bytes): (&Map, u64),
         workers: &mut Workers,
         now: Moment,
     ) {
@@ -371,7 +386,7 @@ impl Writer {
             backlog: Backlog { spans: newest.whole.clone(), records },
             copied: vec![Copied::empty(emptied)],
             import: None,
-            replay: replay(map),
+            replay: replay(map, memory_bytes),
             checkpoint: Checkpoint { cluster: self.cluster, map_version: map.version, base, whole },
         };
         self.run(workers, move |engine| job.run(engine));
@@ -409,11 +424,8 @@ impl Writer {
     }
 }
 
-fn replay(map: &Map) -> Replay {
-    Replay {
-        batch_bytes: (map.settings.store_memory_bytes / REPLAY_SHARE) as usize,
-        history: map.settings.history,
-    }
+fn replay(map: &Map, memory_bytes: u64) -> Replay {
+    Replay { batch_bytes: (memory_bytes / REPLAY_SHARE) as usize, history: map.settings.history }
 }
 
 /// Tries every one even if another fails, since a spill must either have its records or know that it has not.

@@ -141,7 +141,7 @@ impl Life {
         let mut cluster = Cluster::with_scrub_rest(seed, STORES, STORES, Duration::from_secs(1 << 20));
         cluster.with_ledger(|ledger| ledger.is_idle = true);
         let purge_after = Duration::from_secs(SECONDS_A_DAY);
-        cluster.set(Settings { purge_after, store_memory_bytes: 16 << 20, ..cluster.map().settings });
+        cluster.set(Settings { purge_after, store_memory_bytes: Some(16 << 20), ..cluster.map().settings });
         cluster.world.run_for(Duration::from_secs(1));
         for store in 0..STORES {
             cluster.world.kill(cluster.stores[store].0);

@@ -144,7 +144,7 @@ impl Cluster {
             repair_after: Duration::from_secs(3),
             scrub_rest,
             purge_after: Duration::from_secs(10),
-            store_memory_bytes: world.random().pick(&[200 << 10, 1 << 20, 1 << 30]),
+            store_memory_bytes: Some(world.random().pick(&[200 << 10, 1 << 20, 1 << 30])),
             ..Settings::default()
         };
         let mut map = control::found([7; 32], settings, 1, hosts.iter().enumerate().map(node).collect());

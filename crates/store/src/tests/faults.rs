@@ -63,7 +63,7 @@ fn verify_finds_a_replica_that_differs_or_is_down() {
 /// A cluster whose stores have so little memory that a survey takes many pages.
 fn with_small_pages(stores: usize) -> Cluster {
     let mut clusters = (11..).map(|seed| Cluster::new(seed, stores, stores));
-    clusters.find(|cluster| cluster.map().settings.store_memory_bytes < 1 << 20).unwrap()
+    clusters.find(|cluster| cluster.map().settings.store_memory_bytes.unwrap() < 1 << 20).unwrap()
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn a_copy_keeps_to_the_rate_that_is_set() {
 #[test]
 fn slow_copies_under_heavy_writes_end_in_bounded_memory_and_hold_back_no_read() {
     let clusters = (11..).map(|seed| Cluster::new(seed, 6, 6));
-    let small = clusters.filter(|cluster| cluster.map().settings.store_memory_bytes < 1 << 20);
+    let small = clusters.filter(|cluster| cluster.map().settings.store_memory_bytes.unwrap() < 1 << 20);
     seeds(2).zip(small).for_each(|(_, cluster)| drain_slowly(cluster));
 }
 
@@ -213,7 +213,7 @@ fn drain_slowly(mut cluster: Cluster) {
         assert_eq!(cluster.run(seconds(1)), 0, "reads go unanswered in second {elapsed}");
         let status = cluster.status();
         for (name, bytes) in status.roles.iter().flat_map(|role| &role.report.gauges) {
-            let limit = status.map.settings.store_memory_bytes as f64 / 2.0;
+            let limit = status.map.settings.store_memory_bytes.unwrap() as f64 / 2.0;
             assert!(name != "copy_backlog_bytes" || *bytes < limit, "copies hold {bytes} bytes of records");
         }
     }

@@ -1,0 +1,169 @@
+//! What the gateway and its HTTP workers hand each other. Each hands over a whole turn's work at once, so
+//! the batch that a worker has gathered stays together on its way to the executors.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::time::Duration;
+
+use net::{Socket, Stream, Waker};
+use wire::Moment;
+
+use super::calls::new_ticket;
+use crate::{Call, Problem, Response, Ticket};
+
+/// A worker that is this many turns ahead of the gateway waits for it, and leaves requests in their sockets.
+const MAX_BATCHES: usize = 16;
+
+/// The requests that a worker has read in one turn.
+#[derive(Default)]
+pub struct Batch {
+    requests: Vec<(Ticket, Request<Range<usize>>)>,
+    /// All their text, which the ranges are in.
+    text: String,
+}
+
+pub enum Request<Text> {
+    Call(Call<Text>),
+    Health,
+    /// The client of the call that has this ticket has given up.
+    Abandon,
+}
+
+impl Batch {
+    pub fn requests(&self) -> impl Iterator<Item = (Ticket, Request<&str>)> {
+        self.requests.iter().map(|(ticket, request)| match request {
+            Request::Call(call) => (*ticket, Request::Call(call.map(|range| &self.text[range.clone()]))),
+            Request::Health => (*ticket, Request::Health),
+            Request::Abandon => (*ticket, Request::Abandon),
+        })
+    }
+}
+
+/// A worker's way to the gateway.
+pub struct Outbox {
+    worker: usize,
+    serial: u64,
+    batch: Batch,
+    batches: SyncSender<Batch>,
+    /// `None` if the worker runs within the gateway's turns.
+    gateway: Option<Waker>,
+}
+
+impl Outbox {
+    pub fn new(worker: usize, gateway: Option<Waker>) -> (Outbox, Receiver<Batch>) {
+        let (batches, receiver) = mpsc::sync_channel(MAX_BATCHES);
+        (Outbox { worker, serial: 0, batch: Batch::default(), batches, gateway }, receiver)
+    }
+
+    pub fn worker(&self) -> usize {
+        self.worker
+    }
+
+    /// Returns how many requests wait for the next flush.
+    pub fn len(&self) -> usize {
+        self.batch.requests.len()
+    }
+
+    /// Adds a call from the connection in `slot`, and returns the ticket that its answer will have.
+    pub fn call(&mut self, slot: usize, call: Call<&str>) -> Ticket {
+        let text = &mut self.batch.text;
+        let call = call.map(|part| {
+            text.push_str(part);
+            text.len() - part.len()..text.len()
+        });
+        self.ask(slot, Request::Call(call))
+    }
+
+    /// Does the same for a health check.
+    pub fn check_health(&mut self, slot: usize) -> Ticket {
+        self.ask(slot, Request::Health)
+    }
+
+    fn ask(&mut self, slot: usize, request: Request<Range<usize>>) -> Ticket {
+        self.serial += 1;
+        let ticket = new_ticket(self.serial, self.worker, slot);
+        self.batch.requests.push((ticket, request));
+        ticket
+    }
+
+    pub fn abandon(&mut self, ticket: Ticket) {
+        self.batch.requests.push((ticket, Request::Abandon));
+    }
+
+    pub fn flush(&mut self) {
+        if self.len() > 0 {
+            // If the gateway has stopped, the process is about to end.
+            let _ = self.batches.send(std::mem::take(&mut self.batch));
+            self.gateway.iter().for_each(Waker::wake);
+        }
+    }
+}
+
+pub enum Answer {
+    Call(Response),
+    Health(Result<(), Problem>),
+}
+
+/// What the gateway has answered in one turn, of one worker's requests.
+pub struct Answers {
+    pub answers: Vec<(Ticket, Answer)>,
+    /// How busy this machine is, in percent, if clients are to be told.
+    pub load: Option<u8>,
+}
+
+pub enum Delivery {
+    Answers(Answers),
+    /// A connection that has just been accepted.
+    Socket(Socket),
+    /// A connection that has begun to speak HTTP/2, and what has been read from it.
+    Http2(Stream, Vec<u8>),
+}
+
+/// The way to a worker. What waits in it is bounded by the worker's calls, and by the process's open files.
+pub struct Inbox {
+    deliveries: Sender<Delivery>,
+    waker: Waker,
+    /// Those on their way to it are counted too.
+    pub http2_connections: AtomicUsize,
+    /// When it was first given answers that it has not taken, or [`Moment::NEVER`].
+    behind_since: AtomicU64,
+}
+
+impl Inbox {
+    pub fn new(waker: Waker) -> (Inbox, Receiver<Delivery>) {
+        let (deliveries, receiver) = mpsc::channel();
+        (
+            Inbox { deliveries, waker, http2_connections: 0.into(), behind_since: Moment::NEVER.0.into() },
+            receiver,
+        )
+    }
+
+    pub fn send(&self, delivery: Delivery) {
+        self.leave(delivery);
+        self.waker.wake();
+    }
+
+    /// Sends answers, whose wait counts as the worker's [lag](Inbox::lag).
+    pub fn send_answers(&self, answers: Answers, now: Moment) {
+        self.behind_since.fetch_min(now.0, Relaxed);
+        self.send(Delivery::Answers(answers));
+    }
+
+    /// Sends to a worker that is about to have a turn anyway.
+    pub fn leave(&self, delivery: Delivery) {
+        // If the worker has stopped, the process is about to end.
+        let _ = self.deliveries.send(delivery);
+    }
+
+    /// Notes that the worker has taken all its deliveries.
+    pub fn caught_up(&self) {
+        self.behind_since.store(Moment::NEVER.0, Relaxed);
+    }
+
+    /// Returns how long the oldest answers that the worker has not taken have waited.
+    pub fn lag(&self, now: Moment) -> Duration {
+        now.since(Moment(self.behind_since.load(Relaxed)))
+    }
+}

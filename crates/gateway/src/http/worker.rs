@@ -1,0 +1,284 @@
+//! Some of a gateway's connections, and all the work that is done on their sockets.
+//!
+//! No client can take the service from the rest. Each gets one read and a bounded time in a turn, and
+//! when connections or memory run short, those that have sat the longest and proved the least go.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use net::tls::Acceptor;
+use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
+use slab::Slab;
+use wire::{Io, Machine, Message, Moment, Peer};
+
+use super::calls::{Calls, SLOT_BITS, slot_of};
+use super::connection::{Connection, Protocol};
+use super::handshakes::HandshakeQueue;
+use super::http2::Http2;
+use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
+use super::response::Reply;
+
+const LISTENER: u64 = u64::MAX;
+/// For requests that are partly received and responses that are partly sent, all of one worker's together.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// Enough to empty the kernel's queue. Clients would time out in it, reconnect, and so keep it full.
+const ACCEPTS_A_TURN: usize = 4096;
+/// If this many have gathered, one that has closed its end has given up, and is not waiting for an answer.
+const CROWD: usize = 128;
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Worker {
+    /// Its place among `inboxes`.
+    number: usize,
+    inboxes: Arc<[Inbox]>,
+    deliveries: Receiver<Delivery>,
+    outbox: Outbox,
+    /// The first worker has this, and deals new connections to all in turn.
+    listener: Option<Listener>,
+    accepted: usize,
+    https: Option<Acceptor>,
+    handshakes: HandshakeQueue,
+    poller: Poller,
+    scratch: Scratch,
+    connections: Slab<Connection>,
+    max_connections: usize,
+    held_bytes: usize,
+    /// Slots with a pipelined request to go on to, or with responses to send together.
+    resumable: Vec<usize>,
+    next_check: Moment,
+}
+
+impl Worker {
+    /// `poller` is that of the driver that will run it.
+    pub fn new(
+        inboxes: Arc<[Inbox]>,
+        deliveries: Receiver<Delivery>,
+        outbox: Outbox,
+        mut listener: Option<Listener>,
+        https: Option<Acceptor>,
+        poller: &Poller,
+    ) -> io::Result<Worker> {
+        listener.as_mut().map_or(Ok(()), |listener| listener.watch(poller, LISTENER))?;
+        // A quarter are left for executors and the rest of the node.
+        let files = (net::raise_file_limit() as usize / inboxes.len()).min(1 << SLOT_BITS);
+        Ok(Worker {
+            number: outbox.worker(),
+            inboxes,
+            deliveries,
+            outbox,
+            listener,
+            accepted: 0,
+            https,
+            handshakes: HandshakeQueue::new(files / 8),
+            poller: poller.clone(),
+            scratch: Scratch::default(),
+            connections: Slab::new(),
+            max_connections: files / 8 * 5,
+            held_bytes: 0,
+            resumable: Vec::new(),
+            next_check: Moment(0),
+        })
+    }
+
+    /// Gives the gateway the requests that have been read since the last call.
+    pub fn hand_over(&mut self) {
+        self.outbox.flush();
+    }
+
+    fn accept(&mut self, now: Moment) {
+        let most = ACCEPTS_A_TURN.min(self.max_connections / 8);
+        let sockets: Vec<Socket> =
+            std::iter::from_fn(|| self.listener.as_mut()?.accept()).take(most).collect();
+        let is_crowd = sockets.len() >= CROWD;
+        for socket in sockets.into_iter().filter(|socket| !(is_crowd && net::has_hung_up(socket))) {
+            self.accepted += 1;
+            match self.accepted % self.inboxes.len() {
+                worker if worker == self.number => self.take(socket, now),
+                worker => self.inboxes[worker].send(Delivery::Socket(socket)),
+            }
+        }
+    }
+
+    fn take(&mut self, socket: Socket, now: Moment) {
+        match self.https {
+            Some(_) => self.handshakes.push(socket, now),
+            None => self.open(socket, now),
+        }
+    }
+
+    /// Returns the token of the slot that the next connection will have, if there is room for one or some can be made.
+    fn make_room(&mut self, now: Moment) -> Option<u64> {
+        if self.connections.len() >= self.max_connections {
+            let room = self.max_connections - self.max_connections.div_ceil(32);
+            let excess = self.connections.len() - room;
+            for slot in self.least_deserving(|connection| !connection.has_calls()).take(excess) {
+                self.step(slot, now, |_, _, _| Err(io::ErrorKind::QuotaExceeded.into()));
+            }
+        }
+        let token = FIRST_HOST_TOKEN + self.connections.vacant_key() as u64;
+        (self.connections.len() < self.max_connections).then_some(token)
+    }
+
+    fn open(&mut self, socket: Socket, now: Moment) {
+        if let Some(token) = self.make_room(now)
+            && let Ok(stream) =
+                Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
+        {
+            self.connections.insert(Connection::http1(stream, now));
+        }
+    }
+
+    /// Passes a connection that has begun to speak HTTP/2 to the worker that has the fewest such. A load
+    /// balancer opens only a few, so dealing them in turn among all other connections would leave it to chance.
+    fn switch_to_http2(&mut self, slot: usize) {
+        let (mut stream, unread) = self.connections.remove(slot).into_parts();
+        if stream.unwatch().is_ok() {
+            let inbox = self.inboxes.iter().min_by_key(|inbox| inbox.http2_connections.load(Relaxed));
+            let inbox = inbox.expect("its own is among them");
+            inbox.http2_connections.fetch_add(1, Relaxed);
+            inbox.send(Delivery::Http2(stream, unread));
+        }
+    }
+
+    fn open_http2(&mut self, mut stream: Stream, unread: Vec<u8>, now: Moment) {
+        if self.make_room(now).is_some_and(|token| stream.watch(&self.poller, token).is_ok()) {
+            let http2 = Http2::new(stream, unread, now);
+            self.held_bytes += http2.held_bytes();
+            self.resumable.push(self.connections.insert(Connection::http2(http2)));
+        } else {
+            self.inboxes[self.number].http2_connections.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Returns the slots of the eligible connections, in the order in which they are to make room.
+    fn least_deserving<F: Fn(&dyn Protocol) -> bool>(
+        &self,
+        eligible: F,
+    ) -> impl Iterator<Item = usize> + use<F> {
+        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection.protocol()));
+        let mut candidates: Vec<_> = candidates
+            .map(|(slot, connection)| (connection.is_proven, connection.protocol().since(), slot))
+            .collect();
+        candidates.sort_unstable();
+        candidates.into_iter().map(|(_, _, slot)| slot)
+    }
+
+    /// Lets a connection take a step, and keeps the books after it. An error closes the connection.
+    fn step(
+        &mut self,
+        slot: usize,
+        now: Moment,
+        step: impl FnOnce(&mut dyn Protocol, &mut Calls, &mut Scratch) -> io::Result<()>,
+    ) {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        let calls = &mut Calls { outbox: &mut self.outbox, slot, now };
+        self.held_bytes -= connection.protocol().held_bytes();
+        if step(connection.protocol_mut(), calls, &mut self.scratch).is_err() {
+            self.inboxes[self.number].http2_connections.fetch_sub(connection.is_http2().into(), Relaxed);
+            return self.connections.remove(slot).protocol_mut().abandon_calls(calls);
+        }
+        if connection.wants_http2() {
+            return self.switch_to_http2(slot);
+        }
+        self.held_bytes += connection.protocol().held_bytes();
+        if connection.protocol().can_resume() {
+            self.resumable.push(slot);
+        }
+    }
+
+    fn respond(&mut self, Answers { answers, load }: Answers, now: Moment) {
+        for (ticket, answer) in answers {
+            let slot = slot_of(ticket);
+            let reply = match &answer {
+                Answer::Call(response) => Reply::to_call(response, load),
+                Answer::Health(Ok(())) => Reply::healthy(),
+                Answer::Health(Err(problem)) => Reply::problem(problem),
+            };
+            if let Some(connection) = self.connections.get_mut(slot) {
+                connection.is_proven |= matches!(answer, Answer::Call(Ok(_)));
+            }
+            self.step(slot, now, |connection, _, _| connection.respond(ticket, &reply, now));
+            self.limit_memory(now);
+        }
+    }
+
+    fn limit_memory(&mut self, now: Moment) {
+        if self.held_bytes <= MAX_HELD_BYTES {
+            return;
+        }
+        // At least one is above the mean, and an ordinary request is far below it.
+        let large = self.held_bytes / self.connections.len() / 2;
+        let is_large = move |connection: &dyn Protocol| connection.held_bytes() >= large;
+        for slot in self.least_deserving(is_large) {
+            while self.held_bytes > MAX_HELD_BYTES / 8 * 7
+                && self.connections.get(slot).map(Connection::protocol).is_some_and(is_large)
+            {
+                self.step(slot, now, |connection, _, _| connection.shed());
+            }
+        }
+    }
+}
+
+impl Host for Worker {
+    fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize {
+        let (now, before) = (io.now(), self.outbox.len());
+        if event.token == LISTENER {
+            self.accept(now);
+            return 0;
+        }
+        self.step((event.token - FIRST_HOST_TOKEN) as usize, now, |connection, calls, scratch| {
+            if event.writable {
+                connection.write(now)?;
+            }
+            // If the slot has changed hands in this turn, this read merely finds nothing.
+            if event.readable { connection.read(scratch, calls) } else { Ok(()) }
+        });
+        self.limit_memory(now);
+        self.outbox.len() - before
+    }
+}
+
+/// A worker has no peers. It is a machine so that a driver gives it turns.
+impl Machine for Worker {
+    fn receive(&mut self, _: Peer, _: Message, _: &mut dyn Io) {}
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        // Executors can be at work while the responses are written.
+        self.hand_over();
+        // What is delivered meanwhile waits for the next turn, so that the sockets are read too.
+        let deliveries = Vec::from_iter(self.deliveries.try_iter());
+        self.inboxes[self.number].caught_up();
+        for delivery in deliveries {
+            match delivery {
+                Delivery::Answers(answers) => self.respond(answers, io.now()),
+                Delivery::Socket(socket) => self.take(socket, io.now()),
+                Delivery::Http2(stream, unread) => self.open_http2(stream, unread, io.now()),
+            }
+        }
+        let now = io.now();
+        for socket in self.handshakes.admit(now) {
+            self.open(socket, now);
+        }
+        if now >= self.next_check {
+            self.next_check = now + CHECK_EVERY;
+            for slot in self.connections.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+                self.step(slot, now, |connection, _, _| connection.expire(now));
+            }
+        }
+        let mut resumable = std::mem::take(&mut self.resumable);
+        resumable.sort_unstable();
+        resumable.dedup();
+        for slot in resumable {
+            self.step(slot, now, |connection, calls, _| connection.resume(calls));
+        }
+        if self.outbox.len() > 0 || !self.resumable.is_empty() || !self.handshakes.is_empty() {
+            return now;
+        }
+        self.next_check.min(self.listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now)))
+    }
+}
