@@ -76,6 +76,22 @@ impl Spans {
         self.complement().union(&other.complement()).complement()
     }
 
+    /// Cuts it into `count` sets of equally many places, the lowest first. Any that would be empty are left out.
+    pub fn divide(&self, count: usize) -> impl Iterator<Item = Spans> {
+        let size = |span: Span| u128::from(span.last.0 - span.first.0) + 1;
+        let total: u128 = self.iter().map(size).sum();
+        // The place that has this many of its places before it.
+        let place = move |mut before: u128| {
+            let span =
+                self.iter().find(|&span| before.checked_sub(size(span)).map(|rest| before = rest).is_none());
+            Place(span.expect("it has that many places").first.0 + before as u64)
+        };
+        let edge = move |index: usize| total * index as u128 / count as u128;
+        (0..count).filter(move |&index| edge(index) < edge(index + 1)).map(move |index| {
+            self.within(Span { first: place(edge(index)), last: place(edge(index + 1) - 1) }).collect()
+        })
+    }
+
     pub fn complement(&self) -> Spans {
         let mut gaps = Vec::new();
         let mut next = Some(0);
@@ -107,6 +123,14 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_division_has_each_place_once_and_in_order(spans in spans(), count in 1..30usize) {
+            let whole = Spans::from_iter(spans);
+            let pieces = Vec::from_iter(whole.divide(count).flat_map(|share| share.0));
+            prop_assert!(pieces.is_sorted_by(|a, b| a.last < b.first));
+            prop_assert_eq!(Spans::from_iter(pieces), whole);
+        }
+
         #[test]
         fn they_behave_as_sets(a in spans(), b in spans()) {
             let (left, right) = (Spans::from_iter(a.clone()), Spans::from_iter(b.clone()));

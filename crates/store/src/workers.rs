@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use medium::budget;
@@ -14,7 +14,7 @@ use wire::{Io, Moment};
 
 use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
-use crate::import::Staged;
+use crate::import::{Parallelism, Staged};
 use crate::replica::{Ingested, Reread, Written};
 use crate::serve::{Get, Rest};
 use crate::survey::Paged;
@@ -58,6 +58,10 @@ const NICENESS: i32 = 5;
 
 /// The threads of [`Lane::Read`].
 pub const READ_THREADS: usize = 8;
+
+/// Among how many threads a job of [`Lane::Import`] shares its work.
+static IMPORT_THREADS: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(8));
 
 const THREADS: [(&str, usize); 7] = [
     ("store-write", 1),
@@ -197,6 +201,14 @@ impl Workers {
         match &mut self.pool {
             Pool::Threads { lanes, .. } => lanes[lane as usize].add(job),
             Pool::Simulated(jobs) => jobs.push((None, job)),
+        }
+    }
+
+    /// How a job of [`Lane::Import`] is to share out its work.
+    pub fn parallelism(&self) -> Parallelism {
+        match self.pool {
+            Pool::Threads { .. } => Parallelism { ways: *IMPORT_THREADS, has_threads: true },
+            Pool::Simulated(_) => Parallelism { ways: 2, has_threads: false },
         }
     }
 

@@ -9,6 +9,8 @@ use super::{Fault, Result};
 pub const MAX_NUMBER: u64 = 1 << 60;
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 8;
+/// What a frame takes beside its body.
+pub const FRAME_BYTES: usize = LENGTH_BYTES + CHECKSUM_BYTES;
 
 /// Appends a number, seven bits to a byte.
 #[inline]

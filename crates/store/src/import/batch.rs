@@ -1,12 +1,12 @@
 //! Some megabytes of an import's lines, parsed and sorted by key, so that each store's share of them is a
 //! few stretches of bytes.
 
-use lattice::{Family, Place};
+use lattice::{Family, Place, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::json::Schema;
 use crate::engine::Result;
-use crate::engine::pack::{Packed, begin_frame, end_frame, put_chunk, put_number};
+use crate::engine::pack::{FRAME_BYTES, Packed, begin_frame, end_frame, put_chunk, put_number};
 use crate::spans::Spans;
 
 /// One line, as it goes from the command to a store.
@@ -112,13 +112,15 @@ impl Batch {
     pub(crate) fn piece(&self, spans: &Spans) -> Vec<u8> {
         let Sorted { bytes, index } = self.sorted.as_ref().expect("only a parsed batch is sent");
         let offset = |line: usize| index.get(line).map_or(bytes.len(), |(_, offset)| *offset);
-        let mut piece = Vec::new();
-        let frame = begin_frame(&mut piece);
-        for span in spans.iter() {
+        let stretch = |span: Span| {
             let first = index.partition_point(|(place, _)| *place < span.first);
             let end = index.partition_point(|(place, _)| *place <= span.last);
-            piece.extend_from_slice(&bytes[offset(first)..offset(end)]);
-        }
+            &bytes[offset(first)..offset(end)]
+        };
+        let stretches = Vec::from_iter(spans.iter().map(stretch));
+        let mut piece = Vec::with_capacity(stretches.iter().map(|it| it.len()).sum::<usize>() + FRAME_BYTES);
+        let frame = begin_frame(&mut piece);
+        stretches.into_iter().for_each(|stretch| piece.extend_from_slice(stretch));
         end_frame(&mut piece, frame, 0);
         piece
     }

@@ -12,11 +12,11 @@ use super::staged::{Union, field_of};
 use crate::engine::pack::{Packed, put_chunk};
 use crate::engine::{Cell, Fault, Result, RowKey, RowKeyBuf, Run, Sink};
 use crate::layout::collection::{HEAD_BYTES, HeadBuilder};
-use crate::layout::feed::{FragmentWriter, Growth};
+use crate::layout::feed::{FragmentWriter, Growth, take_entry};
 use crate::layout::scalar::Number;
 use crate::layout::versions;
 
-/// Is shown a set's members, a map's fields, or a feed's entries from the newest, each with its value.
+/// Is shown a set's members, a map's fields, or a feed's parts from the newest, each with its value.
 type Visitor<'v> = dyn FnMut(&[u8], Cell) -> Result<()> + 'v;
 
 /// Prepares the keys of some staged runs.
@@ -86,19 +86,23 @@ impl<'a> Preparer<'a> {
 
     fn feed(&mut self, union: &mut Union, head: RowKey, keep: u64, sink: &mut Sink) -> Result<()> {
         let mut count = 0;
-        self.first_pass(union, head, &mut |_, _| {
-            count += 1;
-            Ok(())
+        self.first_pass(union, head, &mut |_, part| {
+            each_entry(part, |_| {
+                count += 1;
+                Ok(())
+            })
         })?;
         let (mut writer, mut left) = (std::mem::take(&mut self.feed), keep.min(count));
         writer.begin(head, Growth::exactly(left));
-        self.second_pass(head, &mut |_, entry| {
-            let Some(rest) = left.checked_sub(1) else { return Ok(()) };
-            left = rest;
-            match entry {
-                Cell::Inline(entry) => writer.push(entry, sink),
-                blob => writer.push_alone(blob, sink),
-            }
+        self.second_pass(head, &mut |_, part| {
+            each_entry(part, |entry| {
+                let Some(rest) = left.checked_sub(1) else { return Ok(()) };
+                left = rest;
+                match entry {
+                    Cell::Inline(entry) => writer.push(entry, sink),
+                    blob => writer.push_alone(blob, sink),
+                }
+            })
         })?;
         writer.flush(sink)?;
         self.feed = writer;
@@ -134,6 +138,15 @@ impl<'a> Preparer<'a> {
         }
         elements(&mut union, head, &self.adds, visit)
     }
+}
+
+/// Goes through the entries in a staged part of a feed. A blob is always one entry.
+fn each_entry(part: Cell, mut visit: impl FnMut(Cell) -> Result<()>) -> Result<()> {
+    let Cell::Inline(mut entries) = part else { return visit(part) };
+    while !entries.is_empty() {
+        visit(Cell::Inline(take_entry(&mut entries)?.0))?;
+    }
+    Ok(())
 }
 
 /// Goes through the key that `union` stands at. Of the values that a field has, the last line's counts.

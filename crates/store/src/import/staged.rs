@@ -5,7 +5,7 @@
 //! | register, versions, counter, max | | line | the line's age |
 //! | set | nothing | member | the member |
 //! | map | nothing | field of each line | the field, then the line's age |
-//! | feed | how many it keeps | entry | the line's age, then the entry's |
+//! | feed | how many it keeps | few entries of a line, newest first | the line's age, then the part's number |
 //!
 //! An **age** sorts later lines first. Two rows with one name are always the same row.
 
@@ -19,11 +19,13 @@ use bytes::Bytes;
 use causal::Stamp;
 use lattice::{Kind, Place};
 use medium::budget::Pacer;
+use smallvec::SmallVec;
 use wire::message::import::Piece;
 
 use super::batch::Line;
 use crate::engine::pack::{Packed, put_chunk, put_number};
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
+use crate::layout::feed::{CHUNK_BYTES, put_entry};
 use crate::spans::Spans;
 
 const AGE_BYTES: usize = 10;
@@ -38,18 +40,23 @@ pub struct Checked {
     pub lines: Bytes,
 }
 
-/// Writes the staged rows of some pieces. `stamp` goes into the entries of feeds.
-pub fn write(pieces: &[Checked], stamp: Stamp, sink: &mut Sink) -> Result<()> {
+/// Writes the staged rows that some pieces have in `share`. `stamp` goes into the entries of feeds.
+pub fn write(pieces: &[Checked], share: &Spans, stamp: Stamp, sink: &mut Sink) -> Result<()> {
     let mut lines = Vec::new();
     for Checked { piece, spans, lines: bytes } in pieces {
-        let mut packed = Packed(bytes);
+        let (mut packed, spans) = (Packed(bytes), spans.intersection(share));
         while !packed.0.is_empty() {
             let line = Line::read(&mut packed)?;
             lines.extend(spans.contains(line.place).then(|| (line, age(piece, line))));
         }
     }
-    // Each piece is sorted already, and this sort merges sorted stretches.
-    lines.sort_by_key(|(line, _)| (line.place, line.id, line.family));
+    // Lines are large, so references to them are sorted, and by their places alone as far as that decides.
+    let mut sorted = Vec::from_iter(lines.iter().map(|aged| (aged.0.place, aged)));
+    sorted.sort_unstable_by_key(|&(place, _)| place);
+    for alike in sorted.chunk_by_mut(|(a, _), (b, _)| a == b) {
+        alike.sort_unstable_by_key(|(_, (line, _))| (line.id, line.family));
+    }
+    let lines = Vec::from_iter(sorted.into_iter().map(|(_, aged)| aged));
 
     let (mut parts, mut pacer) = (Parts::default(), Pacer::default());
     for lines in lines.chunk_by(|(a, _), (b, _)| (a.place, a.family, a.id) == (b.place, b.family, b.id)) {
@@ -110,9 +117,20 @@ impl Parts {
             }
             _ => {
                 items.number()?;
-                for (index, json) in (0u32..).zip(items) {
-                    let name = |name: &mut Vec<u8>| name.extend(age.iter().chain(&(!index).to_be_bytes()));
-                    self.add(name, |value| crate::layout::feed::put_entry(value, stamp, json));
+                let entries: SmallVec<[&[u8]; 256]> = items.collect();
+                let mut newest_first = entries.into_iter().rev().peekable();
+                let mut number = 0u32;
+                while let Some(first) = newest_first.next() {
+                    let name = |name: &mut Vec<u8>| name.extend(age.iter().chain(&number.to_be_bytes()));
+                    self.add(name, |value| {
+                        // A part with several entries is too small to be a blob.
+                        let limit = value.len() + CHUNK_BYTES;
+                        put_entry(value, stamp, first);
+                        while let Some(json) = newest_first.next_if(|json| value.len() + json.len() < limit) {
+                            put_entry(value, stamp, json);
+                        }
+                    });
+                    number += 1;
                 }
             }
         }
@@ -146,23 +164,40 @@ pub fn field_of(name: &[u8]) -> impl Iterator<Item = u8> {
 
 /// Goes through the rows of several staged runs, in order and each once.
 pub struct Union {
-    runs: BinaryHeap<Lowest>,
+    /// The run with the lowest row. It is kept out of the heap, because it often has the next row too.
+    first: Option<Lowest>,
+    others: BinaryHeap<Lowest>,
     pub reader: Reader,
 }
 
 /// A run that has not ended. The one with the lowest row is the greatest.
-struct Lowest(Box<RunCursor>);
+struct Lowest {
+    /// That of its row. It decides most comparisons, which then need not follow the pointer.
+    place: Place,
+    cursor: Box<RunCursor>,
+}
 
 impl Lowest {
+    fn new(cursor: Box<RunCursor>) -> Option<Lowest> {
+        Some(Lowest { place: cursor.current.as_ref()?.place(), cursor })
+    }
+
     fn row(&self) -> &Cursor {
-        self.0.current.as_ref().expect("a run that has ended leaves the heap")
+        self.cursor.current.as_ref().expect("a run that has ended leaves the heap")
+    }
+
+    /// Returns the same run at its next row, unless it has ended.
+    #[inline]
+    fn next(mut self, reader: &Reader) -> Result<Option<Lowest>> {
+        self.cursor.advance(reader)?;
+        Ok(Lowest::new(self.cursor))
     }
 }
 
 impl Ord for Lowest {
+    #[inline]
     fn cmp(&self, other: &Lowest) -> Ordering {
-        let (own, other) = (self.row(), other.row());
-        other.place().cmp(&own.place()).then_with(|| other.key().cmp(&own.key()))
+        other.place.cmp(&self.place).then_with(|| other.row().key().cmp(&self.row().key()))
     }
 }
 
@@ -183,35 +218,33 @@ impl Eq for Lowest {}
 impl Union {
     /// Stands at the first row in `spans`.
     pub fn new(runs: &[Arc<Run>], spans: &Spans) -> Result<Union> {
-        let (reader, mut heap) = (Reader::new(Rows::default(), Mode::Scan), BinaryHeap::new());
+        let (reader, mut others) = (Reader::new(Rows::default(), Mode::Scan), BinaryHeap::new());
         for run in runs {
-            let cursor = RunCursor::new(run.within(spans), &reader)?;
-            heap.extend(cursor.current.is_some().then(|| Lowest(Box::new(cursor))));
+            others.extend(Lowest::new(Box::new(RunCursor::new(run.within(spans), &reader)?)));
         }
-        Ok(Union { runs: heap, reader })
+        Ok(Union { first: others.pop(), others, reader })
     }
 
     /// The row that it stands at, unless it has ended.
     #[inline]
     pub fn row(&self) -> Option<&Cursor> {
-        self.runs.peek().map(Lowest::row)
-    }
-
-    /// The place of that row.
-    pub fn place(&self) -> Option<Place> {
-        self.row().map(Cursor::place)
+        self.first.as_ref().map(Lowest::row)
     }
 
     /// Moves past the row, and past its copies in other runs.
     pub fn advance(&mut self) -> Result<()> {
-        let Some(mut first) = self.runs.pop() else { return Err(Fault::Malformed) };
+        let first = self.first.take().ok_or(Fault::Malformed)?;
         // A run leaves the heap before it is read, as one whose read fails has no row to be ordered by.
-        while let Some(mut copy) = self.runs.peek_mut().filter(|next| **next == first).map(PeekMut::pop) {
-            copy.0.advance(&self.reader)?;
-            self.runs.extend(copy.0.current.is_some().then_some(copy));
+        while let Some(copy) = self.others.peek_mut().filter(|next| **next == first).map(PeekMut::pop) {
+            self.others.extend(copy.next(&self.reader)?);
         }
-        first.0.advance(&self.reader)?;
-        self.runs.extend(first.0.current.is_some().then_some(first));
+        self.first = match first.next(&self.reader)? {
+            None => self.others.pop(),
+            Some(first) => match self.others.peek_mut().filter(|next| **next > first) {
+                Some(mut lower) => Some(std::mem::replace(&mut *lower, first)),
+                None => Some(first),
+            },
+        };
         Ok(())
     }
 }
@@ -237,7 +270,7 @@ mod tests {
         for good_steps in 0..3 {
             let mut union = Union::new(&runs, &Span::ALL.into()).unwrap();
             (0..good_steps).for_each(|_| union.advance().unwrap());
-            assert_eq!(union.place(), Some(Place(good_steps)));
+            assert_eq!(union.row().map(Cursor::place), Some(Place(good_steps)));
             disk.fail_reads(u64::MAX);
             assert!(union.advance().is_err());
             disk.fail_reads(0);

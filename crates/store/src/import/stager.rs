@@ -2,7 +2,8 @@
 //!
 //! Two jobs may run at once. One **flushes** the pieces that have come into a new run. The other takes a
 //! **step** of a merge, which moves one span from some runs to another and commits. Any union of staged runs
-//! is as good as any other, so a merge that a crash cuts short needs no record.
+//! is as good as any other, so a merge that a crash cuts short needs no record. Each job shares its work
+//! among the cores (`parallel`).
 //!
 //! What it has of ranges that have moved away is dropped, and on a full disk the files that held it are rewritten.
 
@@ -12,31 +13,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use causal::{Time, rules};
-use lattice::{Place, Span};
 use medium::budget::Pacer;
 use wire::import::{Import, Phase};
 use wire::message::control::Prepared;
 use wire::message::import::{Piece, Stage};
 use wire::{Io, Moment, Peer};
 
+use super::parallel::Parallelism;
 use super::prepare::Preparer;
 use super::progress::Progress;
 use super::reclaim::Rewrite;
 use super::staged::{self, Checked, Union};
 use crate::engine::pack::take_frame;
-use crate::engine::{Engine, Fault, Imports, Result, Run, RunWriter, Staging};
+use crate::engine::{Engine, Fault, Imports, Result, Run, Sink, Slice, Staging};
 use crate::space::RETRY_WHEN_FULL;
 use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
 
-/// Pieces may take this part of a store's memory, and the cursors of a merge as much again.
-const MEMORY_SHARE: u64 = 16;
-/// What a merge needs for each of its runs.
-const CURSOR_BYTES: u64 = 512 << 10;
-/// A few pieces wait this long for more, since every flush costs several syncs.
+/// Pieces may take this part of a store's memory, and the cursors of a merge twice as much.
+const MEMORY_SHARE: u64 = 8;
+/// What each thread of a merge needs for each of its runs.
+const CURSOR_BYTES: u64 = 256 << 10;
+/// A few pieces are flushed once no more have come for this long. Small runs would only have to be merged.
 const FLUSH_AFTER: Duration = Duration::from_millis(100);
-/// A step ends once it has written about this many tables. Each step opens all its runs again.
-const TABLES_A_STEP: u64 = 4;
 
 /// What a store knows that bears on an import.
 pub struct Situation<'a> {
@@ -118,9 +117,7 @@ impl Stager {
         let offered = held.intersection(&offered);
         let spans = self.accepted.entry(piece.part).or_default().advance(&offered, piece.from, piece.to);
         if !spans.is_empty() {
-            if self.queue.is_empty() {
-                self.flush_due = now + FLUSH_AFTER;
-            }
+            self.flush_due = now + FLUSH_AFTER;
             self.queued_bytes += (size_of::<Checked>() + lines.len()) as u64;
             self.queue.push(Checked { piece, spans, lines });
         }
@@ -252,7 +249,8 @@ impl Stager {
         workers: &mut Workers,
         now: Moment,
     ) -> Moment {
-        let fan_in = (self.budget / CURSOR_BYTES).clamp(4, 128) as usize;
+        let parallelism = workers.parallelism();
+        let fan_in = (2 * self.budget / CURSOR_BYTES / parallelism.ways as u64).clamp(4, 256) as usize;
         if !self.is_stepping {
             self.step(staging, complete(staging, import, needed), fan_in, engine, workers);
         }
@@ -265,7 +263,7 @@ impl Stager {
         }
         let (id, pieces) = (import.id, std::mem::take(&mut self.queue));
         self.queued_bytes = 0;
-        self.run(true, engine, workers, move |engine| flush(engine, id, &pieces));
+        self.run(true, engine, workers, move |engine| flush(engine, id, &pieces, parallelism));
         Moment::NEVER
     }
 
@@ -278,7 +276,7 @@ impl Stager {
         engine: &Arc<Engine>,
         workers: &mut Workers,
     ) {
-        let (id, runs) = (staging.import, staging.runs.clone());
+        let (id, runs, parallelism) = (staging.import, staging.runs.clone(), workers.parallelism());
         self.merge.take_if(|merge| runs.iter().all(|run| !merge.inputs.contains(&run.id)));
         let allowed = if unprepared.is_empty() { 2 * fan_in } else { fan_in };
         if self.merge.is_none() && runs.len() > allowed {
@@ -289,13 +287,12 @@ impl Stager {
             self.merge = Some(Merge { inputs, output: engine.new_run_id() });
         }
         match self.merge.clone() {
-            Some(merge) => {
-                self.run(false, engine, workers, move |engine| merge_step(engine, id, runs, merge))
-            }
+            Some(merge) => self
+                .run(false, engine, workers, move |engine| merge_step(engine, id, runs, merge, parallelism)),
             None if unprepared.is_empty() => {}
-            None => {
-                self.run(false, engine, workers, move |engine| prepare_step(engine, id, &runs, &unprepared))
-            }
+            None => self.run(false, engine, workers, move |engine| {
+                prepare_step(engine, id, &runs, &unprepared, parallelism)
+            }),
         }
     }
 
@@ -357,10 +354,13 @@ fn commit(engine: &Engine, id: Time, edit: impl FnOnce(&mut Staging)) -> Result<
     engine.commit(|version| version.staging.iter_mut().find(|staging| staging.import == id).map_or((), edit))
 }
 
-fn flush(engine: &Engine, id: Time, pieces: &[Checked]) -> Result<()> {
-    let mut writer = engine.writer();
-    staged::write(pieces, Imports::provisional_stamp(id), &mut |key, cell| writer.push(key, cell))?;
-    let slices = writer.finish(&pieces.iter().flat_map(|piece| piece.spans.iter()).collect())?;
+fn flush(engine: &Engine, id: Time, pieces: &[Checked], parallelism: Parallelism) -> Result<()> {
+    let spans = pieces.iter().flat_map(|piece| piece.spans.iter()).collect();
+    let bytes: usize = pieces.iter().map(|piece| piece.lines.len()).sum();
+    let shares = parallelism.one_step(&spans, bytes as f64, engine);
+    let slices = parallelism.write(&shares, engine, |share, writer| {
+        staged::write(pieces, share, Imports::provisional_stamp(id), &mut |key, cell| writer.push(key, cell))
+    })?;
     let run = Run::new(engine.new_run_id(), slices);
     commit(engine, id, |staging| {
         let mut progress = staging.progress.clone();
@@ -375,38 +375,43 @@ fn flush(engine: &Engine, id: Time, pieces: &[Checked]) -> Result<()> {
     })
 }
 
-/// Has `advance` write rows from `union` until a step's worth is done. Returns the places that have been
-/// passed, and the tables.
+/// Goes through the first stretch of `spans`, for as long as a step should take. `write` writes the rows of
+/// each share of that. Returns the stretch, and its tables.
 fn write_step(
     engine: &Engine,
-    mut union: Union,
-    mut advance: impl FnMut(&mut Union, &mut RunWriter) -> Result<()>,
-) -> Result<(Spans, RunWriter)> {
-    let (mut writer, mut pacer, mut last) = (engine.writer(), Pacer::default(), None);
-    while let Some(place) = union.place() {
-        if last.is_some_and(|last| last < place)
-            && writer.is_full()
-            && writer.tables_ended() + 1 >= TABLES_A_STEP
-        {
-            return Ok((Span { first: Place(0), last: Place(place.0 - 1) }.into(), writer));
-        }
-        last = Some(place);
-        advance(&mut union, &mut writer)?;
-        pacer.tick();
-    }
-    Ok((Span::ALL.into(), writer))
+    runs: &[Arc<Run>],
+    spans: &Spans,
+    parallelism: Parallelism,
+    write: impl Fn(Union, &mut Sink) -> Result<()> + Sync,
+) -> Result<(Spans, Vec<Slice>)> {
+    let bytes = runs.iter().flat_map(|run| run.within(spans)).map(|slice| slice.row_bytes()).sum();
+    let shares = parallelism.first_step(spans, bytes, engine);
+    let slices = parallelism.write(&shares, engine, |share, writer| {
+        let mut pacer = Pacer::default();
+        write(Union::new(runs, share)?, &mut |key, cell| {
+            pacer.tick();
+            writer.push(key, cell)
+        })
+    })?;
+    Ok((shares.iter().flat_map(Spans::iter).collect(), slices))
 }
 
-fn merge_step(engine: &Engine, id: Time, mut runs: Vec<Arc<Run>>, merge: Merge) -> Result<()> {
+fn merge_step(
+    engine: &Engine,
+    id: Time,
+    mut runs: Vec<Arc<Run>>,
+    merge: Merge,
+    parallelism: Parallelism,
+) -> Result<()> {
     runs.retain(|run| merge.inputs.contains(&run.id));
     let left: Spans = runs.iter().flat_map(|run| &run.slices).map(|slice| slice.span).collect();
-    let (passed, writer) = write_step(engine, Union::new(&runs, &left)?, |union, writer| {
-        let row = union.row().ok_or(Fault::Malformed)?;
-        writer.push(row.key(), row.cell()?)?;
-        union.advance()
+    let (done, slices) = write_step(engine, &runs, &left, parallelism, |mut union, sink| {
+        while let Some(row) = union.row() {
+            sink(row.key(), row.cell()?)?;
+            union.advance()?;
+        }
+        Ok(())
     })?;
-    let done = left.intersection(&passed);
-    let slices = writer.finish(&done)?;
     commit(engine, id, |staging| {
         staging.remove(&done, |run| merge.inputs.contains(&run.id));
         match staging.runs.iter_mut().find(|run| run.id == merge.output) {
@@ -418,13 +423,21 @@ fn merge_step(engine: &Engine, id: Time, mut runs: Vec<Arc<Run>>, merge: Merge) 
     })
 }
 
-fn prepare_step(engine: &Engine, id: Time, runs: &[Arc<Run>], unprepared: &Spans) -> Result<()> {
-    let mut preparer = Preparer::new(runs, Imports::provisional_stamp(id), engine.sizes.table as usize / 8);
-    let (passed, writer) = write_step(engine, Union::new(runs, unprepared)?, |union, writer| {
-        preparer.key(union, &mut |key, cell| writer.push(key, cell))
+fn prepare_step(
+    engine: &Engine,
+    id: Time,
+    runs: &[Arc<Run>],
+    unprepared: &Spans,
+    parallelism: Parallelism,
+) -> Result<()> {
+    let (done, slices) = write_step(engine, runs, unprepared, parallelism, |mut union, sink| {
+        let mut preparer =
+            Preparer::new(runs, Imports::provisional_stamp(id), engine.sizes.table as usize / 8);
+        while union.row().is_some() {
+            preparer.key(&mut union, sink)?;
+        }
+        Ok(())
     })?;
-    let done = unprepared.intersection(&passed);
-    let slices = writer.finish(&done)?;
     commit(engine, id, |staging| {
         staging.remove(&done, |_| true);
         Arc::make_mut(&mut staging.prepared).replace(&done, slices);

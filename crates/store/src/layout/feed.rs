@@ -18,7 +18,7 @@ use crate::engine::{Cell, Cursor, Fault, Reader, Result, RowKey, RowKeyBuf, Sink
 
 /// A row ends once it is this large, and an entry that is this large has a part to itself. So a part
 /// that is a blob holds exactly one entry, and a merge need not read it.
-const CHUNK_BYTES: usize = 1024;
+pub const CHUNK_BYTES: usize = 1024;
 
 /// What some appends do to a feed's size: it grows by `count`, but to no more than `limit`.
 #[derive(Clone, Copy)]
