@@ -18,7 +18,7 @@ const CANDIDATES: usize = 200;
 /// Roughly the size of a block of users' own keys.
 const BLOCK_BYTES: u32 = 4 << 20;
 /// Roughly how many follows are sorted at a time, to put an author's subscribers on few lines.
-const BLOCK_FOLLOWS: u32 = 1 << 19;
+const BLOCK_FOLLOWS: u32 = 1 << 21;
 
 /// A share of the lines that one thread makes at a time. The ranges are of a part's slots.
 #[derive(Clone)]
@@ -66,7 +66,7 @@ impl Lines {
 
     /// The lines of a block.
     pub fn make(&self, block: Block) -> Vec<u8> {
-        let mut out = Output(Vec::new());
+        let mut out = Output(Vec::with_capacity(2 * BLOCK_BYTES as usize));
         match block {
             Block::Users(slots) => slots.for_each(|slot| self.user(self.part.member(slot), &mut out)),
             Block::Subscribers(slots) => self.subscribers(slots, &mut out),

@@ -67,6 +67,8 @@ fn import(args: &Args, hence: &Hence) -> Result<()> {
         let mut child =
             command.stdin(Stdio::piped()).stdout(io::stderr()).spawn().context("cannot run hence")?;
         let mut pipe = child.stdin.take().expect("it is piped");
+        // The usual 64 KiB would have the two processes wake each other all the time.
+        let _ = rustix::pipe::fcntl_setpipe_size(&pipe, 1 << 20);
         // If the command stops reading, its exit code says why.
         let _ = write_lines(&lines, threads, &mut pipe);
         drop(pipe);
