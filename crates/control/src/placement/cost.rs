@@ -55,8 +55,12 @@ impl Capacity {
     pub fn utilization(&self, demand: Demand) -> f64 {
         let disk = demand.bytes / self.space.capacity.max(1) as f64;
         let load = demand.operations / self.operations;
-        let keys = ROOMY * demand.width / (demand.width + self.width).max(f64::MIN_POSITIVE);
-        disk.max(load).max(keys)
+        disk.max(load).max(self.stand_in(demand))
+    }
+
+    /// The share that stands in for the others while they are small. Unlike them, it has no noise.
+    pub fn stand_in(&self, demand: Demand) -> f64 {
+        ROOMY * demand.width / (demand.width + self.width).max(f64::MIN_POSITIVE)
     }
 
     /// Whether that many bytes leave the disk room for compaction, and some to grow.

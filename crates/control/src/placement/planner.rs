@@ -7,7 +7,7 @@
 //! As many moves begin at once as their sources and targets can bear, each from the replica with the least to send.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use wire::import::Phase;
 use wire::map::{Move, NodeId, Range};
@@ -30,6 +30,10 @@ const FOR_BALANCING: f64 = 2.0;
 const WHOLE_COPY_BYTES: f64 = (64 << 20) as f64;
 /// A move for balance must leave its target this far below where its source was. Less may be noise.
 const MARGIN: f64 = 0.1;
+/// The same for a store that [is new](Store::is_new). It has only to cover the wavering of disks' free space.
+const NEW_MARGIN: f64 = 0.01;
+/// How many ranges a store that is new may give up in a round. It bounds the time that a round takes.
+const NEW_MOVES_A_ROUND: usize = 16;
 /// Among moves that are about as good, each range that the target already shares with the other replicas
 /// counts as this much more utilization. So a cluster that grows becomes scattered.
 const OVERLAP: f64 = 0.01;
@@ -65,6 +69,12 @@ enum Duty {
 impl Store {
     fn utilization(&self) -> f64 {
         self.capacity.utilization(self.demand)
+    }
+
+    /// Whether it has next to no data and no load, as in a cluster that has just been started. Its ranges then cost
+    /// nothing to move, so they are spread exactly and quickly, before the data comes.
+    fn is_new(&self) -> bool {
+        self.demand.bytes < WHOLE_COPY_BYTES && self.utilization() <= self.capacity.stand_in(self.demand)
     }
 
     /// Its utilization if it took the range.
@@ -276,6 +286,11 @@ impl<'a> Planner<'a> {
         if std::mem::replace(&mut store.duty, Duty::Serving) == Duty::Standby {
             self.brought_in.push(to);
         }
+        for other in planned(range).into_iter().filter(|&node| node != from) {
+            [(to, other), (other, to)]
+                .into_iter()
+                .for_each(|pair| *self.shared.entry(pair).or_default() += 1);
+        }
         range.leaving.retain(|&node| node != to);
         range.joining.push(Move { from, to, source, after: self.seen.map.version });
     }
@@ -331,17 +346,37 @@ impl<'a> Planner<'a> {
         let takers = self.stores.values().filter(|store| store.duty != Duty::Draining);
         let lowest = takers.map(|store| store.cost(Demand::default())).fold(f64::INFINITY, f64::min);
 
-        // One move from each store a round, so that a new store takes a little from many.
-        for (from, _) in sources {
+        // Stores take turns, so that one that joins takes a little from many. Only new ones get a second turn.
+        let mut turns = VecDeque::from_iter(sources.into_iter().map(|(node, _)| (node, 1)));
+        while let Some((from, turn)) = turns.pop_front() {
             let source = &self.stores[&from];
-            let ceiling = source.utilization() * (1.0 - MARGIN);
+            let is_new = source.is_new();
+            // If it went before a fuller neighbour, it might give up too much and have to take some back.
+            let goes_first = |other: &Store| {
+                let is_fuller = other.utilization() * (1.0 - NEW_MARGIN) > source.utilization();
+                other.zone == source.zone && other.is_new() && is_fuller
+            };
+            if is_new && self.stores.values().any(goes_first) {
+                continue;
+            }
+            let ceiling = source.utilization() * (1.0 - if is_new { NEW_MARGIN } else { MARGIN });
             let best_for = |&index: &usize| {
                 let range = &ranges[index];
                 let zones = seen.map.zones(&range.replicas);
                 let offers =
                     self.offers(range, index, from).filter(|it| it.zones >= zones && it.cost < ceiling);
                 let overlap = |offer: &Offer| self.overlap(range, from, offer.node);
-                let offer = offers.min_by(|a, b| (a.cost * overlap(a)).total_cmp(&(b.cost * overlap(b))))?;
+                // Where the spread is exact, a store that took more than its part would have to pass that on.
+                let has_its_part = |Store { demand, capacity, .. }: &Store| {
+                    demand.width + self.demands[index].width / 2.0 > capacity.width
+                };
+                let rank = |offer: &Offer| {
+                    (
+                        is_new && has_its_part(&self.stores[&offer.node]),
+                        (offer.cost * overlap(offer)).to_bits(),
+                    )
+                };
+                let offer = offers.min_by_key(rank)?;
                 let relieved = source.capacity.utilization(source.demand - self.demands[index]);
                 (relieved < source.utilization()).then_some((
                     index,
@@ -356,6 +391,7 @@ impl<'a> Planner<'a> {
                 && let Some(source) = self.source(&ranges[index], from, FOR_BALANCING)
             {
                 self.begin(&mut ranges[index], index, from, offer.node, source);
+                turns.extend((is_new && turn < NEW_MOVES_A_ROUND).then_some((from, turn + 1)));
             }
         }
     }

@@ -222,6 +222,21 @@ fn a_new_cluster_is_even_and_scattered_unless_it_is_small() {
 }
 
 #[test]
+fn an_empty_cluster_becomes_even_whichever_stores_came_first() {
+    for stores in [6, 9, 12, 60] {
+        let mut model = Model::new(3, 3);
+        (4..=stores).for_each(|node| model.add(node, node % 3, false));
+        model.settle();
+        let count = |node| model.map.ranges.iter().filter(|range| range.involves(node)).count();
+        let counts: BTreeSet<usize> = (1..=stores).map(count).collect();
+        assert!(
+            counts.last().unwrap() - counts.first().unwrap() <= 1,
+            "{stores} stores hold {counts:?} ranges"
+        );
+    }
+}
+
+#[test]
 fn odd_clusters_settle() {
     for (stores, zones) in [(3, 2), (4, 2), (4, 3), (5, 3), (7, 3), (10, 5), (11, 2)] {
         let mut model = Model::new(stores, zones);
