@@ -1,13 +1,13 @@
 //! The steps that are ready to run, shared fairly between functions.
 //!
 //! Each function that requests name has a queue, which holds the steps of all those requests' calls. The
-//! queue that has had the least CPU time goes next, as in start-time fair queueing (Goyal, Vin and
-//! Cheng, 1996). So a flood of one function, or one request's thousand calls, waits only behind itself.
+//! queue that has had the least CPU time goes next. So a flood of one function, or one request's thousand
+//! calls, waits only behind itself.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use lattice::Text;
+use wire::flow::FairQueue;
 use wire::message::invoke::Load;
 
 use crate::job::Wake;
@@ -24,106 +24,83 @@ const MIN_SAMPLE: Duration = Duration::from_micros(1);
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct QueueId(usize);
 
-struct Queue {
-    function: Text,
+struct Function {
+    name: Text,
     weight: u32,
-    wakes: VecDeque<Wake>,
-    /// The weighted time that it has had, on the scale of `RunQueue::clock`.
-    served: Duration,
     /// A moving average of the time of its steps.
     step: Duration,
 }
 
 #[derive(Default)]
 pub struct RunQueue {
-    queues: Vec<Queue>,
-    /// The queues that are not empty.
-    active: Vec<QueueId>,
-    /// What the queue that ran last had been served. One that was idle starts from here, with no credit.
-    clock: Duration,
+    functions: Vec<Function>,
+    wakes: FairQueue<Wake, QueueId>,
     /// A moving average of the time of all steps.
     step: Duration,
 }
 
 impl RunQueue {
     /// Returns the queue of a function that the app declares.
-    pub fn queue_for(&mut self, function: &Text, is_mutation: bool) -> QueueId {
-        let index = self.queues.iter().position(|queue| queue.function == *function).unwrap_or_else(|| {
-            let (function, served, step) = (function.clone(), self.clock, Duration::ZERO);
-            self.queues.push(Queue { function, weight: 1, wakes: VecDeque::new(), served, step });
-            self.queues.len() - 1
+    pub fn queue_for(&mut self, name: &Text, is_mutation: bool) -> QueueId {
+        let index = self.functions.iter().position(|function| function.name == *name).unwrap_or_else(|| {
+            self.functions.push(Function { name: name.clone(), weight: 1, step: Duration::ZERO });
+            self.functions.len() - 1
         });
-        self.queues[index].weight = if is_mutation { MUTATION_WEIGHT } else { 1 };
+        self.functions[index].weight = if is_mutation { MUTATION_WEIGHT } else { 1 };
         QueueId(index)
-    }
-
-    fn activate(&mut self, id: QueueId) -> &mut VecDeque<Wake> {
-        let queue = &mut self.queues[id.0];
-        if queue.wakes.is_empty() {
-            queue.served = queue.served.max(self.clock);
-            self.active.push(id);
-        }
-        &mut queue.wakes
     }
 
     /// Adds a step behind all others of its function.
     pub fn push_back(&mut self, id: QueueId, wake: Wake) {
-        self.activate(id).push_back(wake);
+        self.wakes.push_back(id, wake);
     }
 
     /// Adds a step before all others of its function.
     pub fn push_front(&mut self, id: QueueId, wake: Wake) {
-        self.activate(id).push_front(wake);
+        self.wakes.push_front(id, wake);
     }
 
     /// Adds steps before the calls that have not begun. Otherwise a request would wait through the whole
     /// queue again for each of its trips, and just when the queue is longest: while the cache is cold.
     pub fn push_resumed(&mut self, id: QueueId, resumed: impl ExactSizeIterator<Item = Wake>) {
-        let count = resumed.len();
-        if count > 0 {
-            let wakes = self.activate(id);
-            let begun = wakes.iter().take_while(|wake| !matches!(wake, Wake::Place(_))).count();
-            wakes.rotate_left(begun);
-            wakes.extend(resumed);
-            wakes.rotate_right(begun + count);
-        }
+        let (wakes, count) = (self.wakes.items(id), resumed.len());
+        let begun = wakes.iter().take_while(|wake| !matches!(wake, Wake::Place(_))).count();
+        wakes.rotate_left(begun);
+        wakes.extend(resumed);
+        wakes.rotate_right(begun + count);
     }
 
     /// Takes the next step to run, unless it is expected to take longer than `time`.
     pub fn pop(&mut self, time: Duration) -> Option<(QueueId, Wake)> {
-        let (place, &id) = self.active.iter().enumerate().min_by_key(|(_, id)| self.queues[id.0].served)?;
-        let queue = &mut self.queues[id.0];
-        if queue.step > time {
-            return None;
-        }
-        self.clock = queue.served;
-        if queue.wakes.len() == 1 {
-            self.active.remove(place);
-        }
-        Some((id, queue.wakes.pop_front()?))
+        let id = self.wakes.next_flow().filter(|id| self.functions[id.0].step <= time)?;
+        Some((id, self.wakes.pop()?))
     }
 
     /// Charges a queue for a step that it has run.
     pub fn charge(&mut self, id: QueueId, took: Duration) {
-        let (queue, took) = (&mut self.queues[id.0], took.clamp(MIN_SAMPLE, MAX_SAMPLE));
-        queue.served += took * queue.weight;
-        queue.step = (queue.step * 15 + took) / 16;
+        let (function, took) = (&mut self.functions[id.0], took.clamp(MIN_SAMPLE, MAX_SAMPLE));
+        self.wakes.charge(id, (took * function.weight).as_micros() as u64);
+        function.step = (function.step * 15 + took) / 16;
         self.step = (self.step * 63 + took) / 64;
     }
 
     pub fn is_empty(&self) -> bool {
-        self.active.is_empty()
+        self.wakes.is_empty()
+    }
+
+    /// Lists queues, with how long their steps should take to run.
+    fn backlogs(&self) -> impl Iterator<Item = (QueueId, Duration)> {
+        self.wakes.lengths().map(|(id, length)| (id, self.functions[id.0].step * length as u32))
     }
 
     /// How long one queue's steps should take to run.
     pub fn backlog(&self, id: QueueId) -> Duration {
-        let queue = &self.queues[id.0];
-        queue.step * queue.wakes.len() as u32
+        self.backlogs().find(|&(other, _)| other == id).map_or(Duration::ZERO, |(_, backlog)| backlog)
     }
 
     /// What gateways are told with each reply.
     pub fn load(&self) -> Load {
-        Load { backlog: self.active.iter().map(|&id| self.backlog(id)).sum(), step: self.step }
+        Load { backlog: self.backlogs().map(|(_, backlog)| backlog).sum(), step: self.step }
     }
 }
 

@@ -16,39 +16,43 @@ impl Flow {
     }
 }
 
-/// A queue for each flow. The one that has been charged the least goes next.
-pub struct FairQueue<T> {
+/// A queue for each flow, which is named by a `K`. The one that has been charged the least goes next.
+pub struct FairQueue<T, K = Flow> {
     /// Those that have work, or that have been charged for more than the others.
-    queues: Vec<Queue<T>>,
+    queues: Vec<Queue<T, K>>,
     /// What the flow that went last had been charged. One that was idle starts from here, with no credit.
     virtual_time: u64,
-    len: usize,
 }
 
-struct Queue<T> {
-    flow: Flow,
+struct Queue<T, K> {
+    flow: K,
     charged: u64,
     items: VecDeque<T>,
 }
 
-impl<T> Default for FairQueue<T> {
+impl<T, K> Default for FairQueue<T, K> {
     fn default() -> Self {
-        FairQueue { queues: Vec::new(), virtual_time: 0, len: 0 }
+        FairQueue { queues: Vec::new(), virtual_time: 0 }
     }
 }
 
-impl<T> FairQueue<T> {
+impl<T, K: Copy + PartialEq> FairQueue<T, K> {
+    /// Lists flows with how many items they have. One that is left out has none.
+    pub fn lengths(&self) -> impl Iterator<Item = (K, usize)> {
+        self.queues.iter().map(|queue| (queue.flow, queue.items.len()))
+    }
+
     /// How many items all the flows have.
     pub fn len(&self) -> usize {
-        self.len
+        self.lengths().map(|(_, length)| length).sum()
     }
 
     /// Whether no flow has any.
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len() == 0
     }
 
-    fn queue(&mut self, flow: Flow) -> &mut Queue<T> {
+    fn queue(&mut self, flow: K) -> &mut Queue<T, K> {
         let place = self.queues.iter().position(|queue| queue.flow == flow).unwrap_or_else(|| {
             self.queues.push(Queue { flow, charged: self.virtual_time, items: VecDeque::new() });
             self.queues.len() - 1
@@ -56,42 +60,45 @@ impl<T> FairQueue<T> {
         &mut self.queues[place]
     }
 
+    /// A flow's items, to add to or to reorder. The front one goes first.
+    pub fn items(&mut self, flow: K) -> &mut VecDeque<T> {
+        &mut self.queue(flow).items
+    }
+
     /// Adds an item behind the others of its flow.
-    pub fn push_back(&mut self, flow: Flow, item: T) {
-        self.len += 1;
-        self.queue(flow).items.push_back(item);
+    pub fn push_back(&mut self, flow: K, item: T) {
+        self.items(flow).push_back(item);
     }
 
     /// Puts back an item that is not finished.
-    pub fn push_front(&mut self, flow: Flow, item: T) {
-        self.len += 1;
-        self.queue(flow).items.push_front(item);
+    pub fn push_front(&mut self, flow: K, item: T) {
+        self.items(flow).push_front(item);
     }
 
-    /// Takes the next item. The caller then charges its flow.
+    /// The flow whose turn it is.
+    pub fn next_flow(&self) -> Option<K> {
+        self.queues.iter().filter(|it| !it.items.is_empty()).min_by_key(|it| it.charged).map(|it| it.flow)
+    }
+
+    /// Takes the next item. The caller then charges its flow. If there is none, all charges are forgotten.
     pub fn pop(&mut self) -> Option<T> {
-        let Some(next) = self.queues.iter_mut().filter(|it| !it.items.is_empty()).min_by_key(|it| it.charged)
-        else {
+        let Some(flow) = self.next_flow() else {
             self.queues.clear();
             return None;
         };
-        self.virtual_time = next.charged;
-        self.len -= 1;
-        let item = next.items.pop_front();
+        self.virtual_time = self.queue(flow).charged;
         self.queues.retain(|queue| !queue.items.is_empty() || queue.charged > self.virtual_time);
-        item
+        self.items(flow).pop_front()
     }
 
     /// Counts what a flow has used, in any unit that is the same for all.
-    pub fn charge(&mut self, flow: Flow, cost: u64) {
+    pub fn charge(&mut self, flow: K, cost: u64) {
         self.queue(flow).charged += cost;
     }
 
     /// Takes the newest item of the flow that has the most, to make room.
     pub fn evict(&mut self) -> Option<T> {
-        let item = self.queues.iter_mut().max_by_key(|queue| queue.items.len())?.items.pop_back()?;
-        self.len -= 1;
-        Some(item)
+        self.queues.iter_mut().max_by_key(|queue| queue.items.len())?.items.pop_back()
     }
 }
 
