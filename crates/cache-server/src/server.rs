@@ -197,7 +197,7 @@ impl CacheServer {
 
 impl Machine for CacheServer {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        self.turns.receive(io.now());
+        self.turns.work(io.now());
         match (message, from) {
             (Message::Miss(message), Peer::Caller(_)) => {
                 let is_served = self.serve(from, message, io).is_some();
@@ -227,7 +227,7 @@ impl Machine for CacheServer {
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         self.share_out_memos(io);
         let now = io.now();
-        self.turns.end(now);
+        self.turns.work(now);
         let clean_up = self.clean_up(now);
         self.subscriptions.poll(!self.apps.is_empty(), &mut self.cache, io);
         if now >= self.next_patrol {
@@ -238,6 +238,7 @@ impl Machine for CacheServer {
         }
         self.send_fetches(io);
         self.send_answers(io);
+        self.turns.end(io.now());
         let heartbeat = self.uplink.poll(io, || {
             let gauges = [
                 ("executors", self.apps.executors.len() as f64),

@@ -77,6 +77,10 @@ impl Lane {
         if self.window.answered(time, stats.misses > 0, limit, now) || self.bottleneck.is_none() {
             self.bottleneck = stats.wait.map(|wait| wait.cause());
         }
+    }
+
+    /// Notes that an executor has had room for a call, whatever became of it.
+    pub fn end_back_off(&mut self) {
         self.hop.succeed();
     }
 

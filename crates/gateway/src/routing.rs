@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lattice::Text;
 use wire::cadence::HEARTBEAT;
-use wire::flow::{Overloaded, Resource, Timing, Wait};
+use wire::flow::{Overloaded, OwnTurns, Resource, Timing, Wait};
 use wire::map::CodeId;
 use wire::message::control::Demand;
 use wire::message::invoke::{Answer, IdempotencyKey, Load, Refusal, Roster};
@@ -62,12 +62,10 @@ pub struct Router {
     /// The requests whose hedges may yet be cancelled.
     hedges: Vec<Ticket>,
     next_watch: Moment,
-    /// When it last asked to be polled, if it did.
-    due: Option<Moment>,
-    /// How late its timer runs, as a moving average. It tells whether this thread is the one that is short of CPU.
-    lag: Duration,
     /// How long responses wait for the threads that write them.
     pub http_lag: Duration,
+    /// They tell whether this thread is the one that is short of CPU.
+    turns: OwnTurns,
     /// No request expires before this.
     next_expiry: Moment,
     pub finished: Vec<(Ticket, Job, Result<Answer, Problem>)>,
@@ -119,6 +117,7 @@ impl Router {
 
     /// Sends a request, queues it or refuses it.
     pub fn start(&mut self, ticket: Ticket, mut job: Job, now: Moment, io: &mut dyn Io) {
+        self.turns.work(now);
         let no_memory = self.no_memory();
         let app = self.apps.entry(job.request.app.clone()).or_default();
         let number = app.lane_for(&job.request.function, now);
@@ -167,12 +166,16 @@ impl Router {
     }
 
     pub fn reply(&mut self, from: Address, id: u64, reply: Result<Answer, Refusal>, load: Load, now: Moment) {
+        self.turns.work(now);
         self.executors.replied(from, id, load, !matches!(reply, Err(Refusal::Unavailable)), now);
         let (ticket, own_address) = (id >> ATTEMPT_BITS, self.address());
         let Some(pending) = self.pending.get_mut(&ticket) else { return };
         pending.hedged.take_if(|first| first.on == from);
         let is_latest = pending.on == Some(from) && pending.id(ticket) == id;
         let lane = lane_of(&mut self.apps, pending);
+        if !matches!(reply, Err(Refusal::Overloaded(_))) {
+            lane.end_back_off();
+        }
         let result = match reply {
             Ok(mut answer) => {
                 // The executor counts from when an attempt came, and only the latest one's start is known.
@@ -181,7 +184,7 @@ impl Router {
                     let timing = Timing { held, wait: answer.stats.wait };
                     answer.stats.wait = self.executors.wait(from, pending.sent, timing, now);
                     // An answer also waits for this thread.
-                    if let Some(wait) = answer.stats.wait.as_mut().filter(|wait| wait.time / 4 <= self.lag) {
+                    if let Some(wait) = answer.stats.wait.as_mut().filter(|wait| self.turns.explain(wait)) {
                         (wait.node, wait.resource) = (own_address, Resource::Cpu);
                     }
                     if self.http_lag > answer.stats.wait.map_or(Duration::ZERO, |wait| wait.time) {
@@ -318,10 +321,9 @@ impl Router {
         io: &mut dyn Io,
         mut report: impl FnMut(Demand, &mut dyn Io),
     ) -> Moment {
+        self.turns.work(now);
         if now >= self.next_watch {
             self.next_watch = now + WATCH_EVERY;
-            let late = self.due.map_or(Duration::ZERO, |due| now.since(due));
-            self.lag = (self.lag + late) / 2;
             self.hedges.retain(|&ticket| {
                 let Some(pending) = self.pending.get_mut(&ticket) else { return false };
                 pending.cancel_needless_hedge(ticket, &mut self.executors, io);
@@ -345,8 +347,8 @@ impl Router {
                 report(demand, io);
             }
         }
-        self.due = (!self.pending.is_empty()).then_some(self.next_watch);
-        self.due.unwrap_or(Moment::NEVER)
+        self.turns.end(io.now());
+        if self.pending.is_empty() { Moment::NEVER } else { self.next_watch }
     }
 
     /// Sends what the windows have room for, and refuses what is no longer worth sending.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hence_gateway::{Call, Gateway, Problem};
 use wire::flow::{Overloaded, Resource};
+use wire::message::invoke::Refusal;
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{BUSY, CULPRIT, Executor, STUCK};
@@ -196,6 +197,17 @@ fn an_executor_that_is_overloaded_is_asked_less_and_less() {
     rig.offer(1, 1000);
     let refusals = rig.world.inspect::<Executor>(rig.executors[0]).unwrap().refusals;
     assert!(refusals < 50, "{refusals}");
+}
+
+#[test]
+fn any_reply_but_that_of_an_overload_ends_the_back_off() {
+    let mut rig = rig(Duration::ZERO, Duration::ZERO);
+    for refusal in [BUSY, Refusal::StorageFull] {
+        rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = Some(refusal));
+        rig.offer(1, 100);
+    }
+    rig.run(50);
+    assert!(rig.calls.iter().all(|sent| sent.status == Some(Problem::StorageFull.status())));
 }
 
 #[test]

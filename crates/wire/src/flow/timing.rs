@@ -17,6 +17,9 @@ use crate::{Address, Moment};
 
 /// A queue stands if nothing has got straight through it for this long, or for up to twice this.
 const INTERVAL: Duration = Duration::from_millis(50);
+/// A delay that has stood for this long, or for up to twice this, is taken for a longer route, as in
+/// [LEDBAT](https://www.rfc-editor.org/rfc/rfc6817#section-4.1.1).
+const ROUTE_LASTS: Duration = Duration::from_secs(60);
 
 /// A node's account of one answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,40 +30,47 @@ pub struct Timing {
     pub wait: Option<Wait>,
 }
 
-/// The time that requests and their answers spend on the way to one peer and back.
-#[derive(Clone, Copy, Debug)]
-pub struct Transit {
-    /// The least ever.
-    distance: Duration,
-    /// The least in this interval and in the one before.
-    least: Duration,
-    least_before: Duration,
-    interval_ends: Moment,
+/// The least sample of this period and of the one before.
+#[derive(Clone, Copy, Debug, Default)]
+struct RecentMinimum {
+    current: Option<Duration>,
+    previous: Option<Duration>,
+    period_ends: Moment,
 }
 
-impl Default for Transit {
-    fn default() -> Transit {
-        let unknown = Duration::MAX;
-        Transit { distance: unknown, least: unknown, least_before: unknown, interval_ends: Moment(0) }
+impl RecentMinimum {
+    fn add(&mut self, sample: Duration, period: Duration, now: Moment) {
+        if now >= self.period_ends {
+            self.period_ends = now + period;
+            self.previous = self.current.take();
+        }
+        self.current = Some(self.current.map_or(sample, |least| least.min(sample)));
     }
+
+    fn get(&self) -> Duration {
+        self.current.into_iter().chain(self.previous).min().unwrap_or_default()
+    }
+}
+
+/// The time that requests and their answers spend on the way to one peer and back.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Transit {
+    distance: RecentMinimum,
+    least: RecentMinimum,
 }
 
 impl Transit {
     /// Takes a request that was `sent` then, and `held` by the peer. Returns how long it queued on the way.
     pub fn measure(&mut self, sent: Moment, held: Duration, now: Moment) -> Duration {
         let transit = now.since(sent).saturating_sub(held);
-        if now >= self.interval_ends {
-            self.interval_ends = now + INTERVAL;
-            self.least_before = std::mem::replace(&mut self.least, transit);
-        }
-        self.least = self.least.min(transit);
-        self.distance = self.distance.min(transit);
-        transit - self.distance
+        self.distance.add(transit, ROUTE_LASTS, now);
+        self.least.add(transit, INTERVAL, now);
+        transit - self.distance.get()
     }
 
     /// Returns the standing queue on the way to the peer.
     pub fn standing(&self) -> Duration {
-        self.least.min(self.least_before) - self.distance
+        self.least.get().saturating_sub(self.distance.get())
     }
 }
 
@@ -89,8 +99,8 @@ pub struct OwnTurns {
 }
 
 impl OwnTurns {
-    /// Notes that a message has come. The first since the last turn begins the next.
-    pub fn receive(&mut self, now: Moment) {
+    /// Notes that the node is at work, on a message or in its `poll`. The first time since the last turn begins the next.
+    pub fn work(&mut self, now: Moment) {
         self.began.get_or_insert(now);
     }
 
@@ -101,10 +111,15 @@ impl OwnTurns {
         self.ended = now;
     }
 
-    /// Puts a wait down to this node, if a few of its own turns would account for it.
+    /// Whether a few of this node's own turns would account for a wait.
+    pub fn explain(&self, wait: &Wait) -> bool {
+        wait.time / 4 <= self.longest
+    }
+
+    /// Puts a wait down to this node, if its turns explain it.
     pub fn claim(&self, wait: Option<Wait>, node: Option<Address>) -> Option<Wait> {
         wait.map(|wait| match node {
-            Some(node) if wait.time / 4 <= self.longest => Wait { node, ..wait },
+            Some(node) if self.explain(&wait) => Wait { node, ..wait },
             _ => wait,
         })
     }
@@ -127,6 +142,17 @@ mod tests {
         };
         let found = [&[50][..], &[50, 60, 70, 80, 90], &[90, 80], &[50]].map(&mut standing_after);
         assert_eq!(found, [0, 0, 30, 0]);
+    }
+
+    #[test]
+    fn a_route_that_has_grown_longer_is_a_queue_for_two_minutes_at_most() {
+        let mut transit = Transit::default();
+        let waits = (0..=120).map(|second| {
+            let now = Moment((1 + second) * 1_000_000);
+            let sent = Moment(now.0 - if second == 0 { 1000 } else { 31_000 });
+            transit.measure(sent, Duration::ZERO, now).as_millis()
+        });
+        assert_eq!(waits.collect::<Vec<_>>()[119..], [30, 0]);
     }
 
     #[test]
