@@ -27,10 +27,14 @@ pub struct Location {
 }
 
 impl Location {
-    /// Looks for a place in a table's index.
+    /// Looks for a place in a table's index, given the [first segment](Table::find) that may have it.
     #[inline]
-    pub fn find(table: &Arc<Table>, place: Place, reader: &Reader) -> Result<Option<Location>> {
-        let segment_number = table.find(RowKey::first_at(place));
+    pub fn find(
+        table: &Arc<Table>,
+        segment_number: usize,
+        place: Place,
+        reader: &Reader,
+    ) -> Result<Option<Location>> {
         if !table.begins_by(segment_number, place) {
             return Ok(None);
         }

@@ -66,9 +66,24 @@ impl Segment {
 
     /// The index of the first mark that is not below `mark`.
     fn position(&self, mark: u32) -> usize {
-        let (marks, highest) = (self.marks(), self.mark_of(self.places.last));
-        let guess = u64::from(mark) * marks.len() as u64 / (u64::from(highest) + 1);
-        search_near(marks, guess as usize, |own| u32::from_le_bytes(*own) < mark)
+        search_near(self.marks(), self.guess(mark, self.marks().len()), |own| u32::from_le_bytes(*own) < mark)
+    }
+
+    /// About where a mark lies among `count` things that are spread as the marks are.
+    #[inline]
+    fn guess(&self, mark: u32, count: usize) -> usize {
+        (u64::from(mark) * count as u64 / (u64::from(self.mark_of(self.places.last)) + 1)) as usize
+    }
+
+    /// Starts loading from memory what [`Segment::block_of`] will look at.
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        fn around<T>(items: &[T], guess: usize, reach: usize) {
+            lattice::prefetch(&items[guess.saturating_sub(reach)..items.len().min(guess + reach)]);
+        }
+        let (mark, blocks) = (self.mark_of(place), self.blocks.as_chunks::<8>().0);
+        around(self.marks(), self.guess(mark, self.marks().len()), 32);
+        around(blocks, self.guess(mark, blocks.len()), 8);
     }
 
     /// The first block that may have rows at `place`, which lies within its own, if there is one.
@@ -121,7 +136,7 @@ impl Segment {
 
 /// Like `partition_point`, but it looks near `guess` first, and so touches little memory.
 #[inline]
-fn search_near<T>(items: &[T], guess: usize, is_below: impl Fn(&T) -> bool) -> usize {
+pub fn search_near<T>(items: &[T], guess: usize, is_below: impl Fn(&T) -> bool) -> usize {
     let mut reach = 8;
     loop {
         let (low, high) = (guess.saturating_sub(reach), items.len().min(guess + reach));

@@ -22,6 +22,7 @@ mod cursor;
 mod files;
 mod handles;
 mod index;
+mod index_cache;
 mod manifest;
 mod memory;
 pub mod pack;
@@ -43,6 +44,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
 use files::Folder;
+use index_cache::IndexCache;
 use lattice::{Place, Span};
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use reader::{FETCH_ROUNDS, Mode, Reader};
@@ -51,7 +53,6 @@ pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
 pub use set_aside::SetAside;
 pub use staging::{Imports, Staging};
-use table::IndexCache;
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
 use wire::message::control::MissingFile;
 pub use writer::RunWriter;
@@ -182,7 +183,7 @@ impl Engine {
         folder.sync()?;
         let shared = Shared {
             folder,
-            cache: Arc::new(table::index_cache(cache_bytes)),
+            cache: Arc::new(IndexCache::new(cache_bytes)),
             sector: sizes.sector,
             last_number: AtomicU64::new(0),
         };
@@ -199,7 +200,7 @@ impl Engine {
         Ok(engine)
     }
 
-    /// Leaves the cache what the tables' footers do not take. Those take about 40 bytes for 700 ids.
+    /// Leaves the cache what the tables' footers do not take. Those take about 60 bytes for 700 ids.
     fn size_cache(&self, version: &Version) {
         self.shared.cache.set_capacity(self.index_budget.saturating_sub(version.footer_bytes));
     }

@@ -155,9 +155,16 @@ impl Reader {
         if let Some(tables) = self.located.borrow().get(&place) {
             return Ok(tables.clone());
         }
+        // Every run is looked in. Each stage is taken for all of them, so that their trips to memory overlap.
+        let candidates: SmallVec<[_; 16]> =
+            self.rows.tables_at(place).map(|table| (table, table.find(RowKey::first_at(place)))).collect();
+        let pinned = || candidates.iter().filter_map(|(table, segment)| table.pinned_segment(*segment));
+        pinned().for_each(lattice::prefetch);
+        pinned().for_each(|segment| segment.prefetch(place));
+
         let (mut tables, mut outcome) = (SmallVec::<[Location; 4]>::new(), Ok(()));
-        for table in self.rows.tables_at(place) {
-            match Location::find(table, place, self) {
+        for &(table, segment) in &candidates {
+            match Location::find(table, segment, place, self) {
                 Ok(location) => tables.extend(location),
                 Err(Fault::Cold) => outcome = Err(Fault::Cold),
                 Err(fault) => return Err(fault),

@@ -15,41 +15,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use lattice::{Place, Span};
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::files::DataFile;
-use super::index::{Segment, SegmentBuilder};
+use super::index::{Segment, SegmentBuilder, search_near};
+use super::index_cache::{IndexCache, Segments};
 use super::pack::take_frame;
 use super::reader::Reader;
 use super::row::{BlockDecoder, RowKey, RowKeyBuf};
 use super::{Fault, Result};
 use crate::spans::Spans;
-
-/// Segments, by the number of their table and their number in it.
-pub type IndexCache = quick_cache::sync::Cache<(u64, usize), Arc<Segment>, ByWeight, FxBuildHasher>;
-
-/// Has the cache count bytes.
-#[derive(Clone)]
-pub struct ByWeight;
-
-impl quick_cache::Weighter<(u64, usize), Arc<Segment>> for ByWeight {
-    fn weight(&self, _: &(u64, usize), segment: &Arc<Segment>) -> u64 {
-        segment.weight() as u64
-    }
-}
-
-/// Makes a cache of this size, which behaves alike on every machine.
-pub fn index_cache(bytes: u64) -> IndexCache {
-    let mut options = quick_cache::OptionsBuilder::new();
-    options.weight_capacity(bytes).estimated_items_capacity(1 + bytes as usize / 4096).shards(4);
-    IndexCache::with_options(
-        options.build().expect("they are complete"),
-        ByWeight,
-        FxBuildHasher,
-        Default::default(),
-    )
-}
 
 /// All of a table that is always in memory.
 #[derive(Default, Serialize, Deserialize)]
@@ -78,7 +53,7 @@ pub struct Table {
     pub footer: Footer,
     /// In the footer's order.
     pub blob_files: Vec<Arc<DataFile>>,
-    cache: Arc<IndexCache>,
+    segments: Segments,
     is_damaged: AtomicBool,
 }
 
@@ -90,7 +65,8 @@ impl Table {
         blob_files: Vec<Arc<DataFile>>,
         cache: Arc<IndexCache>,
     ) -> Table {
-        Table { file: Arc::new(file), footer, blob_files, cache, is_damaged: AtomicBool::new(false) }
+        let segments = Segments::new(cache, file.number(), footer.segments.len());
+        Table { file: Arc::new(file), footer, blob_files, segments, is_damaged: AtomicBool::new(false) }
     }
 
     /// Where the two copies of its footer begin.
@@ -107,7 +83,10 @@ impl Table {
     pub fn weight(&self) -> usize {
         let Footer { segments, blobs, .. } = &self.footer;
         let splits = segments.iter().filter_map(|handle| handle.split.as_ref()).map(|key| key.weight());
-        size_of_val(&segments[..]) + 2 * size_of_val(&blobs[..]) + splits.sum::<usize>()
+        size_of_val(&segments[..])
+            + self.segments.weight()
+            + 2 * size_of_val(&blobs[..])
+            + splits.sum::<usize>()
     }
 
     /// The length of its file, and of all the blobs that its rows refer to.
@@ -152,10 +131,30 @@ impl Table {
     /// The first segment that may have a row at or after `key`.
     #[inline]
     pub fn find(&self, key: RowKey) -> usize {
-        self.footer.segments.partition_point(|SegmentHandle { places, split, .. }| {
-            places.last < key.place
-                || places.last == key.place && split.as_ref().is_some_and(|last| last.get() < key)
-        })
+        search_near(
+            &self.footer.segments,
+            self.guess(key.place),
+            |SegmentHandle { places, split, .. }| {
+                places.last < key.place
+                    || places.last == key.place && split.as_ref().is_some_and(|last| last.get() < key)
+            },
+        )
+    }
+
+    /// About which segment has a place. Places are hashes, so that is close unless the table has gaps.
+    #[inline]
+    fn guess(&self, place: Place) -> usize {
+        let segments = &self.footer.segments;
+        let Some((first, last)) = segments.first().zip(segments.last()) else { return 0 };
+        let (first, last) = (first.places.first.0, last.places.last.0);
+        let share = place.0.saturating_sub(first) as f64 / last.saturating_sub(first).max(1) as f64;
+        ((share * segments.len() as f64) as usize).min(segments.len() - 1)
+    }
+
+    /// A segment, if there is such a one and it can be had without a lock.
+    #[inline]
+    pub fn pinned_segment(&self, number: usize) -> Option<&Segment> {
+        self.segments.pinned(number).map(|segment| &**segment)
     }
 
     /// Whether there is such a segment, and it begins at or before `place`.
@@ -166,13 +165,13 @@ impl Table {
 
     /// A segment, from the cache or else from the file.
     pub fn segment(&self, number: usize, reader: &Reader) -> Result<Arc<Segment>> {
-        if let Some(segment) = self.cache.get(&(self.file.number(), number)) {
+        if let Some(segment) = self.segments.get(number) {
             return Ok(segment);
         }
         let segment = Arc::new(self.load_segment(number, |extent| reader.read(&self.file, extent))?);
         // A scan would push out what lookups are using.
         if !reader.is_scan() {
-            self.cache.insert((self.file.number(), number), segment.clone());
+            self.segments.insert(number, segment.clone());
         }
         Ok(segment)
     }
@@ -189,13 +188,6 @@ impl Table {
             .ok_or_else(|| self.damage((*places).into(), "a segment"))?;
         self.note_damage("a segment");
         Ok(segment)
-    }
-}
-
-impl Drop for Table {
-    fn drop(&mut self) {
-        (0..self.footer.segments.len())
-            .for_each(|segment| _ = self.cache.remove(&(self.file.number(), segment)));
     }
 }
 
