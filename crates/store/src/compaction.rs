@@ -47,8 +47,8 @@ const TIER_RATIO: f64 = 3.8;
 const MAX_RUNS: usize = 48;
 /// How long the background budget may delay a step. That shrinks to nothing as the runs near half of their limit.
 const MAX_STEP_DELAY: Duration = Duration::from_secs(4);
-/// A step is delayed by at most this part of `purge_after`, so that a sweep ends in time on a busy machine.
-const STEP_DELAYS_A_PURGE: u32 = 10_000;
+/// All the steps of a sweep are delayed by at most this part of `purge_after`, so it ends in time on a busy machine.
+const SWEEP_DELAY_SHARE: f64 = 1.0 / 16.0;
 /// The part of some bytes that may be dead before they are rewritten, on a full disk and on a roomy one.
 const MIN_GARBAGE: f64 = 0.05;
 const MAX_GARBAGE: f64 = 0.45;
@@ -87,6 +87,14 @@ impl Limits {
         // Multiples of the golden ratio keep nodes with consecutive ids far apart.
         let phase = (f64::from(node) * (5f64.sqrt() - 1.0) / 2.0).fract();
         Limits { fold, purge_after, garbage, phase }
+    }
+
+    /// How long the background budget may delay the next step.
+    fn max_delay(self, engine: &Engine) -> Duration {
+        let version = engine.version();
+        let steps = 1 + version.file_bytes / engine.sizes.table;
+        let room = 1.0 - version.runs.len() as f64 / (MAX_RUNS / 2) as f64;
+        MAX_STEP_DELAY.min(self.purge_after.mul_f64(SWEEP_DELAY_SHARE / steps as f64)).mul_f64(room.max(0.0))
     }
 
     /// The first time, from `time` on, at which this store may begin a sweep.
@@ -162,9 +170,7 @@ impl Compactor {
         let is_due = |_: &mut Collector| self.idle_under.replace(limits) != Some(limits);
         let Some(mut collector) = self.collector.take_if(is_due) else { return };
         let engine = engine.clone();
-        let room = 1.0 - engine.version().runs.len() as f64 / (MAX_RUNS / 2) as f64;
-        let max_delay = MAX_STEP_DELAY.min(limits.purge_after / STEP_DELAYS_A_PURGE).mul_f64(room.max(0.0));
-        workers.run_within(Lane::Merge, max_delay, move || {
+        workers.run_within(Lane::Merge, limits.max_delay(&engine), move || {
             let has_worked = match step(&engine, limits, &mut collector) {
                 // It is tried again when the rows next change.
                 Err(Fault::Full(_)) => false,

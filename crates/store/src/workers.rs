@@ -46,8 +46,8 @@ impl Lane {
         match self {
             // Folds and merges name their own. The frontier or an operator is waiting for the rest.
             Lane::Write | Lane::Merge | Lane::Import => Some(Duration::ZERO),
-            // A job is about a megabyte, so each thread gets through 50 MB a second or more on a full machine.
-            Lane::Copy | Lane::Bulk => Some(Duration::from_millis(15)),
+            // A job is about a megabyte, so each thread gets through about 100 MB a second even on a full machine.
+            Lane::Copy | Lane::Bulk => Some(Duration::from_millis(8)),
             Lane::Read | Lane::LargeRead => None,
         }
     }
