@@ -54,6 +54,21 @@ pub fn open_file_limit() -> u64 {
     limit.rlim_cur
 }
 
+/// Reads all of an extent from the cache. If any of it is not there, the kernel begins to read that in, and the result
+/// is `None`. So it is on any error.
+pub fn read_without_waiting(file: &File, extent: Range<u64>) -> Option<Vec<u8>> {
+    let length = (extent.end - extent.start) as usize;
+    let mut bytes = Vec::<u8>::with_capacity(length);
+    let buffer = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
+    // SAFETY: the buffer has room for `length` bytes.
+    let read = unsafe { libc::preadv2(file.as_raw_fd(), &buffer, 1, extent.start as _, libc::RWF_NOWAIT) };
+    (read == length as isize).then(|| {
+        // SAFETY: the kernel has written that many.
+        unsafe { bytes.set_len(length) };
+        bytes
+    })
+}
+
 fn advise(file: &File, extent: Range<u64>, advice: libc::c_int) {
     // SAFETY: it takes no pointers.
     unsafe {

@@ -22,7 +22,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-pub use cache::{Residency, advise_needed, advise_random, open_file_limit, write_behind};
+pub use cache::{
+    Residency, advise_needed, advise_random, open_file_limit, read_without_waiting, write_behind,
+};
 pub use direct::{Extent, open_direct, read_directly, read_from_device};
 pub use format::Format;
 pub use salvage::{is_read_error, read_salvaging};

@@ -99,6 +99,11 @@ pub trait File: Send + Sync {
     /// Whether reading an extent would not wait for the disk.
     fn is_cached(&self, extent: Range<u64>) -> bool;
 
+    /// Reads an extent, unless that would wait for the disk.
+    fn read_if_cached(&self, extent: Range<u64>) -> Result<Option<Bytes>> {
+        self.is_cached(extent.clone()).then(|| self.read(extent)).transpose()
+    }
+
     /// Prepares to read an extent that is not cached. It either starts bringing the extent into the
     /// cache, or returns a descriptor with which to read it past the cache.
     fn prepare(&self, _extent: Range<u64>) -> Option<Arc<std::fs::File>> {

@@ -4,8 +4,8 @@
 use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use medium::Residency;
@@ -21,6 +21,8 @@ const MAX_HANDLES: u64 = 32_768;
 /// A finished file that is open.
 pub struct Handle {
     pub file: File,
+    /// How many of the latest reads were of cached blocks.
+    pub hits: AtomicU32,
     /// `None` if the kernel will not say what it has cached.
     residency: Option<Residency>,
     /// `None` inside on a file system that has no direct reads.
@@ -79,8 +81,12 @@ impl HandleCache {
     /// Keeps a file open, and closes others if there are too many.
     pub fn insert(&self, id: u64, file: File, length: u64) -> Arc<Handle> {
         medium::advise_random(&file);
-        let handle =
-            Arc::new(Handle { residency: Residency::of(&file, length), file, direct: OnceLock::new() });
+        let handle = Arc::new(Handle {
+            residency: Residency::of(&file, length),
+            file,
+            hits: AtomicU32::new(0),
+            direct: OnceLock::new(),
+        });
         // An operator may change the limit while the store runs.
         self.handles.set_capacity(capacity());
         self.handles.insert(id, handle.clone());

@@ -90,8 +90,8 @@ impl Reader {
             return Err(Fault::Cold);
         }
         let is_long = self.mode == Mode::Cached && extent.end - extent.start > LONG_READ_BYTES;
-        let bytes = if !is_long && file.handle.is_cached(extent.clone()) {
-            file.handle.read(extent)?
+        let bytes = if !is_long && let Some(bytes) = file.handle.read_if_cached(extent.clone())? {
+            bytes
         } else if self.mode == Mode::Cached {
             if extents.cold_bytes < MAX_FETCHED_BYTES {
                 extents.cold_bytes += extent.end - extent.start;

@@ -28,6 +28,8 @@ use super::{Fault, Result, Sizes};
 const BALLAST_BYTES: u64 = 4 << 20;
 /// A miss is remembered for about this many more.
 const REMEMBERED_MISSES: usize = 1 << 17;
+/// After this many reads in a row were of cached blocks, a file is read without first asking whether they are.
+const HITS_TO_TRUST: u32 = 16;
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Fault {
@@ -307,6 +309,22 @@ impl File for RealFile {
     fn is_cached(&self, extent: Range<u64>) -> bool {
         // To open a file may wait for the disk.
         self.handles.get(self.id).is_some_and(|handle| handle.is_cached(extent))
+    }
+
+    fn read_if_cached(&self, extent: Range<u64>) -> Result<Option<Bytes>> {
+        let Some(handle) = self.handles.get(self.id) else { return Ok(None) };
+        if handle.hits.load(Relaxed) >= HITS_TO_TRUST {
+            if let Some(bytes) = medium::read_without_waiting(&handle.file, extent.clone()) {
+                return Ok(Some(bytes.into()));
+            }
+            handle.hits.store(0, Relaxed);
+        }
+        if !handle.is_cached(extent.clone()) {
+            handle.hits.store(0, Relaxed);
+            return Ok(None);
+        }
+        handle.hits.fetch_add(1, Relaxed);
+        self.read(extent).map(Some)
     }
 
     fn prepare(&self, extent: Range<u64>) -> Option<Arc<fs::File>> {
