@@ -32,6 +32,8 @@ use crate::workers::{Done, Lane, Workers};
 
 /// Pieces may take this part of a store's memory, and the cursors of a merge twice as much.
 const MEMORY_SHARE: u64 = 8;
+/// A third of this is flushed at a time, so a lone command's usual window still lets it send during a flush.
+const MAX_BUDGET: u64 = 192 << 20;
 /// What each thread of a merge needs for each of its runs.
 const CURSOR_BYTES: u64 = 256 << 10;
 /// A few pieces are flushed once no more have come for this long. Small runs would only have to be merged.
@@ -175,7 +177,7 @@ impl Stager {
         if self.open.is_some_and(|id| !is_wanted || id != import.id || staging.is_none()) {
             self.close();
         }
-        self.budget = store.memory_bytes / MEMORY_SHARE;
+        self.budget = (store.memory_bytes / MEMORY_SHARE).min(MAX_BUDGET);
         if store.is_full && self.open.is_some() && self.setback.is_none() {
             self.setback = Some(("its disk is full".into(), now + RETRY_WHEN_FULL));
         }
