@@ -366,17 +366,7 @@ impl<'a> Planner<'a> {
                 let offers =
                     self.offers(range, index, from).filter(|it| it.zones >= zones && it.cost < ceiling);
                 let overlap = |offer: &Offer| self.overlap(range, from, offer.node);
-                // Where the spread is exact, a store that took more than its part would have to pass that on.
-                let has_its_part = |Store { demand, capacity, .. }: &Store| {
-                    demand.width + self.demands[index].width / 2.0 > capacity.width
-                };
-                let rank = |offer: &Offer| {
-                    (
-                        is_new && has_its_part(&self.stores[&offer.node]),
-                        (offer.cost * overlap(offer)).to_bits(),
-                    )
-                };
-                let offer = offers.min_by_key(rank)?;
+                let offer = offers.min_by(|a, b| (a.cost * overlap(a)).total_cmp(&(b.cost * overlap(b))))?;
                 let relieved = source.capacity.utilization(source.demand - self.demands[index]);
                 (relieved < source.utilization()).then_some((
                     index,
