@@ -21,6 +21,10 @@ use crate::spans::Spans;
 /// Each store is asked this often where it stands, which repairs whatever has been lost on the way.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
+/// A connection that has this much to take is not given more. A store's window may be larger than a connection can
+/// queue without being broken, and the whole window would then be sent again and again.
+const MAX_BACKLOG: usize = 32 << 20;
+
 /// The input is not the one that the stores have a part of.
 pub struct OtherInput;
 
@@ -226,6 +230,7 @@ impl Sender {
             }
             target.next = target.next.max(first);
             while target.has_room()
+                && io.backlog(peer) < MAX_BACKLOG
                 && let Some(Held { from, to, batch }) = self.window.get((target.next - first) as usize)
             {
                 let spans = target.sent.advance(&target.spans, *from, *to);
@@ -284,5 +289,81 @@ impl Target {
         let Some(synced) = &self.synced else { return };
         let mut batches = synced.positions_in(&self.spans).into_iter().map(|position| position.batches);
         self.awaited = batches.find(|&batches| batches >= first).unwrap_or(u32::MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lattice::{Kind, Span};
+    use wire::Message;
+    use wire::import::{Import, Phase};
+    use wire::map::Declaration;
+
+    use super::*;
+    use crate::import::Schema;
+
+    /// A connection that takes nothing. It holds the bytes of the pieces that are queued for it.
+    struct Stalled(usize);
+
+    impl Io for Stalled {
+        fn now(&self) -> Moment {
+            Moment(0)
+        }
+
+        fn wall(&self) -> Time {
+            Time::ZERO
+        }
+
+        fn random(&mut self) -> u64 {
+            0
+        }
+
+        fn send(&mut self, _to: Peer, message: Message) {
+            if let Message::Stage(Stage::Piece(piece)) = message {
+                self.0 += piece.lines.len();
+            }
+        }
+
+        fn flush(&mut self) {}
+
+        fn backlog(&self, _peer: Peer) -> usize {
+            self.0
+        }
+
+        fn close(&mut self, _peer: Peer) {}
+
+        fn halt(&mut self, reason: String) {
+            panic!("{reason}");
+        }
+    }
+
+    #[test]
+    fn a_large_window_does_not_overfill_a_connection() {
+        let import = Import {
+            id: Time::ZERO,
+            app: "test".into(),
+            name: "".into(),
+            families: [("f".into(), Declaration { kind: Kind::Register, keep: u64::MAX })].into(),
+            ends: vec![None],
+            phase: Phase::Staging,
+        };
+        let mut sender = Sender::new(import.id, 0);
+        let target = Target {
+            spans: Span::ALL.into(),
+            synced: Some(Progress::default()),
+            window: u64::MAX,
+            next_ask: Moment::NEVER,
+            ..Target::new(Address::from(([127, 0, 0, 1], 1)))
+        };
+        sender.targets.insert(1, target);
+        let line = format!(r#"{{"family":"f","id":"a","value":"{}"}}"#, "x".repeat(4 << 20));
+        for _ in 0..12 {
+            assert!(sender.push(Batch::parse(line.as_bytes(), &Schema::of(&import)).unwrap()).is_ok());
+        }
+        let mut io = Stalled(0);
+        sender.poll(&mut io);
+        assert_eq!(std::mem::take(&mut io.0) >> 20, 32);
+        sender.poll(&mut io);
+        assert_eq!(io.0 >> 20, 16);
     }
 }
