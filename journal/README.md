@@ -58,6 +58,7 @@ Begin with the first two.
 | [http-2](http-2.md) | It costs more CPU, not less; and why HTTP/1.1 is still our own |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
+| [one-walk-for-json](one-walk-for-json.md) | An encoder with no slow way, and why executors get dearer |
 | [what-limits-the-rate](what-limits-the-rate.md) | Folds, and not kills; and longer naps |
 | [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
 | [retry-storm](retry-storm.md) | Retries that multiplied with depth |
@@ -71,6 +72,8 @@ Begin with the first two.
 | [reads-before-catching-up](reads-before-catching-up.md) | A store whose backlog kept its reads waiting |
 | [one-flow-control](one-flow-control.md) | Replacing all of those rules with one mechanism, and where it still fails |
 | [steering-by-queues](steering-by-queues.md) | Telling a queue from distance, and bursts and faults on separate machines |
+| [seniority-for-retries](seniority-for-retries.md) | A client that keeps trying gets its turn |
+| [what-a-killed-executor-costs](what-a-killed-executor-costs.md) | Little, and a rise in p99 that had another cause |
 | [local-routing](local-routing.md) | Gateways × executors, removed |
 | [a-quiet-fleet](a-quiet-fleet.md) | What controllers hear from 200 machines, and not replacing a lost zone |
 | [scaling-by-cpu-time](scaling-by-cpu-time.md) | How many executors to run |

@@ -107,5 +107,5 @@ The drivers were saturated for some seconds of both old cold runs, and in neithe
 
 - **A cache that has been outrun is slow to leave a relay that then goes deaf**, for seconds and not one. `Reads::patrol` challenges a relay only while it takes a read to be
   queued there, and should do so for any overdue read. [An independent check](runs/outside-check.md) found this after the last long simulation.
-- That check's p99 with executors killed was 53 and 63 ms for reads on this mechanism, and 19 before it, in single runs of four clusters side by side. We do not know why.
-- Once a queue sheds, clients that retry at once keep it shedding, and a retry has no seniority. Three writes in a long overload were refused over 30 times each.
+- That check's p99 with executors killed was 53 and 63 ms for reads on this mechanism, and 19 before it, in single runs of four clusters side by side. [The old mechanism turned out to do the same](what-a-killed-executor-costs.md).
+- Once a queue sheds, clients that retry at once keep it shedding, and three writes in a long overload were refused over 30 times each. [Retries now have seniority](seniority-for-retries.md).

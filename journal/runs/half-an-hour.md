@@ -4,7 +4,7 @@ One run of 8fa9312 on a virtual machine of 8 cores, five for the cluster and thr
 those five cores, so **this is not the 70% of the top rate that was asked for**; the top rate has not been measured.
 
 Memory levels off at about 2.8 GB after ten minutes. CPU a request drifts from about 160 µs to about 180, nearly all of it in executors (57 to 69). We did not
-find out why; users' hides and blocks pile up over a run, and make pages dearer.
+find out why; users' hides and blocks pile up over a run, and make pages dearer. [That was confirmed later](../one-walk-for-json.md#why-executors-get-dearer).
 
 ```
 CORES=0-4 DRIVER_CORES=5-7 KILL_EVERY=20 scripts/measure -- --users 100000 --rate 9000 --seconds 1800 --window 120 --windows --threads 2

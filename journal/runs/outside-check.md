@@ -92,6 +92,7 @@ and four attempts in five were refused. Nothing was stuck: the rate of answers h
 times before its 200, and the check's clients pause for a tenth of the time that they have waited. A retry has no seniority, so under lasting overload nothing bounds
 one request's wait. The promise of progress allows such refusals, and the check does not. Neither was changed, and the run was not repeated. The check
 stopped each share at its first long wait, so only three faults met the overload: executors killed, caches stuttering and a gateway killed.
+[It has since been fixed, and repeated](../seniority-for-retries.md).
 
 **The limits for killed executors were missed in one run**, which the check prints and does not judge. Reads' and writes' p99 were 53 and 128 ms with seed 673552, against
 20 and 50. With two rooms, which is how the guarantees measure them, they were 7 and 20 ms (seed 695448), and 20 and 44 (the last run).

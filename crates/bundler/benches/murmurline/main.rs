@@ -121,6 +121,10 @@ fn main() {
         measure(&mut app, &format!("timeline, with {name}"), "timeline", MEMO_BYTES);
         write_for_all(&mut app, users, filter, Op::Remove("u0".into()));
     }
+    let filters = ["unfollowedAuthors", "blockingAuthors", "hiddenPosts"];
+    filters.iter().for_each(|filter| write_for_all(&mut app, users, filter, Op::Insert("u0".into())));
+    measure(&mut app, "timeline, with all three", "timeline", MEMO_BYTES);
+    filters.iter().for_each(|filter| write_for_all(&mut app, users, filter, Op::Remove("u0".into())));
     for (from, to) in [(0, 5), (5, 50)] {
         (from..to).for_each(|it| {
             write_for_all(&mut app, users, "pulledAuthors", Op::Insert(format!("u{it}").into()))
