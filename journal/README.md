@@ -35,6 +35,7 @@ Begin with the first two.
 | [garbage](garbage.md) | How a store finds dead bytes, purges deleted data, and keeps its files few |
 | [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
+| [quicker-loading](quicker-loading.md) | Sorting on all cores, and even ranges before the data comes |
 | [copying-and-verifying](copying-and-verifying.md) | Why no files move, copies in installments, and one snapshot at any size |
 | [records-during-a-copy](records-during-a-copy.md) | A drain that stopped reads, and spilling to disk |
 | [store-history-and-layout](store-history-and-layout.md) | Old snapshots, and how keys lie in rows |
@@ -99,6 +100,7 @@ Begin with the first two.
 | [crashes-at-each-operation](crashes-at-each-operation.md) | Tests that miss no sync of the store, nor its guard against a race |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
 | [an-honest-benchmark](an-honest-benchmark.md) | Replayed users, an archive that nobody read, and runs too short |
+| [cold-pages-that-are-cold](cold-pages-that-are-cold.md) | Absent users that runs share out, and drivers that speak HTTP/2 |
 | [second-readings](second-readings.md) | Reprieves, the engine's short cuts and three late changes, checked by another |
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
