@@ -1,7 +1,7 @@
-//! The cache server: the one writer of a machine's cache, and the only party there that talks to relays.
+//! The cache server: the one writer of a machine's cache, and the only party there that talks to stores and relays.
 //!
 //! Executors read the cache in place, and come here only with what they miss (`misses`). The server
-//! reads that through a relay, which from then on sends it the changes. So a machine costs the network
+//! fetches that from the stores, and has a relay send it the changes from then on. So a machine costs the network
 //! one stream of ticks and changes however many executors it runs, a change is applied once for all of
 //! them, and an executor that starts finds the cache as warm as its neighbours have left it.
 //!

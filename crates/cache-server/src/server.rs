@@ -1,14 +1,15 @@
 use std::time::Duration;
 
 use cache::{Cache, Limits, Regions};
+use fetch::Site;
 use follow::{Identity, Uplink};
 use subscription::Subscriptions;
 use wire::flow::{OwnTurns, Resource, Timing};
 use wire::map::Role;
 use wire::message::control::Report;
 use wire::message::miss::Miss;
-use wire::message::read::Unable;
-use wire::message::watch::{Directory, Watch};
+use wire::message::read::{Read, Unable};
+use wire::message::watch::{Directory, Ranges, Watch};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::apps::Apps;
@@ -19,7 +20,6 @@ use crate::nearest;
 
 /// An executor has one read for each of its jobs, and takes no more jobs than this.
 const MAX_READS_AN_EXECUTOR: usize = 4096;
-const PATROL: Duration = Duration::from_millis(10);
 /// The pause between two steps of giving up memory.
 const CLEAN_UP_PAUSE: Duration = Duration::from_millis(5);
 /// A change of relay takes far less than this, even if several are tried.
@@ -30,12 +30,12 @@ pub struct CacheServer {
     uplink: Uplink,
     turns: OwnTurns,
     subscriptions: Subscriptions,
+    ranges: Ranges,
     misses: Misses,
     apps: Apps,
     cache: Cache,
     /// Executors that wait to hear of the frontier.
     awaiting: Vec<Peer>,
-    next_patrol: Moment,
     next_clean_up: Moment,
     lateness: Lateness,
     memory: Memory,
@@ -50,11 +50,11 @@ impl CacheServer {
             uplink: Uplink::new(identity, Role::Cache),
             turns: OwnTurns::default(),
             subscriptions: Subscriptions::default(),
+            ranges: Ranges::default(),
             misses: Misses::default(),
             apps: Apps::new(regions),
             cache: Cache::default(),
             awaiting: Vec::new(),
-            next_patrol: Moment(0),
             next_clean_up: Moment(0),
             lateness: Lateness::default(),
             memory: Memory::default(),
@@ -132,8 +132,9 @@ impl CacheServer {
                 if query.snapshot > self.cache.frontier() {
                     self.subscriptions.note_lag(query.snapshot, io.now());
                 }
-                self.misses.begin(Request { peer, id, query, copies, arrived: io.now() }, &self.cache);
-                self.send_fetches(io);
+                let request = Request { peer, id, query, copies, arrived: io.now() };
+                let site = site(&self.uplink, &self.ranges);
+                self.misses.begin(request, site, &mut self.subscriptions, &mut self.cache, io);
             }
             Miss::Ready(_) | Miss::Reached | Miss::Filled { .. } => return None,
         }
@@ -146,7 +147,7 @@ impl CacheServer {
         if is_news || !was_ready {
             self.tell_all_ready(io);
         }
-        self.take_fetched();
+        self.ranges.clone_from(self.subscriptions.ranges());
     }
 
     /// Takes a step of giving up idle apps' rows and freed memory, if one is due. Returns when the next is.
@@ -159,18 +160,6 @@ impl CacheServer {
             self.next_clean_up = now + CLEAN_UP_PAUSE;
         }
         self.next_clean_up
-    }
-
-    fn take_fetched(&mut self) {
-        for answer in self.subscriptions.answers.drain(..) {
-            self.misses.fetched(answer, &self.cache);
-        }
-    }
-
-    fn send_fetches(&mut self, io: &mut dyn Io) {
-        for (id, query) in self.misses.unsent.drain(..) {
-            self.subscriptions.read(id, query, &mut self.cache, io);
-        }
     }
 
     fn send_answers(&mut self, io: &mut dyn Io) {
@@ -195,6 +184,13 @@ impl CacheServer {
     }
 }
 
+/// Controllers do not send a cache server the versions of the map that only move ranges. Its relays send those.
+fn site<'a>(uplink: &'a Uplink, relayed: &'a Ranges) -> Option<Site<'a>> {
+    let map = uplink.map()?;
+    let ranges = if relayed.version > map.version { &relayed.ranges[..] } else { &map.ranges };
+    Some(Site { map, ranges, node: uplink.node() })
+}
+
 impl Machine for CacheServer {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         self.turns.work(io.now());
@@ -207,8 +203,13 @@ impl Machine for CacheServer {
                     self.lost(from, io);
                 }
             }
-            // Executors dial this server, and it dials relays and controllers. So no executor can pass for those.
+            // Executors dial this server, and it dials relays, stores and controllers. So no executor can pass for those.
             (Message::Watch(message), Peer::At(_)) => self.watched(from, message, io),
+            (Message::Read(Read::Got { id, results, timing }), Peer::At(_)) => {
+                if let Some(site) = site(&self.uplink, &self.ranges) {
+                    self.misses.reads.got(id, results, timing, site, io);
+                }
+            }
             (Message::Control(message), Peer::At(_)) => {
                 let changed = self.uplink.receive(from, message, io);
                 if changed {
@@ -221,7 +222,10 @@ impl Machine for CacheServer {
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.apps.detach(peer, &self.cache, io.now());
-        self.subscriptions.lost(peer, &mut self.cache, io.now());
+        self.subscriptions.lost(peer, io.now());
+        if let Some(site) = site(&self.uplink, &self.ranges) {
+            self.misses.reads.lost(peer, site, io);
+        }
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
@@ -230,13 +234,10 @@ impl Machine for CacheServer {
         self.turns.work(now);
         let clean_up = self.clean_up(now);
         self.subscriptions.poll(!self.apps.is_empty(), &mut self.cache, io);
-        if now >= self.next_patrol {
-            self.next_patrol = now + PATROL;
-            self.subscriptions.patrol(&mut self.cache, io);
-            self.take_fetched();
-            self.misses.patrol();
+        if let Some(site) = site(&self.uplink, &self.ranges) {
+            self.misses.reads.poll(site, io);
         }
-        self.send_fetches(io);
+        self.misses.finish(&mut self.subscriptions, &mut self.cache);
         self.send_answers(io);
         self.turns.end(io.now());
         let heartbeat = self.uplink.poll(io, || {
@@ -246,7 +247,10 @@ impl Machine for CacheServer {
                 ("cached_keys", self.cache.keys() as f64),
                 ("cache_bytes", self.cache.bytes() as f64),
                 ("keys_read_total", self.misses.keys_read as f64),
-                ("keys_shared_total", self.misses.keys_read.saturating_sub(self.misses.keys_fetched) as f64),
+                (
+                    "keys_shared_total",
+                    (self.misses.keys_read - self.misses.keys_fetched + self.misses.reads.joined) as f64,
+                ),
             ];
             let is_slow = self.lateness.is_slow();
             let warning =
@@ -263,12 +267,8 @@ impl Machine for CacheServer {
                 ..Report::default()
             }
         });
-        let patrol = if !self.subscriptions.is_reading() && self.misses.is_empty() {
-            Moment::NEVER
-        } else {
-            self.next_patrol
-        };
-        let next = heartbeat.min(patrol).min(clean_up).min(self.subscriptions.deadline());
+        let next =
+            heartbeat.min(self.misses.reads.deadline()).min(clean_up).min(self.subscriptions.deadline());
         self.lateness.turn(now, next);
         next
     }

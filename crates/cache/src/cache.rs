@@ -255,16 +255,27 @@ impl Cache {
         self.expected.entry(tag).or_default().fills += 1;
     }
 
+    /// Takes changes to expected keys from before their watches began. It may have had some of them.
+    pub fn replay(&mut self, changes: &[Arc<Change>]) {
+        for change in changes {
+            if let Some(expected) = self.expected.get_mut(&change.key.tag()) {
+                expected.changes.push(change.clone());
+            }
+        }
+    }
+
     /// Takes the answer for an expected key, if there is one, with the time after which every
-    /// change to the key is being handed to [`Cache::advance`].
+    /// change to the key is handed to [`Cache::replay`] or [`Cache::advance`].
     pub fn fill(&mut self, key: &Key, answer: Option<(Fill, Time)>) {
         let tag = key.tag();
         let Some(expected) = self.expected.get_mut(&tag) else { return };
         expected.fills -= 1;
-        let changes = match expected.fills {
+        let mut changes = match expected.fills {
             0 => self.expected.remove(&tag).unwrap_or_default().changes,
             _ => expected.changes.clone(),
         };
+        // A replay may have come after later changes.
+        changes.sort_by_key(|change| change.first);
         // Rule 11: a change between the store's word and the start of the watch would be lost.
         let fill = answer.filter(|(fill, watched_after)| !rules::holds(11) || fill.through >= *watched_after);
         if !fill.is_some_and(|(fill, _)| self.insert(tag, key, fill, &changes)) {

@@ -102,3 +102,15 @@ fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
     let mut at = |time| reader.value((key.tag(), key.family, &key.id), Time(time), None);
     assert_eq!([at(10), at(12), at(15), at(16)], [Some(truth(1, 10)), None, Some(truth(1, 15)), None]);
 }
+
+#[test]
+fn a_replay_that_comes_after_later_changes_is_applied_before_them() {
+    let ((mut cache, mut reader), key) = (cache(), key(1));
+    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8, probation: false };
+    cache.reset(Time(15));
+    cache.expect(&key);
+    cache.advance(Time(20), change(1, 15, 20).as_slice());
+    cache.replay(&[change(1, 10, 15).unwrap(), change(1, 15, 20).unwrap()]);
+    cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
+    assert_eq!(reader.value((key.tag(), key.family, &key.id), Time(20), None), Some(truth(1, 20)));
+}

@@ -1,4 +1,4 @@
-//! The relay's own cache: what it has seen written, what it pushes, and what several caches miss.
+//! The relay's own cache: what it has seen written, and what it pushes.
 
 use std::sync::Arc;
 

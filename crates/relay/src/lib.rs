@@ -1,10 +1,9 @@
-//! The relay stands between machines' caches and storage.
+//! The relay keeps machines' caches true.
 //!
 //! It follows every ledger, and each tick sends each cache the new frontier with the changes to
-//! just the keys that it holds. It learns those keys by being the path that misses take: a read is
-//! also a subscription, on the same ordered connection as the changes. That leaves a cache with
-//! one connection to storage instead of one a store, and lets the relay batch, hedge and share the
-//! misses of all its caches.
+//! just the keys that it holds. A cache fetches its misses from the stores itself, and at the same time tells
+//! the relay to watch them. The relay replays their last few changes (`recent`), so it does not matter which of
+//! the two hears first.
 //!
 //! Most misses would be of rows that have only just been written. So when a record adds to a watched
 //! collection, the small registers that it put are **pushed** to the same caches, with whatever is
@@ -16,11 +15,9 @@
 
 mod companions;
 mod hot;
-mod reads;
 mod recent;
 mod relay;
 mod source;
-mod stores;
 mod unsent;
 mod watchers;
 

@@ -4,11 +4,21 @@ use std::time::Duration;
 
 use causal::{Stamp, Time};
 use follow::Advance;
-use lattice::Record;
+use lattice::{Record, Tag};
 
 const KEEP: Duration = Duration::from_secs(2);
 /// The most that the records may weigh.
 pub const MAX_BYTES: usize = 32 << 20;
+
+/// A fetch and the request for its watch take a round trip or two, and so a few ticks at the most.
+const INDEXED_ADVANCES: usize = 8;
+
+/// Which records of one advance wrote which tags.
+struct Index {
+    after: Time,
+    /// Sorted by tag.
+    writes: Vec<(Tag, Stamp)>,
+}
 
 /// A record, with its stamp beside it so that a search follows no pointers.
 struct Kept {
@@ -17,28 +27,36 @@ struct Kept {
     record: Arc<Record>,
 }
 
-/// The last few seconds of records, for caches that come over from another relay.
+/// The last few seconds of records, for caches that come over from another relay, and for watches that begin in the past.
 pub struct Recent {
     /// It holds every record after this.
     after: Time,
     frontier: Time,
     records: VecDeque<Kept>,
     bytes: usize,
+    /// Of the latest advances, oldest first.
+    indexes: VecDeque<Index>,
 }
 
 impl Recent {
     pub fn new(after: Time) -> Recent {
-        Recent { after, frontier: after, records: VecDeque::new(), bytes: 0 }
+        Recent { after, frontier: after, records: VecDeque::new(), bytes: 0, indexes: VecDeque::new() }
     }
 
     pub fn frontier(&self) -> Time {
         self.frontier
     }
 
-    pub fn push(&mut self, advance: Advance) {
+    /// Keeps the next records. `writes` has each tag that each of them writes.
+    pub fn push(&mut self, advance: Advance, mut writes: Vec<(Tag, Stamp)>) {
         if causal::rules::holds(11) && causal::rules::holds(12) {
             assert_eq!(advance.after, self.frontier, "rules 11 and 12: records were skipped or repeated");
         }
+        writes.sort_unstable_by_key(|&(tag, _)| tag.0);
+        if self.indexes.len() == INDEXED_ADVANCES {
+            self.indexes.pop_front();
+        }
+        self.indexes.push_back(Index { after: self.frontier, writes });
         // Counted from the old frontier, since the new one may have leapt.
         let horizon = self.frontier - KEEP;
         self.frontier = advance.frontier;
@@ -59,6 +77,31 @@ impl Recent {
     pub fn get(&self, stamp: Stamp) -> Option<&Arc<Record>> {
         let index = self.records.binary_search_by_key(&stamp, |kept| kept.stamp).ok()?;
         Some(&self.records[index].record)
+    }
+
+    /// Finds the records in `(after, through]` that write any of these tags, in order. If it cannot tell that far
+    /// back, it begins later. It returns the time after which it has left none out.
+    pub fn writing(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<&Arc<Record>>) {
+        let Some(oldest) = self.indexes.front().filter(|_| through <= self.frontier) else {
+            return (through, Vec::new());
+        };
+        let (after, mut stamps) = (after.max(oldest.after).max(self.after).min(through), Vec::new());
+        let mut end = self.frontier;
+        for Index { after: start, writes } in self.indexes.iter().rev() {
+            if std::mem::replace(&mut end, *start) <= after {
+                break;
+            }
+            for &tag in tags {
+                let from = writes.partition_point(|(other, _)| other.0 < tag.0);
+                stamps.extend(
+                    writes[from..].iter().map_while(|&(other, stamp)| (other == tag).then_some(stamp)),
+                );
+            }
+        }
+        stamps.retain(|stamp| after < stamp.time() && stamp.time() <= through);
+        stamps.sort_unstable();
+        stamps.dedup();
+        (after, stamps.into_iter().filter_map(|stamp| self.get(stamp)).collect())
     }
 
     /// Every record after `time`, if they are all still here.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cache::{Interest, Shards};
-use causal::{Time, rules};
+use causal::{Stamp, Time, rules};
 use lattice::{Change, Family, Place, Record, Span, Tag, Write};
 use smallvec::SmallVec;
 use wire::message::watch::{Row, Watch};
@@ -20,7 +20,7 @@ use crate::unsent::Unsent;
 const MAX_BACKLOG: usize = 32 << 20;
 /// A moving cache may begin with all the recent records to catch up on, and then fall as far behind as any other.
 const MAX_UNSENT: usize = crate::recent::MAX_BYTES + MAX_BACKLOG;
-/// Records wait while their connection has this much unread, so that answers to reads do not queue behind them.
+/// Records wait while their connection has this much unread, so that other answers do not queue behind them.
 const MAX_RECORDS_BACKLOG: usize = 1 << 20;
 /// How many buckets of the table one step of a sweep looks at.
 const SWEEP: usize = 8192;
@@ -104,9 +104,11 @@ struct Group {
     unswept: usize,
 }
 
-/// Looks up the keys of one record, and notes who watches a collection that it adds to.
+/// Looks up the keys of one record, and notes them, and who watches a collection that it adds to.
 pub struct Lookup<'a> {
     pub watchers: &'a Watchers,
+    pub stamp: Stamp,
+    pub written: &'a mut Vec<(Tag, Stamp)>,
     pub told: Audience,
 }
 
@@ -119,6 +121,7 @@ impl Interest for Lookup<'_> {
 
     #[inline]
     fn audience(&mut self, write: &Write, tag: Tag) -> Option<Audience> {
+        self.written.push((tag, self.stamp));
         let audience = Some(self.watchers.audience(tag)).filter(|audience| !audience.is_empty())?;
         if write.op.adds_to_collection() {
             self.told.include(&audience);

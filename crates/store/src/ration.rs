@@ -1,6 +1,6 @@
 //! A limit on how fast a store gives large answers.
 //!
-//! Every app's reads share one connection to each relay, and one relay thread. A large answer holds up
+//! Every app's reads share one connection to each cache server, and its one thread. A large answer holds up
 //! all those behind it, which are then hedged, and so is the large one. Small answers are never rationed.
 
 use std::sync::Arc;

@@ -21,16 +21,17 @@ use std::time::Duration;
 use cache::{Cache, Changes, Cursor, Interest};
 use causal::{Stamp, Time};
 use lattice::{Change, Family, Tag, Write};
-use wire::message::watch::{Directory, Row, Watch};
+use wire::message::watch::{Directory, Ranges, Row, Watch};
 use wire::shards::Shard;
 use wire::{Address, Io, Moment, Peer, Settings};
 
 use crate::forgets::Forgets;
+use crate::watches::Watches;
 
 const RETRY: Duration = Duration::from_millis(10);
 /// A relay has a connection to accept, and a gap to replay, before it answers.
 const SUBSCRIBING: Duration = Duration::from_millis(250);
-/// How long requests may keep bringing floors above the frontier before the relay is blamed.
+/// How long requests may keep bringing floors above the frontier, or a watch go unanswered, before the relay is blamed.
 const LAGGING: Duration = Duration::from_millis(500);
 /// If the next relay is slow too, the cause is load, and every move adds to it. So these two waits
 /// grow with each relay that is given up on, until one has lasted for `SETTLED`.
@@ -50,6 +51,7 @@ pub enum Fed {
     /// The shard's frontier may have moved.
     Frontier,
     Directory(Arc<Directory>),
+    Ranges(Ranges),
 }
 
 /// The relays that one cache may use for one shard, best first.
@@ -98,9 +100,6 @@ pub struct Subscription {
     /// One of the others that has answered, and how many failures there had been by then.
     stand_in: Option<(Address, usize)>,
     heard: Moment,
-    /// When the relay was last asked to show that it can hear.
-    challenged: Moment,
-    may_be_deaf: bool,
     /// Since when jobs have been giving up on the frontier.
     lagging_since: Option<Moment>,
     /// What the waits are multiplied by, and when it last grew.
@@ -108,6 +107,7 @@ pub struct Subscription {
     gave_up: Moment,
     settings: Settings,
     forgets: Forgets,
+    pub watches: Watches,
     /// Where the list for the relay in use goes on, if it is not finished.
     unlisted: Option<Cursor>,
     /// Where the eviction of the shard's entries goes on, after a gap in their changes.
@@ -132,13 +132,12 @@ impl Subscription {
             failures: 0,
             stand_in: None,
             heard: Moment(0),
-            challenged: Moment(0),
-            may_be_deaf: false,
             lagging_since: None,
             patience: 1,
             gave_up: Moment(0),
             settings: Settings::default(),
             forgets: Forgets::default(),
+            watches: Watches::default(),
             unlisted: None,
             unevicted: None,
             unfed_since: None,
@@ -173,9 +172,9 @@ impl Subscription {
         self.relays.first() == self.home.as_ref()
     }
 
-    /// The relay to send a read to the `attempt`th time.
-    pub fn relay(&self, attempt: usize) -> Option<Peer> {
-        self.relays.get(attempt % self.relays.len().max(1)).copied().map(Peer::At)
+    /// The relay in use, if what is sent to it now follows a `Subscribe`.
+    pub fn relay(&self) -> Option<Peer> {
+        self.relays.first().copied().filter(|_| !matches!(self.state, State::Off(_))).map(Peer::At)
     }
 
     /// Someone needs a snapshot that others have had for a while, and this cache has not.
@@ -184,7 +183,7 @@ impl Subscription {
     }
 
     /// Takes any relay's answer to a probe.
-    pub fn reached(&mut self, from: Peer, frontier: Time, now: Moment) {
+    pub fn reached(&mut self, from: Peer, frontier: Time) {
         let keeps_up = Some(frontier + self.settings.tick * 2) >= self.frontier;
         if Some(from) == self.home.map(Peer::At) {
             self.home_keeps_up = keeps_up && !self.is_home();
@@ -195,15 +194,12 @@ impl Subscription {
         {
             self.stand_in.get_or_insert((other, self.failures));
         }
-        self.hear(from, now);
     }
 
     /// Takes a message from the relay that feeds it.
     pub fn receive(&mut self, message: Watch, cache: &mut Cache, io: &mut dyn Io) -> Option<Fed> {
         let now = io.now();
-        if !self.may_be_deaf {
-            self.heard = now;
-        }
+        self.heard = now;
         match message {
             Watch::Changes { frontier, mut changes } => {
                 self.held.append(&mut changes);
@@ -218,6 +214,11 @@ impl Subscription {
                 self.advance(frontier, now);
                 Some(Fed::Frontier)
             }
+            Watch::Added { id, after, changes } => {
+                self.watches.added(id, after, &changes, cache);
+                None
+            }
+            Watch::Ranges(ranges) => Some(Fed::Ranges(ranges)),
             Watch::Listed => {
                 self.list(cache, io);
                 None
@@ -260,10 +261,10 @@ impl Subscription {
         }
     }
 
-    /// Sends the relay the next piece of the list. A key that is cached meanwhile was read or pushed on this
+    /// Sends the relay the next piece of the list. A key that is cached meanwhile was added or pushed on this
     /// connection, so it is watched already.
     fn list(&mut self, cache: &Cache, io: &mut dyn Io) {
-        let Some((cursor, relay)) = self.unlisted.zip(self.relay(0)) else { return };
+        let Some((cursor, relay)) = self.unlisted.zip(self.relay()) else { return };
         let (tags, next) = self.scan(cursor, cache);
         self.unlisted = next;
         io.send(relay, Watch::List { tags, is_last: next.is_none() }.into());
@@ -320,27 +321,8 @@ impl Subscription {
         self.advance(after, now);
     }
 
-    /// A relay whose network has failed one way ticks on, and answers nothing. So when a read is
-    /// overdue, ticks do not count until the relay has answered something.
-    pub fn challenge(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        let is_due = self.state == State::On
-            && !self.may_be_deaf
-            && now.since(self.challenged) >= self.longest_silence();
-        if let Some(relay) = self.relay(0).filter(|_| is_due) {
-            (self.challenged, self.may_be_deaf, self.heard) = (now, true, now);
-            io.send(relay, Watch::Probe.into());
-        }
-    }
-
-    pub fn hear(&mut self, from: Peer, now: Moment) {
-        if self.state == State::On && self.feeds_from(from) {
-            (self.heard, self.may_be_deaf) = (now, false);
-        }
-    }
-
     pub fn lost(&mut self, peer: Peer, now: Moment) {
-        if Some(peer) == self.relay(0) {
+        if self.feeds_from(peer) {
             match self.state {
                 State::On => self.move_on(now),
                 State::Subscribing => self.move_on(now + RETRY),
@@ -386,24 +368,24 @@ impl Subscription {
         keeps_up
     }
 
-    /// Subscribes, to no relay that another shard has taken. Returns a relay whose connection it has closed.
-    pub fn poll(&mut self, is_taken: &dyn Fn(Address) -> bool, io: &mut dyn Io) -> Option<Peer> {
-        let (now, relay) = (io.now(), *self.relays.first()?);
+    /// Subscribes, to no relay that another shard has taken, and asks for the watches that are wanted.
+    pub fn poll(&mut self, is_taken: &dyn Fn(Address) -> bool, cache: &mut Cache, io: &mut dyn Io) {
+        let (now, Some(&relay)) = (io.now(), self.relays.first()) else { return };
         if let State::Off(when) = self.state {
             if when <= now {
+                self.watches.abandon(cache);
                 self.subscribe(is_taken, io);
             }
-            return None;
+            return;
         } else if self.look_home(is_taken, io) {
             // The connection is closed below, and the next turn subscribes.
         } else if now < self.deadline() {
-            return None;
+            return self.watches.send(Peer::At(relay), io);
         } else {
             (self.patience, self.gave_up) = ((4 * self.patience).min(MOST_PATIENCE), now);
             self.move_on(now);
         }
         io.close(Peer::At(relay));
-        Some(Peer::At(relay))
     }
 
     fn subscribe(&mut self, is_taken: &dyn Fn(Address) -> bool, io: &mut dyn Io) {
@@ -422,20 +404,18 @@ impl Subscription {
         self.state = State::Subscribing;
         self.heard = now;
         self.lagging_since = None;
-        self.may_be_deaf = false;
         self.forgets = Forgets::default();
     }
 
-    /// Unsubscribes, and forgets its frontier. Returns a relay whose connection it has closed.
-    pub fn stop(&mut self, io: &mut dyn Io) -> Option<Peer> {
-        let relay = self.relay(0).filter(|&relay| self.feeds_from(relay));
-        relay.into_iter().for_each(|relay| io.close(relay));
+    /// Unsubscribes, and forgets its frontier.
+    pub fn stop(&mut self, cache: &mut Cache, io: &mut dyn Io) {
+        self.relay().into_iter().for_each(|relay| io.close(relay));
+        self.watches.abandon(cache);
         self.state = State::Off(Moment(0));
         self.frontier = None;
         self.held = Vec::new();
         self.unevicted = None;
         self.unfed_since = None;
-        relay
     }
 
     /// Whether it has neither a relay nor a frontier.
@@ -453,8 +433,10 @@ impl Subscription {
                 // This wait never grows. A busy relay still says something, and one that says nothing keeps
                 // back the news of a ledger's next leader, which every write is waiting for.
                 let silent = self.heard + self.longest_silence();
-                let lag = self.patiently(LAGGING);
-                silent.min(self.lagging_since.map_or(Moment::NEVER, |since| since + lag))
+                let lagging = self.lagging_since.map(|since| since + self.patiently(LAGGING));
+                // A relay whose network has failed one way ticks on, and answers nothing.
+                let deaf = self.watches.unanswered_since().map(|since| since + self.patiently(LAGGING));
+                lagging.into_iter().chain(deaf).fold(silent, Moment::min)
             }
         }
     }
@@ -464,7 +446,7 @@ impl Subscription {
     }
 
     /// However slow everything is, a request must have time left to try elsewhere.
-    pub fn longest_wait(&self) -> Duration {
+    fn longest_wait(&self) -> Duration {
         self.settings.request_limit / 8
     }
 
@@ -472,14 +454,9 @@ impl Subscription {
         (self.settings.suspect_after / 2).max(self.settings.tick * 6)
     }
 
-    /// Whether `peer` is the relay in use, and there is no sign that it has stopped.
-    pub fn is_alive(&self, peer: Peer, now: Moment) -> bool {
-        self.feeds_from(peer) && now.since(self.heard) < self.patiently(self.settings.tick * 3)
-    }
-
-    /// Tells the relay of keys that are not needed at this moment. A later read watches them again.
+    /// Tells the relay of keys that are not needed at this moment. A later fetch watches them again.
     pub fn forget(&mut self, tags: Vec<Tag>, io: &mut dyn Io) {
-        if let Some(relay) = self.relay(0).filter(|&relay| !tags.is_empty() && self.feeds_from(relay)) {
+        if let Some(relay) = self.relay().filter(|_| !tags.is_empty()) {
             self.forgets.note(&tags);
             io.send(relay, Watch::Forget(tags).into());
         }
@@ -487,13 +464,13 @@ impl Subscription {
 
     /// Asks the relay to push the rows that these records put in its shard.
     pub fn show_interest(&self, stamps: &[Stamp], io: &mut dyn Io) {
-        if let Some(relay) = self.relay(0).filter(|&relay| !stamps.is_empty() && self.feeds_from(relay)) {
+        if let Some(relay) = self.relay().filter(|_| !stamps.is_empty()) {
             io.send(relay, Watch::Interested(stamps.to_vec()).into());
         }
     }
 
-    /// Whether a read sent to `peer` now subscribes to its keys.
+    /// Whether `peer` is the relay in use.
     pub fn feeds_from(&self, peer: Peer) -> bool {
-        !matches!(self.state, State::Off(_)) && Some(peer) == self.relay(0)
+        Some(peer) == self.relay()
     }
 }

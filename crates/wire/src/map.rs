@@ -75,7 +75,7 @@ impl Map {
     }
 
     pub fn range_of(&self, place: Place) -> Option<&Range> {
-        self.ranges.get(self.ranges.partition_point(|range| range.span.last < place))
+        Range::containing(place, &self.ranges)
     }
 }
 
@@ -182,6 +182,11 @@ pub struct Range {
 impl Range {
     pub fn new(span: Span, replicas: Vec<NodeId>) -> Range {
         Range { span, replicas, joining: Vec::new(), leaving: Vec::new(), handover: Time::ZERO }
+    }
+
+    /// Finds a place among ranges that are in order.
+    pub fn containing(place: Place, ranges: &[Range]) -> Option<&Range> {
+        ranges.get(ranges.partition_point(|range| range.span.last < place))
     }
 
     /// Whether `node` must have a copy: it is a replica, or is to become one.

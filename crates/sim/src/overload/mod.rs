@@ -6,19 +6,22 @@
 
 mod rig;
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rig::{
     CAPACITY, MACHINES, MESSAGE_COST, MILLISECOND, NEAR, READ_LIMIT, Rig, SECOND, Tally, Traffic, usual,
 };
-use wire::Message;
 use wire::flow::Resource;
 use wire::map::Role;
 use wire::message::invoke::Invoke;
 use wire::message::miss::Miss;
 use wire::message::replicate::{Replicate, Step};
 use wire::message::watch::Watch;
+use wire::{Message, Table};
+use world::{Envelope, Fate};
 
 const USERS: Range<u64> = 0..1500;
 
@@ -172,11 +175,18 @@ fn a_refusal_names_the_store_that_is_short() {
     assert_named(Role::Store, Resource::Reads, 0.9, |_| MESSAGE_COST);
 }
 
+/// A relay takes 2 ms for each request to watch. One for each miss would be more than it could serve.
 #[test]
-fn a_refusal_names_the_relay_that_is_short() {
-    assert_named(Role::Relay, Resource::Reads, 0.9, |message| match message {
-        Message::Watch(Watch::Read { .. }) => 2 * MILLISECOND,
-        _ => MESSAGE_COST,
+fn a_relay_that_is_short_causes_no_refusal() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, 0..0);
+        rig.cluster.world.set_cost(|message| match message {
+            Message::Watch(Watch::Add { .. }) => 2 * MILLISECOND,
+            _ => MESSAGE_COST,
+        });
+        let span = rig.offer(&[Traffic("page", 1300.0, 0..1 << 40)], 3 * SECOND);
+        rig.finish(span.start);
+        rig.pages(&span).assert_within(4 * round_trip + 25 * MILLISECOND);
     });
 }
 
@@ -229,7 +239,7 @@ fn a_node_that_stutters_is_not_taken_for_a_queue() {
 
 /// One relay of each zone takes up to 80 ms for a turn. It still ticks, so the machines that it feeds stay with it.
 #[test]
-fn misses_do_not_keep_waiting_for_a_relay_that_others_outrun() {
+fn misses_do_not_wait_for_a_slow_relay() {
     simulate(|round_trip| {
         let mut rig = Rig::cold(round_trip);
         rig.cluster.scale_to(MACHINES as u32);
@@ -240,7 +250,34 @@ fn misses_do_not_keep_waiting_for_a_relay_that_others_outrun() {
         let traffic = [Traffic("page", 300.0, USERS.end..1 << 40)];
         let (onset, rest) = (rig.offer(&traffic, SECOND), rig.offer(&traffic, 3 * SECOND));
         rig.finish(onset.start);
-        rig.pages(&rest).assert_within(300 * MILLISECOND);
+        rig.pages(&rest).assert_within(50 * MILLISECOND);
+    });
+}
+
+/// The relays in use go on ticking, and hear nothing. Until they are left, nothing can be cached.
+#[test]
+fn a_deaf_relay_is_left() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, 0..0);
+        let (mut deaf, stores_answer) = (Table::default(), Rc::new(Cell::new(true)));
+        let may_read = stores_answer.clone();
+        rig.cluster.world.set_filter(move |Envelope { from, to, message }| {
+            if let Message::Watch(Watch::Add { .. }) = message {
+                deaf.entry(from).or_insert(to);
+            }
+            let is_read = matches!(message, Message::Read(_));
+            if deaf.get(&from) == Some(&to) || (is_read && !may_read.get()) {
+                Fate::Hold
+            } else {
+                Fate::Deliver
+            }
+        });
+        let traffic = [Traffic("page", 300.0, 0..30)];
+        let onset = rig.offer(&traffic, 2 * SECOND);
+        stores_answer.set(false);
+        let without_stores = rig.offer(&traffic, SECOND);
+        rig.finish(onset.start);
+        rig.pages(&(onset.start..without_stores.end)).assert_all_answered();
     });
 }
 

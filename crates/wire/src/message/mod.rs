@@ -47,7 +47,7 @@ conversations! {
     Miss(miss::Miss),
     /// Cache server and relay.
     Watch(watch::Watch),
-    /// Relay and store.
+    /// A cache server or relay, and a store.
     Read(read::Read),
     /// A store, and another store or an operator.
     Survey(survey::Survey),

@@ -1,14 +1,13 @@
-//! A cache server reads through its relay, which from then on sends it the changes to those keys.
+//! A cache server tells its relay which keys it fetches, and from then on is sent the changes to them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use causal::{Stamp, Time};
 use lattice::{Change, Key, Record, Span, Tag};
 use serde::{Deserialize, Serialize};
 
-use super::read::{Fill, Query, Unable};
-use crate::flow::Timing;
+use super::read::{Fill, Want};
+use crate::map::Range;
 use crate::{Address, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +28,8 @@ pub enum Watch {
     NotReady,
     /// Sent before `Subscribed`, and again when it changes.
     Directory(Arc<Directory>),
+    /// Likewise. Relays pass these on, so that controllers need not tell every machine of each move.
+    Ranges(Ranges),
     /// What has happened to the watched keys since the last of these. Sent every tick, whether or
     /// not the frontier has moved.
     Changes {
@@ -56,18 +57,19 @@ pub enum Watch {
     Probe,
     Reached(Time),
 
-    Read {
+    /// The cache is fetching these from stores, and would like every change to them `after` this time.
+    Add {
         id: u64,
-        query: Query,
-        time_left: Duration,
+        after: Time,
+        wants: Vec<Want>,
     },
-    /// One result for each want. If the connection is subscribed, it gets every change to these
-    /// keys after `watched_after`.
-    Filled {
+    /// The connection gets every change to those keys after this time, which may be later than was asked for.
+    /// It is `None` if they are not all in its subscription.
+    Added {
         id: u64,
-        watched_after: Option<Time>,
-        results: Vec<Result<Fill, Unable>>,
-        timing: Timing,
+        after: Option<Time>,
+        /// Those from then until the last frontier that was sent.
+        changes: Vec<Arc<Change>>,
     },
     /// Rows that the cache has not asked for, and will probably want. It gets every change to them after
     /// `watched_after`, unless it has sent a `Forget` that the relay had not yet taken.
@@ -84,6 +86,13 @@ pub enum Watch {
 pub struct Row {
     pub key: Key,
     pub fill: Fill,
+}
+
+/// Which stores hold which keys, by one version of the map.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ranges {
+    pub version: u64,
+    pub ranges: Arc<[Range]>,
 }
 
 /// The part of the cluster map that executors need.

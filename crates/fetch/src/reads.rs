@@ -1,31 +1,31 @@
 //! Takes one read apart by store, and puts the answers together again.
 //!
-//! Any replica will do, so a want that one store is slow or unable to answer goes to the next. It
-//! fails only when every candidate has had its turn.
+//! Any replica will do, so a want that one store is slow or unable to answer goes to the next. If none
+//! can yet, they are all asked again after a pause, until the read's deadline.
 //!
 //! A want that is already on its way to a store, for the same snapshot or an earlier one, is not sent
 //! again. It joins that *flight*, and goes to a store itself only if the answer does not hold for it.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
-use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::rules;
 use lattice::{Place, Tag};
-use wire::flow::{Timing, Wait};
-use wire::map::{Map, NodeId, Role};
+use wire::flow::{Hop, Timing, Wait};
+use wire::map::{Map, NodeId, Range, Role};
 use wire::message::read::{Fill, Query, Read, Unable, Want};
 use wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::stores::Stores;
 
-/// A read that has taken this long may be hedged even to a suspect, or ask again for what was deferred.
+/// A read that has taken this long may be hedged even to a suspect. It is also the longest pause before a retry.
 const LAST_RESORT: Duration = Duration::from_millis(100);
 /// A large value takes long to send, so a read of one is not hedged before this.
 const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// One read's values must fit a frame, and a function must not be able to fill the relay's memory.
+/// One read's values must fit a frame, and a function must not be able to fill its reader's memory.
 const ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
 
 /// What is left of one answer's room.
@@ -51,7 +51,7 @@ pub struct Pending<T> {
     slots: Vec<Slot>,
     room: Room,
     /// The longest that any of its useful gets queued.
-    wait: Option<Wait>,
+    pub wait: Option<Wait>,
     begun: Moment,
     deadline: Moment,
     /// Whether a store has left some of it for later. A hedge would only fetch a large value twice.
@@ -112,8 +112,8 @@ pub struct Reads<T> {
     flights: Table<Tag, Flight>,
     /// The followers of flights that have ended, with what their leaders got.
     landed: Vec<(SlotId, Option<Fill>)>,
-    /// When to ask again for what every store has deferred.
-    deferred: VecDeque<(Moment, u64)>,
+    /// When to ask again for what no store could give, soonest first.
+    retries: BinaryHeap<Reverse<(Moment, u64)>>,
     gets: Table<u64, Get>,
     /// When to look at each get again, soonest first.
     hedges: BinaryHeap<Reverse<(Moment, u64)>>,
@@ -131,7 +131,7 @@ impl<T> Default for Reads<T> {
             pending: Table::default(),
             flights: Table::default(),
             landed: Vec::new(),
-            deferred: VecDeque::new(),
+            retries: BinaryHeap::new(),
             gets: Table::default(),
             hedges: BinaryHeap::new(),
             stores: Stores::default(),
@@ -142,10 +142,12 @@ impl<T> Default for Reads<T> {
     }
 }
 
-/// Where the relay stands.
+/// Where the reader and the stores are.
 #[derive(Clone, Copy)]
 pub struct Site<'a> {
     pub map: &'a Map,
+    /// These may be newer than the map's.
+    pub ranges: &'a [Range],
     pub node: NodeId,
 }
 
@@ -217,9 +219,12 @@ impl<T> Pending<T> {
         all.filter(|(_, slot)| slot.part != Part::Known).map(|(want, slot)| (want, &slot.result))
     }
 
-    /// Accounts for the time that it has taken.
-    pub fn timing(&self, now: Moment) -> Timing {
-        Timing { held: now.since(self.begun), wait: self.wait }
+    /// Why it cannot be answered whole, if it cannot.
+    pub fn failure(&self) -> Option<Unable> {
+        let errors = || self.slots.iter().filter_map(|slot| slot.result.as_ref().err().copied());
+        let is_final =
+            |why: &Unable| matches!(why, Unable::TooLarge | Unable::Expired | Unable::Overloaded(_));
+        errors().find(is_final).or(errors().next().map(|_| Unable::Behind))
     }
 
     /// Its purpose, its wants, and one result for each.
@@ -232,6 +237,11 @@ impl<T> Reads<T> {
     /// How many reads are under way.
     pub fn len(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Whether none is.
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
     }
 
     /// Starts a read. It comes back in [`Reads::finished`], however it ends.
@@ -313,16 +323,17 @@ impl<T> Reads<T> {
             if slot.settled() || slot.part == Part::Follower {
                 continue;
             }
-            let Some(range) = site.map.range_of(Place::of(&pending.query.wants[index].key.id)) else {
+            let Some(range) = Range::containing(Place::of(&pending.query.wants[index].key.id), site.ranges)
+            else {
                 continue;
             };
             let choose = || {
                 let untried =
                     (0..32).zip(Stores::candidates(range)).filter(|(bit, _)| slot.asked >> bit & 1 == 0);
-                let (bit, store) = untried
+                untried
                     .filter(|&(_, store)| any || !self.stores.is_suspect(store))
-                    .min_by_key(|&(_, store)| self.stores.rank(store, range, site.map, site.node, now))?;
-                Some((bit, store, site.map.address(store, Role::Store)?))
+                    .filter_map(|(bit, store)| Some((bit, store, site.map.address(store, Role::Store)?)))
+                    .min_by_key(|&(_, store, _)| self.stores.rank(store, range, site.map, site.node, now))
             };
             let choice = match last_choice {
                 Some((other, asked, choice))
@@ -355,14 +366,16 @@ impl<T> Reads<T> {
         if pending.slots.iter().any(Slot::is_waiting) {
             return;
         }
-        // Failing would throw away the large values that have come, and a retry would fetch those again.
-        if pending.slots.iter().any(Slot::is_deferred) && now < pending.deadline {
-            self.deferred.push_back((now + LAST_RESORT, read));
+        if pending.failure() == Some(Unable::Behind) && now < pending.deadline {
+            // A refusal that was slow in coming is a sign of load, and a quick retry would add to it.
+            let pause = (Hop::backoff(0) + now.since(pending.begun)).min(LAST_RESORT);
+            self.retries.push(Reverse((now + pause, read)));
         } else {
             self.finish(read);
         }
     }
 
+    /// Takes a [`Read::Got`].
     pub fn got(
         &mut self,
         id: u64,
@@ -393,6 +406,7 @@ impl<T> Reads<T> {
         self.close(get, results, site, io);
     }
 
+    /// Takes the end of any connection.
     pub fn lost(&mut self, peer: Peer, site: Site, io: &mut dyn Io) {
         let broken: Vec<_> = self.gets.extract_if(|_, get| Peer::At(get.address) == peer).collect();
         for (_, get) in broken {
@@ -431,9 +445,12 @@ impl<T> Reads<T> {
     /// Hedges the gets that are overdue, and goes on with the reads that were waiting.
     pub fn poll(&mut self, site: Site, io: &mut dyn Io) {
         let now = io.now();
-        while let Some((_, read)) = self.deferred.pop_front_if(|(due, _)| *due <= now) {
+        while let Some(&Reverse((due, read))) = self.retries.peek()
+            && due <= now
+        {
+            self.retries.pop();
             let Some(pending) = self.pending.get_mut(&read) else { continue };
-            for slot in pending.slots.iter_mut().filter(|slot| slot.is_deferred()) {
+            for slot in pending.slots.iter_mut().filter(|slot| !slot.settled()) {
                 slot.asked = 0;
                 slot.result = Err(Unable::Behind);
             }
@@ -485,13 +502,7 @@ impl<T> Reads<T> {
 
     /// When it must next be polled.
     pub fn deadline(&self) -> Moment {
-        let dues = self
-            .hedges
-            .peek()
-            .map(|Reverse(hedge)| hedge)
-            .into_iter()
-            .chain(self.deferred.front())
-            .map(|&(due, _)| due);
+        let dues = self.hedges.peek().into_iter().chain(self.retries.peek()).map(|&Reverse((due, _))| due);
         dues.chain((!self.landed.is_empty()).then_some(Moment(0))).min().unwrap_or(Moment::NEVER)
     }
 }

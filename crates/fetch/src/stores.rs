@@ -8,7 +8,7 @@ use wire::{Address, Moment, Table};
 const MIN_TIMEOUT: Duration = Duration::from_millis(5);
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
-/// What the relay has learnt of the stores: which to avoid, and how long an answer should take.
+/// What a reader has learnt of the stores: which to avoid, and how long an answer should take.
 pub struct Stores {
     /// The estimate and the budget are shared, so that each store is judged against the others.
     all: Hop,
@@ -35,7 +35,7 @@ impl Stores {
         range.replicas.iter().chain(&range.leaving).copied().chain(range.joining.iter().map(|step| step.to))
     }
 
-    /// Lower is better. Each zone has a replica of each range and relays of its own, so keeping to
+    /// Lower is better. Each zone has a replica of each range and readers of its own, so keeping to
     /// the zone also spreads the load.
     pub fn rank(
         &self,

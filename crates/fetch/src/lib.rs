@@ -1,0 +1,12 @@
+//! Reads keys from the stores, at a snapshot.
+//!
+//! Cache servers fetch their executors' misses with this, and relays the rows that they push. [`Reads`] splits
+//! a read by store, joins equal misses, and hedges or retries at other replicas. `stores` is what it has
+//! learnt of each store.
+
+#![forbid(unsafe_code)]
+
+mod reads;
+mod stores;
+
+pub use reads::{Pending, Reads, Site};

@@ -1,0 +1,117 @@
+//! Has a relay watch the keys that are being fetched, and caches each value once it has and the value has come.
+//!
+//! The two may happen in either order, because a watch begins in the past: the relay replays the changes since
+//! the read's snapshot. So nothing is lost by asking late, and only one request is out at a time. Keys that are
+//! missed meanwhile go together in the next, which makes a busy or slow relay's work smaller.
+
+use std::sync::Arc;
+
+use cache::Cache;
+use causal::Time;
+use lattice::Change;
+use wire::message::read::{Fill, Query, Unable};
+use wire::message::watch::Watch;
+use wire::{Io, Moment, Peer, Table};
+
+/// While this many keys wait for the next request, further ones are fetched without being cached.
+const MAX_UNSENT_KEYS: usize = 1 << 14;
+
+/// The part of one read that is in this shard. The cache expects each of its keys.
+struct Read {
+    query: Query,
+    /// Where each want is in the whole read.
+    places: Vec<usize>,
+    progress: Progress,
+}
+
+enum Progress {
+    Begun,
+    /// The cache is given every change to the keys after this time. `None` if the relay has declined.
+    Watched(Option<Time>),
+    Fetched(Vec<Option<Fill>>),
+}
+
+/// A [`Watch::Add`] that has not been answered.
+struct Request {
+    id: u64,
+    reads: Vec<u64>,
+    sent: Moment,
+}
+
+/// The reads of one shard whose values are on their way into the cache.
+#[derive(Default)]
+pub struct Watches {
+    reads: Table<u64, Read>,
+    unsent: Vec<u64>,
+    unsent_keys: usize,
+    request: Option<Request>,
+}
+
+impl Read {
+    fn finish(self, fills: impl Iterator<Item = Option<Fill>>, after: Option<Time>, cache: &mut Cache) {
+        for (want, fill) in self.query.wants.iter().zip(fills) {
+            cache.fill(&want.key, fill.zip(after));
+        }
+    }
+}
+
+impl Watches {
+    /// Begins to watch the wants at these places of a read. Its `id` must never be used again.
+    pub fn begin(&mut self, id: u64, query: &Query, places: Vec<usize>, cache: &mut Cache) {
+        if self.unsent_keys >= MAX_UNSENT_KEYS {
+            return;
+        }
+        let query = query.part(&places);
+        query.wants.iter().for_each(|want| cache.expect(&want.key));
+        self.unsent.push(id);
+        self.unsent_keys += places.len();
+        self.reads.insert(id, Read { query, places, progress: Progress::Begun });
+    }
+
+    /// Sends the next request, if there is one to send and none is out.
+    pub fn send(&mut self, relay: Peer, io: &mut dyn Io) {
+        let Some(&id) = self.unsent.first().filter(|_| self.request.is_none()) else { return };
+        let queries = || self.unsent.iter().map(|id| &self.reads[id].query);
+        let after = queries().map(|query| query.snapshot).min().unwrap_or_default();
+        let wants = queries().flat_map(|query| query.wants.iter().cloned()).collect();
+        io.send(relay, Watch::Add { id, after, wants }.into());
+        self.unsent_keys = 0;
+        self.request = Some(Request { id, reads: std::mem::take(&mut self.unsent), sent: io.now() });
+    }
+
+    /// When the request that is out was sent.
+    pub fn unanswered_since(&self) -> Option<Moment> {
+        self.request.as_ref().map(|request| request.sent)
+    }
+
+    /// Takes a [`Watch::Added`].
+    pub fn added(&mut self, id: u64, after: Option<Time>, changes: &[Arc<Change>], cache: &mut Cache) {
+        let Some(request) = self.request.take_if(|request| request.id == id) else { return };
+        cache.replay(changes);
+        for id in request.reads {
+            let Some(read) = self.reads.get_mut(&id) else { continue };
+            if let Progress::Fetched(fills) = std::mem::replace(&mut read.progress, Progress::Watched(after))
+                && let Some(read) = self.reads.remove(&id)
+            {
+                read.finish(fills.into_iter(), after, cache);
+            }
+        }
+    }
+
+    /// Takes what the stores said of each want of the whole read.
+    pub fn fetched(&mut self, id: u64, results: &[Result<Fill, Unable>], cache: &mut Cache) {
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let fills: Vec<_> = read.places.iter().map(|&place| results[place].clone().ok()).collect();
+        let Progress::Watched(after) = read.progress else { return read.progress = Progress::Fetched(fills) };
+        if let Some(read) = self.reads.remove(&id) {
+            read.finish(fills.into_iter(), after, cache);
+        }
+    }
+
+    /// Caches none of the reads under way, because their relay is no longer the one that feeds.
+    pub fn abandon(&mut self, cache: &mut Cache) {
+        for read in std::mem::take(self).reads.into_values() {
+            read.finish(std::iter::repeat(None), None, cache);
+        }
+    }
+}
