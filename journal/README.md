@@ -34,6 +34,8 @@ Begin with the first two.
 | [store-engine](store-engine.md) | Choosing the first engine |
 | [garbage](garbage.md) | How a store finds dead bytes, purges deleted data, and keeps its files few |
 | [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
+| [one-background-budget](one-background-budget.md) | Folds, merges, copies and scrubs that give way, and the huge pages that stopped reads |
+| [a-cold-key](a-cold-key.md) | Searching all runs at once, and not asking the kernel twice |
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
 | [quicker-loading](quicker-loading.md) | Sorting on all cores, and even ranges before the data comes |
 | [copying-and-verifying](copying-and-verifying.md) | Why no files move, copies in installments, and one snapshot at any size |
