@@ -10,6 +10,9 @@
 //!
 //! Holding back pays only if it gathers something. A client that waits for each answer, or a trickle of
 //! requests, brings one at a time, and is then never made to wait.
+//!
+//! Under heavy load the window stretches, up to twice its length. Each batch costs its executor about two
+//! requests' worth of cold caches, and a machine that is nearly full gains more from that than it loses to the wait.
 
 use std::time::Duration;
 
@@ -19,9 +22,13 @@ use wire::Moment;
 const MIN_BATCH: f32 = 1.1;
 /// That average is over about this many looks.
 const LOOKS: f32 = 32.0;
+/// The window stretches in proportion to the load, once it would gather more requests than this unstretched.
+const STRETCH_FROM: f32 = 5.0;
+const MAX_STRETCH: f32 = 2.0;
 
 pub(crate) struct Coalescing {
     window: Duration,
+    /// The mean number of requests that a look would find if the window were not stretched.
     batch: f32,
     next_look: Moment,
 }
@@ -39,11 +46,15 @@ impl Coalescing {
     /// Notes that a look has found this many requests.
     pub fn looked(&mut self, found: usize, now: Moment) {
         if found > 0 {
-            self.batch += (found as f32 - self.batch) / LOOKS;
+            self.batch += (found as f32 / self.stretch() - self.batch) / LOOKS;
             if self.batch >= MIN_BATCH {
-                self.next_look = now + self.window;
+                self.next_look = now + self.window.mul_f32(self.stretch());
             }
         }
+    }
+
+    fn stretch(&self) -> f32 {
+        (self.batch / STRETCH_FROM).clamp(1.0, MAX_STRETCH)
     }
 }
 
@@ -61,5 +72,21 @@ mod tests {
             coalescing.next_look().since(now).as_micros()
         };
         assert_eq!([delay_after(&[1]), delay_after(&[1, 2, 1]), delay_after(&[1, 0, 1])], [0, 300, 0]);
+    }
+
+    #[test]
+    fn the_window_stretches_with_the_load_and_shrinks_again() {
+        let (mut coalescing, mut now) = (Coalescing::new(Duration::from_millis(1)), Moment(0));
+        let mut window = Duration::from_millis(1);
+        let mut tenths_of_a_millisecond_at = |requests_a_millisecond: u128| {
+            for _ in 0..500 {
+                coalescing
+                    .looked((window.as_micros().max(1000) * requests_a_millisecond / 1000) as usize, now);
+                window = coalescing.next_look().since(now);
+                now = coalescing.next_look();
+            }
+            (window.as_micros() + 50) / 100
+        };
+        assert_eq!([4, 50, 4].map(&mut tenths_of_a_millisecond_at), [10, 20, 10]);
     }
 }
