@@ -36,3 +36,5 @@ the signal understates the load there. More executors would only have waited too
   showed 78 bytes on one set member against 15 with one writer: add-wins kept a stamp for each
   concurrent add, and nothing dropped them until the member was next written. Stores now collapse them
   once no remove can tell them apart (78e1344).
+
+**Later**, the aim of 65% and the doubling were replaced: see [sizing-a-machine](sizing-a-machine.md).
