@@ -17,14 +17,13 @@ pub fn relays(map: &Map, server: NodeId) -> Vec<Relays> {
     map.relays_by_shard().into_iter().map(of_shard).collect()
 }
 
-/// Best first. A cache whose own node has a relay uses that. Otherwise a zone's caches are dealt out evenly
-/// to its relays. Their second choices are scattered, so that a relay that fails does not double another's
-/// load, and every third choice is in another zone, in case this one's relays are all cut off.
+/// Best first. A zone's caches are dealt out evenly to its relays. Their second choices are scattered,
+/// so that a relay that fails does not double another's load, and every third choice is in another
+/// zone, in case this one's relays are all cut off.
 fn ranked(map: &Map, server: NodeId, turn: usize, relays: Vec<(NodeId, Address)>) -> Vec<Address> {
     let is_near = |node| map.zone(node) == map.zone(server);
     let (mut near, mut far): (Vec<_>, Vec<_>) = relays.into_iter().partition(|&(node, _)| is_near(node));
-    let own = near.iter().position(|&(node, _)| node == server);
-    let first = own.or(turn.checked_rem(near.len())).map(|place| near.remove(place));
+    let first = turn.checked_rem(near.len()).map(|place| near.remove(place));
     let scatter = |&(node, _): &(NodeId, Address)| lattice::Place::of(&format!("{server} {node}"));
     near.sort_by_cached_key(scatter);
     far.sort_by_cached_key(scatter);
