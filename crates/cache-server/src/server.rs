@@ -93,7 +93,7 @@ impl CacheServer {
     fn learn_map(&mut self, io: &mut dyn Io) {
         let Some(map) = self.uplink.map() else { return };
         let bytes = map.settings.cache_bytes.unwrap_or(self.memory.cache_bytes) as usize;
-        self.cache.limits = Limits { bytes, unread_changes: map.settings.push_limit, probation: false };
+        self.cache.limits = Limits { bytes, unread_changes: map.settings.push_limit };
         let relays = nearest::relays(map, self.uplink.node());
         self.subscriptions.prefer(relays, &map.settings, &mut self.cache, io);
     }

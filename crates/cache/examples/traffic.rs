@@ -102,7 +102,7 @@ impl Traffic {
         }
         let (mut cache, region) =
             (Cache::default(), Arc::new(Region::create(1, 2).expect("there is memory")));
-        cache.limits = Limits { bytes, unread_changes: 32, probation: false };
+        cache.limits = Limits { bytes, unread_changes: 32 };
         cache.add_region(0, region.clone());
         for family in [POSTS, REACTIONS, REPLY_COUNTS, REPLIES, INBOXES, HIDDEN, BLOCKING, PULLED] {
             cache.add_family(0, family);

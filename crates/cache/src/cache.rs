@@ -40,9 +40,6 @@ pub struct Limits {
     /// How many changes an entry may take with no read between. Each is far cheaper than a miss,
     /// but a key that is no longer read would take them for ever.
     pub unread_changes: u8,
-    /// Whether an entry takes none until it has been read. Much of what a relay's cache is filled
-    /// with is only ever wanted by the one who missed it.
-    pub probation: bool,
 }
 
 /// The fills under way for one tag, and the changes that have come meanwhile.
@@ -307,11 +304,8 @@ impl Cache {
         rows.capacity = limits.bytes / MIN_SEGMENTS;
         let Some(entry) = Entry::find(region, hash, key.family, &key.id) else {
             packer.pack(&value);
-            let (unread_changes, hint) =
-                if limits.probation { (u8::MAX, hint::COPIED) } else { (0, hint::AWAITED) };
-            let head = Head { since, unread_changes, ..Head::default() };
-            return limits.admit(&packer.payload)
-                && rows.insert(region, hash, key, (head, &packer.payload), hint);
+            let head = Head { since, ..Head::default() };
+            return limits.admit(&packer.payload) && rows.insert(region, hash, key, (head, &packer.payload));
         };
         let head = packer.merge(&entry.row, key, (value, since), self.frontier);
         if let Some(head) = head.filter(|_| limits.admit(&packer.payload)) {

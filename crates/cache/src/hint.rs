@@ -12,11 +12,6 @@ const WORTH_KEEPING: u8 = 2;
 /// An entry that has been read this often outlasts three rounds of eviction.
 const MAX_READS: u8 = 4;
 
-/// The hint of a new entry that its first reader has yet to read.
-pub const AWAITED: u8 = 0;
-/// The hint of a new entry whose first reader has had a copy.
-pub const COPIED: u8 = 1;
-
 /// Most reads find that there is nothing to add, and leave the line shared between processors.
 #[inline]
 pub fn note_read(hint: &AtomicU8) {

@@ -258,8 +258,8 @@ impl Index {
         self.total
     }
 
-    /// Adds an entry, with its hint. Returns false if there is no room for it.
-    pub fn insert(&mut self, region: &Region, hash: Hash, address: u32, words: usize, hint: u8) -> bool {
+    /// Adds an entry that has not been read. Returns false if there is no room for it.
+    pub fn insert(&mut self, region: &Region, hash: Hash, address: u32, words: usize) -> bool {
         let is_full = |shard: Shard| 8 * self.entries[hash.shard] as usize >= 5 * shard.range().len();
         if is_full(Shard::of(region, hash.shard)) && !double(region, hash.shard) {
             return false;
@@ -267,7 +267,7 @@ impl Index {
         let Some(place) = Shard::of(region, hash.shard).vacancy(region, hash.fingerprint, MAX_PROBES) else {
             return false;
         };
-        region.hints()[place].store(hint, Relaxed);
+        region.hints()[place].store(0, Relaxed);
         Index::point(region, place, hash, address, words);
         self.entries[hash.shard] += 1;
         self.total += 1;

@@ -132,18 +132,11 @@ impl Rows {
     }
 
     /// Adds a key that has no entry. Returns false if the index has no room for it.
-    pub fn insert(
-        &mut self,
-        region: &Region,
-        hash: Hash,
-        key: &Key,
-        (head, payload): (Head, &[u8]),
-        hint: u8,
-    ) -> bool {
+    pub fn insert(&mut self, region: &Region, hash: Hash, key: &Key, (head, payload): (Head, &[u8])) -> bool {
         head.pack(key.family, &key.id, payload, &mut self.scratch);
         let stream = if self.ghosts.has(key.tag()) { Stream::Survived } else { Stream::Filled };
         let (address, words) = self.append(region, stream);
-        let is_indexed = self.index.insert(region, hash, address, words, hint);
+        let is_indexed = self.index.insert(region, hash, address, words);
         if !is_indexed {
             self.log.retire(address, words);
         }

@@ -24,7 +24,7 @@ impl Model {
     fn new(seed: u64) -> Model {
         let mut rng = Rng::with_seed(seed);
         let (mut cache, region) = (Cache::default(), Arc::new(Region::create(seed, 0).unwrap()));
-        cache.limits = Limits { bytes: 1 << rng.u32(13..22), unread_changes: rng.u8(4..), probation: false };
+        cache.limits = Limits { bytes: 1 << rng.u32(13..22), unread_changes: rng.u8(4..) };
         cache.add_region(0, region.clone());
         cache.reset(Time(1));
         let mut keys = Vec::new();
@@ -179,7 +179,7 @@ fn a_hit_is_what_the_whole_value_gives() {
 #[test]
 fn a_change_to_a_large_set_does_not_write_it_again() {
     let mut model = Model::new(0);
-    model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX, probation: false };
+    model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX };
     let index = model.keys.iter().position(|(key, _)| key.family.kind() == Kind::Set).unwrap();
     let key = model.keys[index].0.clone();
     let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };

@@ -57,7 +57,7 @@ proptest! {
     #[test]
     fn a_hit_is_the_value_at_its_snapshot(events in events(), bytes in 200..4000usize, unread_changes in 0..4u8) {
         let ((mut cache, mut reader), mut frontier, mut asked) = (cache(), 100, Vec::new());
-        cache.limits = Limits { bytes, unread_changes, probation: false };
+        cache.limits = Limits { bytes, unread_changes };
         cache.reset(Time(frontier));
         for event in events {
             match event {
@@ -94,7 +94,7 @@ proptest! {
 #[test]
 fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
     let ((mut cache, mut reader), key) = (cache(), key(1));
-    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8, probation: false };
+    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8 };
     cache.reset(Time(10));
     cache.expect(&key);
     cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
@@ -106,7 +106,7 @@ fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
 #[test]
 fn a_replay_that_comes_after_later_changes_is_applied_before_them() {
     let ((mut cache, mut reader), key) = (cache(), key(1));
-    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8, probation: false };
+    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8 };
     cache.reset(Time(15));
     cache.expect(&key);
     cache.advance(Time(20), change(1, 15, 20).as_slice());

@@ -21,7 +21,7 @@ fn key(number: u32) -> Key {
 
 fn cache(bytes: usize, keys: u32) -> Cache {
     let mut cache = Cache::default();
-    cache.limits = Limits { bytes, unread_changes: 1, probation: false };
+    cache.limits = Limits { bytes, unread_changes: 1 };
     for region in 0..2 {
         cache.add_region(region, Arc::new(Region::create(region, 0).unwrap()));
         cache.add_family(region, key(region as u32).family);

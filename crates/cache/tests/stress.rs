@@ -112,7 +112,7 @@ fn tick(cache: &mut Cache, keys: &[Key], time: u64) {
 fn readers_that_are_frozen_and_killed_never_see_a_wrong_value() {
     let (region, keys) = (Arc::new(Region::create(1, 2).unwrap()), keys());
     let mut cache = Cache::default();
-    cache.limits = Limits { bytes: 64 << 10, unread_changes: 20, probation: false };
+    cache.limits = Limits { bytes: 64 << 10, unread_changes: 20 };
     cache.add_region(0, region.clone());
     cache.add_family(0, keys[0].family);
     std::thread::scope(|scope| {

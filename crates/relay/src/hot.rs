@@ -10,9 +10,6 @@ use wire::message::read::{Fill, Want};
 
 use crate::watchers::{Audience, OWN, Watchers};
 
-/// The most that a relay keeps for each cache that it feeds. Those hold their own working sets, so it
-/// needs room only for what is new or is wanted by many.
-const BYTES_A_CACHE: usize = 16 << 20;
 /// A larger value moves only when it is asked for.
 pub const SMALL_BYTES: usize = 8 << 10;
 
@@ -57,10 +54,10 @@ impl Hot {
         Hot { cache: Cache::new(seed), resets: 0 }
     }
 
-    /// Fits it to the number of caches that the relay feeds.
-    pub fn resize(&mut self, settings: &Settings, caches: usize) {
-        let bytes = (settings.relay_cache_bytes as usize).min(BYTES_A_CACHE * caches.max(1));
-        self.cache.limits = Limits { bytes, unread_changes: settings.push_limit, probation: true };
+    /// Gives it the limits in the settings.
+    pub fn resize(&mut self, settings: &Settings) {
+        let bytes = settings.relay_cache_bytes as usize;
+        self.cache.limits = Limits { bytes, unread_changes: settings.push_limit };
     }
 
     /// The memory that it takes.

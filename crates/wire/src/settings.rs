@@ -38,7 +38,7 @@ pub struct Settings {
     pub cache_bytes: Option<u64>,
     /// The results of memoized queries that each executor keeps.
     pub memo_bytes: Option<u64>,
-    /// The most that a relay caches, however many machines it feeds.
+    /// What a relay keeps of the rows that it may push. It needs each for only a few ticks.
     pub relay_cache_bytes: u64,
     /// How many ticks may change a cached key, with no read between, before it is dropped. Zero
     /// would be plain invalidation.
@@ -85,7 +85,7 @@ impl Default for Settings {
             copy_rate: 0,
             cache_bytes: None,
             memo_bytes: None,
-            relay_cache_bytes: 1 << 30,
+            relay_cache_bytes: 16 << 20,
             push_limit: 32,
             shards: 0,
             store_memory_bytes: None,

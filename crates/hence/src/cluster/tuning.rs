@@ -84,7 +84,7 @@ macro_rules! flags {
 flags! {
     cache_mb: cache_bytes in MEMORY, 0.., "Each serving machine's cache, which its executors share; auto is half of its memory";
     memo_mb: memo_bytes in MEMORY, 0.., "The results of memos that each executor keeps; auto shares out a sixteenth of the machine's memory";
-    relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "The most that a relay caches. It takes only 16 MB for each machine that it feeds";
+    relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "What a relay keeps of the new rows that it may push to caches. With 0 it pushes none";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
     shards: shards in SMALL_COUNT, 0.., "How many shards relays divide the keys into, each with three relays or more; 0 follows the cluster's size";
     store_memory_mb: store_memory_bytes in MEMORY, 1.., "Each store's caches and recent history; auto is a quarter of its machine's memory";

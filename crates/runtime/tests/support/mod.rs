@@ -48,7 +48,7 @@ pub struct Memoizer {
 impl Memoizer {
     pub fn new(max_bytes: usize) -> Memoizer {
         let (mut cache, region) = (Cache::default(), Arc::new(Region::create(1, 2).unwrap()));
-        cache.limits = cache::Limits { bytes: 1 << 30, unread_changes: 32, probation: false };
+        cache.limits = cache::Limits { bytes: 1 << 30, unread_changes: 32 };
         cache.add_region(0, region.clone());
         cache.advance(Time(1), &[]);
         Memoizer { memos: Memos::new(3, max_bytes), cache, reader: Reader::new(region) }
