@@ -20,7 +20,7 @@ use wire::message::invoke::Invoke;
 use wire::message::miss::Miss;
 use wire::message::replicate::{Replicate, Step};
 use wire::message::watch::Watch;
-use wire::{Message, Table};
+use wire::{Message, Settings, Table};
 use world::{Envelope, Fate};
 
 const USERS: Range<u64> = 0..1500;
@@ -176,17 +176,37 @@ fn a_refusal_names_the_store_that_is_short() {
 }
 
 /// A relay takes 2 ms for each request to watch. One for each miss would be more than it could serve.
+fn slow_watches(message: &Message) -> Duration {
+    if let Message::Watch(Watch::Add { .. }) = message { 2 * MILLISECOND } else { MESSAGE_COST }
+}
+
+#[test]
+fn a_refusal_names_the_store_even_if_relays_are_short_too() {
+    assert_named(Role::Store, Resource::Reads, 0.9, slow_watches);
+}
+
 #[test]
 fn a_relay_that_is_short_causes_no_refusal() {
     simulate(|round_trip| {
         let mut rig = Rig::warm(round_trip, 0..0);
-        rig.cluster.world.set_cost(|message| match message {
-            Message::Watch(Watch::Add { .. }) => 2 * MILLISECOND,
-            _ => MESSAGE_COST,
-        });
+        rig.cluster.world.set_cost(slow_watches);
         let span = rig.offer(&[Traffic("page", 1300.0, 0..1 << 40)], 3 * SECOND);
         rig.finish(span.start);
         rig.pages(&span).assert_within(4 * round_trip + 25 * MILLISECOND);
+    });
+}
+
+/// The stores can serve the new users only if the others are cached, for which their keys must be watched.
+#[test]
+fn caches_fill_while_a_relay_is_short() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, 0..0);
+        rig.cluster.world.set_cost(slow_watches);
+        let traffic = [Traffic("page", 1300.0, 0..1 << 40), Traffic("page", 3000.0, 0..300)];
+        let (onset, rest) = (rig.offer(&traffic, SECOND), rig.offer(&traffic, 2 * SECOND));
+        rig.finish(onset.start);
+        rig.pages(&onset).assert_all_answered();
+        rig.pages(&rest).assert_within(4 * round_trip + 25 * MILLISECOND);
     });
 }
 
@@ -238,6 +258,7 @@ fn a_node_that_stutters_is_not_taken_for_a_queue() {
 }
 
 /// One relay of each zone takes up to 80 ms for a turn. It still ticks, so the machines that it feeds stay with it.
+/// A request whose floor is above its cache's frontier waits two ticks for that, and so the limit for reads is missed.
 #[test]
 fn misses_do_not_wait_for_a_slow_relay() {
     simulate(|round_trip| {
@@ -250,7 +271,7 @@ fn misses_do_not_wait_for_a_slow_relay() {
         let traffic = [Traffic("page", 300.0, USERS.end..1 << 40)];
         let (onset, rest) = (rig.offer(&traffic, SECOND), rig.offer(&traffic, 3 * SECOND));
         rig.finish(onset.start);
-        rig.pages(&rest).assert_within(50 * MILLISECOND);
+        rig.pages(&rest).assert_within(READ_LIMIT + 2 * Settings::default().tick);
     });
 }
 
@@ -277,7 +298,7 @@ fn a_deaf_relay_is_left() {
         stores_answer.set(false);
         let without_stores = rig.offer(&traffic, SECOND);
         rig.finish(onset.start);
-        rig.pages(&(onset.start..without_stores.end)).assert_all_answered();
+        rig.pages(&(onset.start..without_stores.end)).assert_within_limits();
     });
 }
 
