@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use cache::Cache;
-use fetch::{Pending, Reads, Site};
+use fetch::{MAX_ANSWER_BYTES, Pending, Reads, Site};
 use lattice::Value;
 use subscription::Subscriptions;
 use wire::flow::Wait;
 use wire::message::read::{Query, Unable};
 use wire::{Io, Moment, Peer, codec};
 
-/// One read's values must fit a frame.
-const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
 /// A fetch may serve many requests and fills the cache, so it has a deadline of its own.
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 

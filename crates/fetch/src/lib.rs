@@ -9,4 +9,4 @@
 mod reads;
 mod stores;
 
-pub use reads::{Pending, Reads, Site};
+pub use reads::{MAX_ANSWER_BYTES, Pending, Reads, Site};

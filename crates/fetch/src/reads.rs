@@ -26,14 +26,14 @@ const LAST_RESORT: Duration = Duration::from_millis(100);
 /// A large value takes long to send, so a read of one is not hedged before this.
 const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// One read's values must fit a frame, and a function must not be able to fill its reader's memory.
-const ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
+pub const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
 
 /// What is left of one answer's room.
 #[derive(Clone, Copy)]
 struct Room(Option<usize>);
 
 impl Room {
-    const WHOLE: Room = Room(Some(ANSWER_BYTES));
+    const WHOLE: Room = Room(Some(MAX_ANSWER_BYTES));
 
     fn take(&mut self, fill: &Fill) {
         self.0 = self.0.and_then(|left| left.checked_sub(codec::size(fill)));

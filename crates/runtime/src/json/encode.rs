@@ -287,21 +287,9 @@ fn check_depth(path: &Path) -> Written {
 
 /// Text as it stands between the quotes of a JSON string.
 pub fn escaped(text: &str) -> String {
-    let mut quoted = Vec::new();
-    quote(&mut quoted, text.as_bytes());
-    String::from_utf8_lossy(&quoted[1..quoted.len() - 1]).into_owned()
-}
-
-/// Writes UTF-8 text as a JSON string.
-fn quote(out: &mut Vec<u8>, mut rest: &[u8]) {
-    out.push(b'"');
-    loop {
-        let plain = plain_prefix::<false>(rest);
-        out.extend_from_slice(&rest[..plain]);
-        let Some((byte, after)) = rest[plain..].split_first() else { return out.push(b'"') };
-        escape(out, (*byte).into());
-        rest = after;
-    }
+    let mut out = Vec::with_capacity(text.len());
+    text.chars().for_each(|it| character(&mut out, it));
+    String::from_utf8(out).expect("only whole characters are written")
 }
 
 /// One emoji makes a whole string wide, so most of such a string is usually ASCII.
