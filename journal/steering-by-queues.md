@@ -35,8 +35,8 @@ The price of having no cold lanes is that users who are cached are refused as of
 ## Wrong guesses
 
 - **That a store need not drop a read that is past its deadline**, since windows keep its queue short. A cache server's hedges are in no window. Once simulated keys cost time,
-  one read of 600 keys became dozens, and stores never caught up. Some of that [remains](runs/changed-fault-tests.md): those hedges have no budget.
-- **That a relay which ticks is only busy.** One whose turns take 80 ms is never left. A cache now hedges sooner once another relay has won, which halves the wait and no more.
+  one read of 600 keys became dozens, and stores never caught up. Some of that [remains](runs/changed-fault-tests.md): those hedges had no budget, until caches read from the stores themselves (283a4cc).
+- **That a relay which ticks is only busy.** One whose turns take 80 ms is never left. To hedge sooner once another relay had won halved the wait and no more. Misses no longer pass through a relay.
 - **That the app's backlog was enough to judge a queue by.** One function's refusals then made all the others seem to grow.
 
 ## On separate machines
@@ -105,7 +105,8 @@ The drivers were saturated for some seconds of both old cold runs, and in neithe
 
 ## Left open
 
-- **A cache that has been outrun is slow to leave a relay that then goes deaf**, for seconds and not one. `Reads::patrol` challenges a relay only while it takes a read to be
-  queued there, and should do so for any overdue read. [An independent check](runs/outside-check.md) found this after the last long simulation.
+- A cache that had been outrun was slow to leave a relay that then went deaf, as [an independent check](runs/outside-check.md#after-the-last-change-to-hedging) found. That went with the hedging past relays (283a4cc).
+- **A read from storage goes on, and is hedged, after every request that wanted it has ended**, for up to its 3 s.
+- **A slow relay still makes reads miss their limit.** With turns of up to 80 ms, pages' p99 is 27 to 35 ms, of which 20 is the wait for the cache's frontier to reach the floor.
 - That check's p99 with executors killed was 53 and 63 ms for reads on this mechanism, and 19 before it, in single runs of four clusters side by side. [The old mechanism turned out to do the same](what-a-killed-executor-costs.md).
 - Once a queue sheds, clients that retry at once keep it shedding, and three writes in a long overload were refused over 30 times each. [Retries now have seniority](seniority-for-retries.md).

@@ -181,3 +181,18 @@ This covers the changes up to `f0ff074`, by someone who wrote none of them.
 | `a_node_that_stutters_is_not_taken_for_a_queue` is gone (`f0ff074`) | **Not needed.** It did not guard the interval, but it passed, and the unit test does not show that a whole cluster refuses nothing while storage stutters |
 | The new `misses_do_not_keep_waiting_for_a_relay_that_others_outrun` got 300 ms for its first guess of 150, and one slow relay in each zone for both of one zone's | **Fitted to the code, in both its limit and its workload.** No promise or older test is eased, and it does guard the fix: p99s by second are 139 to 267 ms, and 509 to 717 without it. But 150 ms is not met, and by its author's account the fix gains little when both of a zone's relays are slow, which no scenario covers |
 | A simulated key costs 300 µs (`e02f85a`) | Stricter, and what the sixth review asked for |
+
+## An eighth review: misses straight from the stores
+
+This covers every existing test that was changed from `4c0818a` to `4094c78`, by someone who wrote none of the changes. One replacement was weaker than it looked, and two limits were looser than they needed to be.
+
+| Change | Verdict |
+|---|---|
+| `a_refusal_names_the_relay_that_is_short` became `a_relay_that_is_short_causes_no_refusal` (`283a4cc`) | The old test had to go, as no read queues at a relay. **The new one was weaker, and is mended.** Its load fell from 3,500 pages a second to 1,300, and none of them needed to be cached, so it still passed with one request to watch for each read. `caches_fill_while_a_relay_is_short` then has 1,900 refusals a second. The old load is back too, and its refusals must name a store |
+| A slow relay may delay pages by 50 ms and not 300, after a first try of 20 failed | Stricter than before, with the same workload, but **the limit for reads is missed**: p99s by second are 27 to 35 ms. A request whose floor is above its cache's frontier waits two ticks for it. **Tightened** to those and the limit for reads, which is 40 ms |
+| The new `a_deaf_relay_is_left` | It fails if a relay is never left for deafness. It had no limit on time, though the defect that it stands for was a delay. **Tightened** to the limit for reads; the p99 is 15 ms at most |
+| Two cases in the runtime's `limits.rs` call `JSON.stringify` and no longer return their values (`9f69914`) | As strict. Both still exhaust the engine's memory and stack. Returning them is tested too, with the same limits and bystanders, and now meets the limits on a result's size and depth |
+| `the_fleet_follows_the_load_from_zero_and_back` has loads of 0.1, 1.3 and 0.2 cores, not 0.5, 5 and 1 (`cbb42c0`) | Justified. The scaler now keeps room for eight times the load, so the old loads would not test one executor or a count below the cores. The times are the same, and 7 to 12 became exactly 11. That half a core needs only one executor is given up on purpose |
+| The overload rig's keys and nonces are those of a call's first attempt | The same for every older scenario, as none of them retries |
+| Stores fold by a schedule, and draw nothing at random | The simulation's seeds mean other runs. Its folds still fall anywhere, since clocks, ticks and memory vary |
+| The rigs of the gateway, the stores, the simulation and the benchmark | They follow new signatures and settings, with the same values. No test was deleted or ignored |

@@ -114,3 +114,6 @@ overload were not repeated, and this run too saw no 429.
 **Reading that change found a defect that the run did not.** A cache that counts its relay as outrun no longer challenges it for small reads, and goes on counting it so after it has
 recovered. If the relay then goes deaf, the cache is slow to leave it. In the simulator, with relays that were slow, then well for 3 s, then deaf, pages' p99 in the next
 four seconds was 180, 197, 75 and 98 ms. Without the change it was 197, 9, 10 and 10, as it also was with a challenge for every overdue read. No request failed.
+
+That defect went when misses stopped passing through relays (283a4cc). Someone who had not written that change built the scenario again, with 300 cold pages a second. Pages' p99 in the four
+seconds was 8 ms in each, and 10 or 11 with round trips of 2 ms, as it was while the relays were well. A relay is left once a request to watch has gone unanswered for 0.5 s, which `a_deaf_relay_is_left` checks.
