@@ -211,6 +211,9 @@ pub(crate) struct Drivers {
     /// Threads of each driver [default: one for each 8,000 requests/s; one with --driver]
     #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
     pub threads: Option<u32>,
+    /// Keeps each thread on a core of its own, for a driver that has its machine to itself
+    #[arg(long, global = true)]
+    pub pin: bool,
     /// Most connections of each thread, or streams with --http2
     #[arg(long, global = true, default_value_t = 512)]
     pub connections: usize,

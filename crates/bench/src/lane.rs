@@ -75,6 +75,9 @@ pub fn run_all(args: &Args) -> Result<Report> {
     let start = Instant::now() + wait;
     let bar = threads::progress_bar(schedule.length().as_secs());
     let reports = threads::each(drivers.driver, threads, async |part| {
+        if drivers.pin {
+            threads::pin(part.index % threads)?;
+        }
         Lane::new(args, part, &run, start).await?.run(&schedule, &bar).await
     });
     bar.finish_and_clear();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::task::LocalSet;
 
 use crate::args::Part;
@@ -25,6 +26,15 @@ pub fn each<T: Send>(
         let threads: Vec<_> = driver.split(threads).map(|part| scope.spawn(move || run(part))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a driver thread panicked")).collect()
     })
+}
+
+/// Confines the calling thread to one of the cores that it may use, counting from the last.
+pub fn pin(number: u32) -> Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let cores = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core));
+    let mut only = CpuSet::new();
+    only.set(cores.cycle().nth(number as usize).expect("a thread that runs has a core"));
+    Ok(sched_setaffinity(None, &only)?)
 }
 
 pub fn progress_bar(length: u64) -> ProgressBar {

@@ -17,7 +17,8 @@ pub struct CoreTimes {
 impl CoreTimes {
     /// Reads them. If the kernel keeps none, they are zero.
     pub fn read() -> CoreTimes {
-        let allowed = rustix::thread::sched_getaffinity(None).ok();
+        // The calling thread may be pinned to one core. A node's main thread never is.
+        let allowed = rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).ok();
         let is_allowed =
             |core| allowed.is_none_or(|set| core < rustix::thread::CpuSet::MAX_CPU && set.is_set(core));
         CoreTimes::parse(&std::fs::read_to_string("/proc/stat").unwrap_or_default(), is_allowed)

@@ -8,6 +8,7 @@ use wire::{Io, Machine, Moment};
 
 use crate::coalescing::Coalescing;
 use crate::endpoint::Buffers;
+use crate::pinning::Pinning;
 use crate::poller::{Pollers, READ};
 use crate::waker::Alarm;
 use crate::{Endpoint, Event, Listener, Poller, Tls, Waker, now};
@@ -61,6 +62,7 @@ pub struct Driver {
     alarm: Arc<Alarm>,
     pub(crate) endpoints: Vec<Endpoint>,
     coalescing: Coalescing,
+    pinning: Option<Pinning>,
     buffers: Buffers,
     events: Vec<Event>,
 }
@@ -86,6 +88,7 @@ impl Driver {
             pollers: Pollers { urgent, all },
             endpoints: Vec::new(),
             coalescing: Coalescing::new(window),
+            pinning: None,
             buffers: Buffers::default(),
             events: Vec::new(),
         })
@@ -117,6 +120,7 @@ impl Driver {
     /// Does as [`Driver::run`] does, for a machine on each endpoint. None of them may block.
     pub fn run_all(&mut self, tenants: &mut [Tenant]) -> Result<(), Ended> {
         assert_eq!(tenants.len(), self.endpoints.len());
+        self.pinning = Pinning::of_this_thread(now());
         while !self.alarm.is_stopped() {
             self.turn(tenants)?;
         }
@@ -161,7 +165,8 @@ impl Driver {
     /// Gathers events until there is one, or a machine is due. Returns the time.
     fn wait(&mut self) -> io::Result<Moment> {
         let began = now();
-        let due = self.endpoints.iter_mut().map(|endpoint| endpoint.next_due(began)).min();
+        let review = self.pinning.as_mut().map(|pinning| pinning.review(began));
+        let due = self.endpoints.iter_mut().map(|endpoint| endpoint.next_due(began)).chain(review).min();
         let mut until = due.unwrap_or(Moment::NEVER);
         if until > began {
             self.alarm.set_asleep(true);

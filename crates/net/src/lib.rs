@@ -12,7 +12,7 @@
 //! A request's cost is mostly system calls and wake-ups, so a turn is built to need few of them: one
 //! wait, one read for each socket that is ready, and one write for each peer that has something
 //! queued. The first two ways need no system call unless the peer sleeps, and `coalescing` makes one
-//! wake-up serve several requests.
+//! wake-up serve several requests. `pinning` keeps a thread that is woken from waiting for a core.
 //!
 //! A connection is lost when it is closed or reset, when what it carries is not acknowledged for a
 //! few seconds, or when it carries nonsense or comes from another build.
@@ -31,6 +31,7 @@ mod links;
 mod listener;
 mod local;
 mod other_builds;
+mod pinning;
 mod poller;
 mod ring;
 mod stream;
@@ -44,6 +45,7 @@ pub use endpoint::Endpoint;
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit};
 pub use other_builds::is_other_build;
+pub use pinning::{pin_busy_threads, use_short_slices};
 pub use poller::{Event, Poller};
 pub use socket2::Socket;
 pub use stream::{Scratch, Stream};

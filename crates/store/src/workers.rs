@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Condvar, LazyLock, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use medium::budget;
@@ -59,9 +59,8 @@ const NICENESS: i32 = 5;
 /// The threads of [`Lane::Read`].
 pub const READ_THREADS: usize = 8;
 
-/// Among how many threads a job of [`Lane::Import`] shares its work.
-static IMPORT_THREADS: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(8));
+/// Among how many threads a job of [`Lane::Import`] shares its work, at most.
+const MAX_IMPORT_THREADS: usize = 8;
 
 const THREADS: [(&str, usize); 7] = [
     ("store-write", 1),
@@ -96,7 +95,7 @@ pub enum Done {
 type Job = Box<dyn FnOnce() -> Result<Done> + Send>;
 
 enum Pool {
-    Threads { lanes: Vec<Arc<Queue>>, done: Receiver<Result<Done>> },
+    Threads { lanes: Vec<Arc<Queue>>, done: Receiver<Result<Done>>, cores: usize },
     Simulated(Vec<(Option<Moment>, Job)>),
 }
 
@@ -169,7 +168,8 @@ impl Workers {
             jobs
         };
         let lanes = THREADS.into_iter().enumerate().map(lane).collect();
-        Workers { pool: Pool::Threads { lanes, done }, reading_nanoseconds }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Workers { pool: Pool::Threads { lanes, done, cores }, reading_nanoseconds }
     }
 
     pub fn simulated() -> Workers {
@@ -207,7 +207,9 @@ impl Workers {
     /// How a job of [`Lane::Import`] is to share out its work.
     pub fn parallelism(&self) -> Parallelism {
         match self.pool {
-            Pool::Threads { .. } => Parallelism { ways: *IMPORT_THREADS, has_threads: true },
+            Pool::Threads { cores, .. } => {
+                Parallelism { ways: cores.min(MAX_IMPORT_THREADS), has_threads: true }
+            }
             Pool::Simulated(_) => Parallelism { ways: 2, has_threads: false },
         }
     }

@@ -137,7 +137,10 @@ impl Server {
 
 fn spawn(number: usize, mut driver: Driver, mut worker: Worker) -> io::Result<()> {
     // A panic ends the whole node, which is right: nobody else would serve this worker's connections.
-    let run = move || driver.run_all(&mut [Tenant::Host(&mut worker)]).expect("an HTTP worker has stopped");
+    let run = move || {
+        net::use_short_slices();
+        driver.run_all(&mut [Tenant::Host(&mut worker)]).expect("an HTTP worker has stopped");
+    };
     std::thread::Builder::new().name(format!("http-{number}")).spawn(run).map(drop)
 }
 

@@ -42,7 +42,7 @@ pub struct Executor {
 impl Executor {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         huge_pages::allow(false);
-        super::prepare_process(1024);
+        super::prepare_process(cluster, 1024);
         // If the machine runs out of memory, this is the process that it can best do without.
         let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
         if cluster.description.local.is_some() {

@@ -91,7 +91,7 @@ fn data_folders(node: &Node) -> impl Iterator<Item = (PathBuf, medium::Format)> 
 
 /// Returns only with the reason that the node cannot go on.
 pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
-    prepare_process(16_384);
+    prepare_process(cluster, 16_384);
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
     huge_pages::use_for_code();
@@ -219,6 +219,7 @@ fn run(mut driver: Driver, starts: Vec<(Role, Start)>) -> Result<()> {
         Started::Machine(machine) => Tenant::Machine(machine.as_mut()),
         Started::Host(host) => Tenant::Host(host.as_mut()),
     });
+    net::use_short_slices();
     driver.run_all(&mut tenants.collect::<Vec<_>>()).map_err(|ended| {
         let culprit = if let Ended::Halted { machine, .. } = ended { machine } else { 0 };
         anyhow!(ended).context(stopped(roles[culprit]))
@@ -298,11 +299,16 @@ fn lock_folder(dir: &Path) -> Result<File> {
 }
 
 /// To be called before there is a second thread.
-fn prepare_process(descriptors: libc::c_int) {
+fn prepare_process(cluster: &Cluster, descriptors: libc::c_int) {
     let log =
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_thread_names(true);
     // The log may be on a full disk, and complaining of that to the same log would panic.
     log.log_internal_errors(false).init();
+    // A local cluster's nodes have more busy threads than cores between them, and pinning some only lengthens the tail.
+    // The exception is a variable and not an option, so that executors inherit it.
+    if cluster.description.local.is_none() && std::env::var_os("HENCE_NO_PINNING").is_none() {
+        net::pin_busy_threads();
+    }
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
