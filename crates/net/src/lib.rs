@@ -43,7 +43,7 @@ pub use clock::{now, wall};
 pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Tenant};
 pub use endpoint::Endpoint;
 pub use links::Counters;
-pub use listener::{Listener, has_hung_up, raise_file_limit};
+pub use listener::{Listener, has_hung_up, raise_file_limit, reserve_descriptors};
 pub use other_builds::is_other_build;
 pub use pinning::{pin_busy_threads, use_short_slices};
 pub use poller::{Event, Poller};

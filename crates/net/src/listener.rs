@@ -111,6 +111,14 @@ pub fn has_hung_up(socket: &Socket) -> bool {
     unsafe { libc::poll(&mut asked, 1, 0) == 1 }
 }
 
+/// Grows the process's table of descriptors, which is free while it has one thread. Once threads share the table, each
+/// doubling of it stalls the caller for a grace period of the kernel's, about 30 ms, just as connections are piling up.
+pub fn reserve_descriptors(count: libc::c_int) {
+    let highest = count.min(raise_file_limit().try_into().unwrap_or(count)) - 1;
+    // SAFETY: the descriptor that is closed is the one just made.
+    unsafe { libc::close(libc::fcntl(io::stderr().as_raw_fd(), libc::F_DUPFD, highest)) };
+}
+
 /// Lets this process open as many files as it is allowed to ask for, and returns that number.
 pub fn raise_file_limit() -> u64 {
     let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };

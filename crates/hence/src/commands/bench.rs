@@ -13,6 +13,7 @@ pub struct Bench {
 
 impl Bench {
     pub fn run(mut self, dir: &Path) -> Result<()> {
+        net::reserve_descriptors(65_536);
         if self.arguments.needs_cluster() && self.arguments.target.urls.is_empty() {
             let (cluster, target) = (Cluster::open(dir)?, &mut self.arguments.target);
             let status = cluster.status()?;

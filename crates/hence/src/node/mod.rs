@@ -11,7 +11,7 @@ mod resources;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -320,12 +320,9 @@ fn prepare_process(cluster: &Cluster, descriptors: libc::c_int) {
         // SAFETY: `_exit` may be called from a handler.
         unsafe { libc::_exit(0) }
     }
-    // Once threads share the table of descriptors, each doubling of it stalls the caller for a
-    // grace period of the kernel's, in the middle of accepting connections. Now it is free.
-    let highest = descriptors.min(net::raise_file_limit().try_into().unwrap_or(descriptors)) - 1;
-    // SAFETY: the descriptor that is closed is the one just made, and the handler only exits.
+    net::reserve_descriptors(descriptors);
+    // SAFETY: the handler only exits.
     unsafe {
-        libc::close(libc::fcntl(std::io::stderr().as_raw_fd(), libc::F_DUPFD, highest));
         for signal in [libc::SIGTERM, libc::SIGINT] {
             libc::signal(signal, leave as *const () as libc::sighandler_t);
         }
