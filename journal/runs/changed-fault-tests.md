@@ -196,3 +196,6 @@ This covers every existing test that was changed from `4c0818a` to `4094c78`, by
 | The overload rig's keys and nonces are those of a call's first attempt | The same for every older scenario, as none of them retries |
 | Stores fold by a schedule, and draw nothing at random | The simulation's seeds mean other runs. Its folds still fall anywhere, since clocks, ticks and memory vary |
 | The rigs of the gateway, the stores, the simulation and the benchmark | They follow new signatures and settings, with the same values. No test was deleted or ignored |
+
+**Seed 328, from the sixth review, still fails if every key costs 600 µs**, as does 649, of seeds 0 to 1,199. Little of the collapse is left: in its last 10 s, 36 tries missed 21,470 keys
+and stores were asked for 32,074, which is 1.5 times as many and not 3.6. A read still goes on after every request that wanted it has ended.

@@ -15,18 +15,21 @@ Every run used seeds that no earlier run had. Each failure was fixed before the 
 | ca8cceb | 50,000 | 46000000 | 1: a leader that had just thawed called good keys early (6c8ca2c) |
 | 6c8ca2c | 50,000 | 47000000 | None |
 | d1abb00 | 38,794, then stopped | 31000000 | 1: a cache waited too long for a relay that was slow but ticked (919d538) |
-| **e02f85a** | **50,000** | 33000000 | **None** |
+| e02f85a | 50,000 | 33000000 | None |
+| 4094c78 | 15,000 | 34000000 | None |
+| ecf4b76 | 8,000 | 34015000 | None |
 
 The three changes to the simulation itself were each reviewed by someone who had not written them. The fixes in 3edec2d and ca8cceb have only their seeds as tests, and the
 second changes its seed's course before the fault that had shown it. It [has since been replaced](../second-readings.md#three-late-changes), with tests.
 
 ## Removing each rule
 
-At 99c699e, the first seed that fails without a rule and passes with it, as rule: seed.
+At ac7b337, the first seed that fails without a rule and passes with it, as rule: seed.
 
-1: 3, 2: 14, 3: 902, 4: 7, 6: 0, 7: 10, 8: 0, 9: 3, 10: 0, 11: 0, 12: 15, 13: 0, 14: 0, 15: 0, 16: 16, 17: 0, 18: 0, 19: 2, 23: 11, 26: 14, 33: 120, 34: 1, 35: 0, 36: 0, 37: 1, 38: 0, 39: 0, 40: 4, 41: 3, 42: 16, 43: 0, 44: 3, 45: 0, 46: 47, 47: 17, 60: 485, 61: 9, 62: 4, 63: 141, 64: 84.
+1: 7, 2: 10, 3: 28, 4: 213, 5: 530, 6: 164, 7: 28, 8: 0, 9: 0, 10: 0, 11: 1, 12: 0, 13: 0, 14: 0, 15: 0, 16: 28, 17: 0, 18: 0, 19: 2, 23: 1, 26: 6, 33: 1012, 34: 0, 35: 0, 36: 0, 37: 0, 38: 0, 39: 0, 40: 1, 41: 3, 42: 745, 43: 1, 44: 36, 45: 0, 46: 131, 47: 6, 48: 0, 49: 11, 60: 74, 61: 15, 62: 1, 63: 29, 64: 198.
 
-**For rules 5, 20 and 22, a search of 45 s on eight cores, about a thousand seeds, found none.** Rule 5 took 1,947 seeds before. Rules 31 and 32 are
+**For rules 20 and 22, a search of 3,000 seeds found none**, as a shorter one had at 99c699e. Rules 33 and 42 took 120 and 16 seeds there, so they are now tried
+less often. For 42 that may be because relays push less: no row follows a fill that was too old to cache. Rules 31 and 32 are
 races on real memory, which `cache/tests/stress.rs` covers, and rules 24 and 25 have no switch.
 
 ## Before the rebuild
