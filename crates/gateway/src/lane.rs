@@ -17,7 +17,7 @@ use crate::refusals::Refusals;
 use crate::window::Window;
 
 /// How often the window and the queue are judged. It is a few times what a congested call takes.
-const ROUND: Duration = Duration::from_millis(50);
+pub const ROUND: Duration = Duration::from_millis(50);
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Lane {

@@ -7,6 +7,8 @@
 //!
 //! Until it is sure, a queue that grows sends its newest call first ([adaptive LIFO]). So whatever is
 //! answered is answered quickly, and the old calls are either refused or served once the excess has passed.
+//! A queue that grows by fits may be unsure for long, so a call is passed over only until a steady overload
+//! would have had it refused.
 //!
 //! Shedding alone is a lottery, which some client would lose every time. So calls that have been refused before wait
 //! apart, in the order of their first attempts, and every second call that is sent is the most senior of those.
@@ -19,6 +21,7 @@ use std::time::Duration;
 use wire::Moment;
 
 use crate::Ticket;
+use crate::lane::ROUND;
 
 /// A queue does not begin to shed until its oldest call has waited this long.
 const LONG_WAIT: Duration = Duration::from_millis(150);
@@ -108,8 +111,9 @@ impl Queue {
         {
             return Some(retry.ticket);
         }
-        let is_newest_first =
-            self.is_growing && self.growing_rounds > 0 && self.longest_wait(now) > SHORT_WAIT;
+        let is_newest_first = self.is_growing
+            && self.growing_rounds > 0
+            && (SHORT_WAIT..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
         if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|(ticket, _)| ticket)
     }
 
@@ -184,6 +188,12 @@ mod tests {
     fn a_queue_that_grows_refuses_nothing_while_its_waits_are_short() {
         assert!(grown(100).admits(10.0, at(1000)));
         assert!(!grown(200).admits(10.0, at(1000)));
+    }
+
+    #[test]
+    fn the_newest_call_goes_first_only_until_the_oldest_has_waited_long() {
+        let mut queue = grown(100);
+        assert_eq!([queue.pop(at(1000)), queue.pop(at(1150))], [Some(99), Some(0)]);
     }
 
     /// Returns an empty queue that is shedding.
