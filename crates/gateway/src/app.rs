@@ -28,6 +28,8 @@ pub struct App {
     /// Calls since the last report of demand, and when that was.
     calls: u32,
     reported: Option<Moment>,
+    /// Whether that report told of a backlog.
+    was_backlogged: bool,
 }
 
 impl App {
@@ -61,7 +63,7 @@ impl App {
         self.lanes.iter().map(|lane| lane.queue.len()).sum()
     }
 
-    /// Returns what controllers are to be told of the calls, if that is due.
+    /// Returns what controllers are to be told of the calls, if that is due. A new backlog is told at once.
     pub fn demand(
         &mut self,
         name: &Text,
@@ -69,12 +71,15 @@ impl App {
         every: Duration,
         now: Moment,
     ) -> Option<Demand> {
-        let held = self.queued();
+        let held = self.queued() as u32;
+        let is_backlogged = held >= Demand::BACKLOG;
         let period = if held > 0 && self.reach.is_empty() { DEMAND_WHILE_NONE } else { every };
-        let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period);
+        let is_due = self.reported.is_none_or(|reported| now.since(reported) >= period)
+            || is_backlogged && !self.was_backlogged;
         (is_due && (self.calls > 0 || self.bytes > 0)).then(|| {
             self.reported = Some(now);
-            Demand { app: name.clone(), requests: std::mem::take(&mut self.calls), held: held as u32, host }
+            self.was_backlogged = is_backlogged;
+            Demand { app: name.clone(), requests: std::mem::take(&mut self.calls), held, host }
         })
     }
 }

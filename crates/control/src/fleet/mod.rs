@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use ejections::Ejections;
 use plan::{Offer, Plan};
-use scaler::Scaler;
+use scaler::{Calls, Scaler};
 
 use crate::census::MISSED;
 
@@ -60,6 +60,13 @@ struct App {
     plan: Option<Plan>,
 }
 
+/// An app's calls since the last round: at any gateway, and on each machine if routing is local.
+#[derive(Default)]
+struct Called {
+    anywhere: Calls,
+    machines: BTreeMap<NodeId, Calls>,
+}
+
 pub struct Fleet {
     controller: NodeId,
     /// The time between an agent's reports, and between a gateway's.
@@ -67,8 +74,7 @@ pub struct Fleet {
     agents: BTreeMap<NodeId, Agent>,
     apps: BTreeMap<Text, App>,
     ejections: Ejections,
-    /// The apps that have been called since the last round, and on which machines if routing is local.
-    called: BTreeMap<Text, BTreeSet<NodeId>>,
+    called: BTreeMap<Text, Called>,
     /// The agent of each machine.
     hosts: BTreeMap<IpAddr, NodeId>,
     listening_since: Moment,
@@ -133,13 +139,17 @@ impl Fleet {
             return;
         }
         let agent = demand.host.and_then(|host| self.hosts.get(&host).copied());
-        self.called.entry(demand.app.clone()).or_default().extend(agent);
+        let calls = if demand.held >= Demand::BACKLOG { Calls::Backlog } else { Calls::Some };
+        let Called { anywhere, machines } = self.called.entry(demand.app.clone()).or_default();
+        for known in agent.map(|agent| machines.entry(agent).or_default()).into_iter().chain([anywhere]) {
+            *known = calls.max(*known);
+        }
         let is_first = |scaler: &Scaler| {
             scaler.target() == 0
                 || agent
                     .is_some_and(|agent| self.agents.contains_key(&agent) && scaler.local_need(agent) == 0)
         };
-        if self.apps.get(&demand.app).is_none_or(|app| is_first(&app.scaler)) {
+        if calls == Calls::Backlog || self.apps.get(&demand.app).is_none_or(|app| is_first(&app.scaler)) {
             self.reconsider();
         }
     }
@@ -265,9 +275,9 @@ impl Fleet {
     fn scale(&mut self, map: &Map, now: Moment) {
         for (name, app) in &mut self.apps {
             let Some(deployed) = map.apps.get(name) else { continue };
-            let called = self.called.get(name);
+            let called = self.called.remove(name).unwrap_or_default();
             let load = |node, agent: &Agent| scaler::Load {
-                called: called.is_some_and(|agents| agents.contains(node)),
+                calls: called.machines.get(node).copied().unwrap_or_default(),
                 busy: agent.busy.iter().find(|(app, _)| app == name).map_or(0.0, |(_, cores)| *cores),
                 cores: agent.roll.cores,
             };
@@ -275,7 +285,7 @@ impl Fleet {
             let machines = present.map(|(node, agent)| (*node, load(node, agent))).collect();
             // A shorter wait than a few of the gateways' reports could end between two of them.
             let idle = deployed.scale.idle.max(MISSED * self.heartbeat);
-            app.scaler.observe(Scale { idle, ..deployed.scale }, called.is_some(), &machines, now);
+            app.scaler.observe(Scale { idle, ..deployed.scale }, called.anywhere, &machines, now);
         }
         self.called.clear();
     }

@@ -1,7 +1,8 @@
 //! How many executors an app should have, and which machines need them.
 //!
 //! The signal is the CPU time that its executors use. Requests in flight would also count those
-//! that wait for a disk, and would answer a slow ledger with executors that cannot help.
+//! that wait for a disk, and would answer a slow ledger with executors that cannot help. But the first
+//! reading of it takes a heartbeat or two, so a backlog at a gateway is taken to show one busy core.
 //!
 //! An executor that waits costs a few megabytes, and gateways pack calls onto as few as the load needs. So
 //! there are far more than that: a machine has one for each core long before it is full.
@@ -22,11 +23,19 @@ const MEMORY: Duration = Duration::from_secs(10);
 const STEP_DOWN_EVERY: Duration = Duration::from_secs(1);
 const A_FEW: u32 = 16;
 
+/// What gateways have said of an app since the last observation.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Calls {
+    #[default]
+    None,
+    Some,
+    Backlog,
+}
+
 /// An app's load on one machine, or on all together.
 #[derive(Clone, Copy, Default)]
 pub struct Load {
-    /// Whether a gateway has seen a call since the last observation.
-    pub called: bool,
+    pub calls: Calls,
     /// The cores that its executors have kept busy.
     pub busy: f32,
     /// Load alone never asks for more executors than this.
@@ -44,10 +53,11 @@ struct Need {
 impl Need {
     /// Returns the need, which is zero once there has been no call for the `idle` time.
     fn observe(&mut self, load: Load, idle: Duration, now: Moment) -> u32 {
-        if load.called {
+        if load.calls > Calls::None {
             self.last_call = Some(now);
         }
-        let need = ((load.busy * HEADROOM).ceil() as u32).min(load.cores).max(1);
+        let busy = if load.calls == Calls::Backlog { load.busy.max(1.0) } else { load.busy };
+        let need = ((busy * HEADROOM).ceil() as u32).min(load.cores).max(1);
         self.peaks.retain(|&(at, peak)| peak > need && now < at + MEMORY);
         self.peaks.push_back((now, need));
         if self.last_call.is_some_and(|call| now < call + idle) { self.peaks[0].1 } else { 0 }
@@ -78,9 +88,9 @@ impl Scaler {
         self.local.get(&agent).map_or(0, |(_, count)| *count)
     }
 
-    /// Takes the load of each machine that is present, and whether any gateway has been `called`.
-    pub fn observe(&mut self, scale: Scale, called: bool, machines: &BTreeMap<NodeId, Load>, now: Moment) {
-        for (&agent, _) in machines.iter().filter(|(_, load)| load.called) {
+    /// Takes the load of each machine that is present, and the most that any gateway has said of `calls`.
+    pub fn observe(&mut self, scale: Scale, calls: Calls, machines: &BTreeMap<NodeId, Load>, now: Moment) {
+        for (&agent, _) in machines.iter().filter(|(_, load)| load.calls > Calls::None) {
             self.local.entry(agent).or_default();
         }
         self.local.retain(|agent, (need, count)| {
@@ -89,7 +99,7 @@ impl Scaler {
         });
         let busy = machines.values().map(|load| load.busy).sum();
         let cores = machines.values().map(|load| load.cores).sum();
-        let overall = self.overall.observe(Load { called, busy, cores }, scale.idle, now);
+        let overall = self.overall.observe(Load { calls, busy, cores }, scale.idle, now);
         let local = self.local.values().map(|(_, count)| count).sum();
 
         let wanted = overall.max(local).max(scale.min).min(scale.max);

@@ -129,6 +129,18 @@ fn a_machine_that_gets_calls_has_an_executor_at_once_and_a_loaded_one_has_one_fo
 }
 
 #[test]
+fn a_backlog_at_a_gateway_brings_executors_before_any_cpu_time_is_known() {
+    for (held, executors) in [(10, 1), (100, CORES as usize)] {
+        let mut cluster = Cluster::scaled(0, 100);
+        let host = Some(cluster.agents[2].address(AGENT).ip());
+        let demand = Control::Demand(Demand { app: "app".into(), requests: held, held, host });
+        cluster.world.send(cluster.client, Peer::At(cluster.controller(0)), demand);
+        cluster.local_load([0.0; 3], ms(40));
+        assert_eq!(cluster.serving_by_machine()[2], executors);
+    }
+}
+
+#[test]
 fn a_fixed_number_of_executors_go_where_the_calls_are() {
     let mut cluster = Cluster::scaled(2, 2);
     assert_eq!(cluster.serving_by_machine(), [1, 1, 0]);

@@ -284,6 +284,17 @@ fn with_no_executor_a_call_is_held_and_demand_is_sent_at_once() {
 }
 
 #[test]
+fn a_backlog_is_reported_at_once_and_then_no_more_often_than_calls_are() {
+    let mut rig = Rig::new(1, COST);
+    for _ in 0..20 {
+        (0..10).for_each(|_| _ = rig.send(Call { app: "other", bearer: "other", ..call("echo", None) }));
+        rig.run(1);
+    }
+    let demands = &rig.world.inspect::<Controller>(rig.controllers[2]).unwrap().demands;
+    assert!(demands.len() == 2 && (64..=70).contains(&demands[1].held), "{demands:?}");
+}
+
+#[test]
 fn an_app_scaled_to_nothing_refuses_even_those_that_were_held() {
     let mut rig = Rig::new(0, COST);
     rig.send(call("echo", None));

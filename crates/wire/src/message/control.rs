@@ -226,6 +226,11 @@ pub struct Demand {
     pub host: Option<std::net::IpAddr>,
 }
 
+impl Demand {
+    /// So many held requests are a **backlog**. A trickle of calls never makes one while an executor starts.
+    pub const BACKLOG: u32 = 64;
+}
+
 /// A conditional change to the map. It does nothing if its condition no longer holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Amendment {
