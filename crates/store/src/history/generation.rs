@@ -131,6 +131,9 @@ impl Generation {
             return Err(Unread::TooLarge);
         }
         let (hash, mut unused) = (hash(place, *family), Memo::default());
+        let index_weight = self.index.weight();
+        self.index.prepare_for_read(hash, &self.journal);
+        self.weight += self.index.weight() - index_weight;
         let chained = self.index.chained(hash, &want.key, &self.journal);
         let (own, memo) = match self.index.log_mut(hash, &want.key) {
             Some(log) => (&log.changes[..], &mut log.memo),

@@ -2,7 +2,8 @@
 //!
 //! Most keys that change do so once or twice and are not read before they are folded, so taking in a
 //! change must cost little. It is one small entry in a table of hashes and one link in a chain, and the
-//! key is not even compared until it is read. A key that keeps changing gets a [`Log`] of its own.
+//! key is not even compared until it is read. A key that keeps changing gets a [`Log`] of its own, which is quicker to
+//! read and ten times dearer to add to. So that is put off until the key is read, for as long as one read can bear it.
 
 use std::sync::Arc;
 
@@ -13,8 +14,12 @@ use smallvec::SmallVec;
 
 use super::read::Memo;
 
-/// The longest chain. The next change gives its keys logs, which are quicker to read and several times dearer to add to.
-const MAX_LINKS: u32 = 32;
+/// The longest chain. The next change gives its keys logs.
+const MAX_LINKS: u32 = 255;
+/// The longest chain that a read leaves as it is.
+const MAX_READ_LINKS: usize = 32;
+/// In place of a chain's length: its changes are in logs.
+const IN_LOGS: u32 = u32::MAX;
 
 /// A write of a record.
 #[derive(Clone, Copy)]
@@ -52,7 +57,7 @@ struct Chain {
     hash: u64,
     /// The newest link.
     last: u32,
-    /// Above [`MAX_LINKS`], the changes are in logs instead.
+    /// Or [`IN_LOGS`].
     length: u32,
 }
 
@@ -114,13 +119,16 @@ impl Index {
             chain.length += 1;
             return None;
         }
-        if chain.length == MAX_LINKS {
-            for touch in touches(&self.links, chain) {
-                append(&mut self.logs, hash, touch, journal);
-            }
-            chain.length += 1;
-        }
+        move_to_logs(chain, &self.links, &mut self.logs, journal);
         Some(append(&mut self.logs, hash, touch, journal))
+    }
+
+    /// Gives logs to the keys with this hash, unless they have few changes.
+    pub fn prepare_for_read(&mut self, hash: u64, journal: &Journal) {
+        let chain = self.chains.find_mut(hash, |chain| chain.hash == hash);
+        if let Some(chain) = chain.filter(|chain| chain.length as usize > MAX_READ_LINKS) {
+            move_to_logs(chain, &self.links, &mut self.logs, journal);
+        }
     }
 
     /// A key's log, if it has one.
@@ -134,9 +142,9 @@ impl Index {
     }
 
     /// The changes to a key that has no log, oldest first.
-    pub fn chained(&self, hash: u64, key: &Key, journal: &Journal) -> SmallVec<[u32; MAX_LINKS as usize]> {
+    pub fn chained(&self, hash: u64, key: &Key, journal: &Journal) -> SmallVec<[u32; MAX_READ_LINKS]> {
         let chain =
-            self.chains.find(hash, |chain| chain.hash == hash).filter(|chain| chain.length <= MAX_LINKS);
+            self.chains.find(hash, |chain| chain.hash == hash).filter(|chain| chain.length != IN_LOGS);
         let all = chain.into_iter().flat_map(|chain| touches(&self.links, chain));
         all.filter(|&touch| journal.key(touch) == (key.family, &key.id)).map(|touch| touch.change).collect()
     }
@@ -152,9 +160,18 @@ impl Index {
 fn touches(links: &[Link], chain: &Chain) -> impl Iterator<Item = Touch> + use<> {
     let newest_first =
         std::iter::successors(Some(&links[chain.last as usize]), |link| Some(&links[link.previous as usize]));
-    let all: SmallVec<[Touch; MAX_LINKS as usize]> =
+    let all: SmallVec<[Touch; MAX_READ_LINKS]> =
         newest_first.take(chain.length as usize).map(|link| link.touch).collect();
     all.into_iter().rev()
+}
+
+fn move_to_logs(chain: &mut Chain, links: &[Link], logs: &mut HashTable<Log>, journal: &Journal) {
+    if chain.length != IN_LOGS {
+        for touch in touches(links, chain) {
+            append(logs, chain.hash, touch, journal);
+        }
+        chain.length = IN_LOGS;
+    }
 }
 
 fn append<'a>(logs: &'a mut HashTable<Log>, hash: u64, touch: Touch, journal: &Journal) -> &'a mut Log {
