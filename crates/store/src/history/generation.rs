@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use causal::{Time, assert_rule};
 use lattice::{Family, Key, Kind, Place, Record};
+use medium::budget::Pacer;
 use smallvec::SmallVec;
 use wire::message::read::{Fill, Want};
 
@@ -62,6 +63,13 @@ impl Generation {
                 log.memo = old.memo.growth_after(old.changes.len() - log.changes.len());
             }
         }
+    }
+
+    /// Drops it at the pace of the background budget. A large one is a fifth of a second's work.
+    pub fn free(self) {
+        let mut pacer = Pacer::default();
+        self.index.logs.into_iter().for_each(|_| pacer.tick());
+        self.journal.records.into_iter().for_each(|_| pacer.tick());
     }
 
     /// Those in `after < time <= through`.

@@ -41,7 +41,7 @@ use crate::history::{Generation, History};
 use crate::serve::TIME_SLICE;
 use crate::spans::Spans;
 use crate::survey::Source;
-use crate::workers::Workers;
+use crate::workers::{Done, Lane, Workers};
 
 /// How many ranges a store copies at once, each from whichever peer has it.
 const MAX_COPIES: usize = 8;
@@ -49,6 +49,8 @@ const MAX_COPIES: usize = 8;
 const MAX_MISSING_SPANS: usize = 4096;
 /// A frontier that has stood for this long is worth telling an operator about.
 const STALLED: Duration = Duration::from_secs(2);
+/// How long the background budget may delay the freeing of a generation, unless memory is short.
+const MAX_FREEING_DELAY: Duration = Duration::from_secs(1);
 
 /// What holds a store's writes back.
 pub struct Pressure {
@@ -472,7 +474,11 @@ impl Replica {
                     _ => kept,
                 };
                 let Some(generation) = history.expire(age, now) else { break };
-                workers.discard(generation);
+                let max_delay = if age == kept { MAX_FREEING_DELAY } else { Duration::ZERO };
+                workers.run_within(Lane::Bulk, max_delay, move || {
+                    generation.free();
+                    Ok(Done::Nothing)
+                });
             }
         }
         self.follower.as_mut().map_or(next, |follower| next.min(follower.poll(&self.map, io)))
