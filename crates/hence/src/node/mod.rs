@@ -6,6 +6,7 @@
 mod enrol;
 mod executor;
 mod huge_pages;
+mod purger;
 mod resources;
 
 use std::fs::File;
@@ -103,6 +104,7 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     for (folder, format) in data_folders(&config.node) {
         medium::wait_for_room(|| format.claim(&folder))?;
     }
+    purger::start()?;
     let locally = |address: Address| {
         let everywhere = if address.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
         if config.listen_everywhere { Address::new(everywhere, address.port()) } else { address }
