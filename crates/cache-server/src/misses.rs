@@ -32,7 +32,7 @@ pub struct Outcome {
 }
 
 /// A request, with what is known of its answer.
-pub struct Miss {
+pub struct PartialAnswer {
     request: Request,
     values: Vec<Option<Value>>,
     copied_bytes: usize,
@@ -44,14 +44,14 @@ pub struct Miss {
 
 #[derive(Default)]
 pub struct Misses {
-    pub reads: Reads<Miss>,
+    pub reads: Reads<PartialAnswer>,
     /// For the owner to send.
     pub outcomes: Vec<Outcome>,
     pub keys_read: u64,
     pub keys_fetched: u64,
 }
 
-impl Miss {
+impl PartialAnswer {
     fn copy(&mut self, place: usize, value: Value) {
         self.copied_bytes += codec::size(&value);
         self.values[place] = Some(value).filter(|_| self.copied_bytes <= MAX_ANSWER_BYTES);
@@ -75,42 +75,42 @@ impl Misses {
     ) {
         let (query, copies) = (request.query.clone(), request.copies);
         let values = vec![None; query.wants.len()];
-        let mut miss = Miss { request, values, copied_bytes: 0, lacking: Vec::new(), watch: 0 };
+        let mut answer = PartialAnswer { request, values, copied_bytes: 0, lacking: Vec::new(), watch: 0 };
         for (place, want) in query.wants.iter().enumerate() {
             if !copies && cache.answers(want, query.snapshot) {
                 continue;
             }
             match copies.then(|| cache.share(want, query.snapshot)).flatten() {
-                Some(fill) => miss.copy(place, fill.value),
-                None => miss.lacking.push(place),
+                Some(fill) => answer.copy(place, fill.value),
+                None => answer.lacking.push(place),
             }
         }
         self.keys_read += query.wants.len() as u64;
-        if miss.lacking.is_empty() || miss.copied_bytes > MAX_ANSWER_BYTES {
-            return self.outcomes.push(miss.outcome(None, None));
+        if answer.lacking.is_empty() || answer.copied_bytes > MAX_ANSWER_BYTES {
+            return self.outcomes.push(answer.outcome(None, None));
         }
-        let Some(site) = site else { return self.outcomes.push(miss.outcome(Some(Unable::Behind), None)) };
-        let query = query.part(&miss.lacking);
+        let Some(site) = site else { return self.outcomes.push(answer.outcome(Some(Unable::Behind), None)) };
+        let query = query.part(&answer.lacking);
         self.keys_fetched += query.wants.len() as u64;
-        miss.watch = subscriptions.watch(&query, cache);
-        self.reads.begin(Pending::new(miss, query, |_| None, io.now(), TIME_LIMIT), site, io);
+        answer.watch = subscriptions.watch(&query, cache);
+        self.reads.begin(Pending::new(answer, query, |_| None, io.now(), TIME_LIMIT), site, io);
     }
 
     /// Offers the cache what has been fetched, and ends the requests that it was for.
     pub fn finish(&mut self, subscriptions: &mut Subscriptions, cache: &mut Cache) {
         for pending in self.reads.finished.drain(..) {
             let (wait, failure, snapshot) = (pending.wait, pending.failure(), pending.query.snapshot);
-            let (mut miss, wants, results) = pending.into_parts();
-            subscriptions.fetched(miss.watch, &results, cache);
-            let places = std::mem::take(&mut miss.lacking);
+            let (mut answer, wants, results) = pending.into_parts();
+            subscriptions.fetched(answer.watch, &results, cache);
+            let places = std::mem::take(&mut answer.lacking);
             for ((place, want), result) in places.into_iter().zip(wants.iter()).zip(results) {
                 if let Ok(fill) = result
-                    && (miss.request.copies || !cache.answers(want, snapshot))
+                    && (answer.request.copies || !cache.answers(want, snapshot))
                 {
-                    miss.copy(place, fill.value);
+                    answer.copy(place, fill.value);
                 }
             }
-            self.outcomes.push(miss.outcome(failure, wait));
+            self.outcomes.push(answer.outcome(failure, wait));
         }
     }
 }

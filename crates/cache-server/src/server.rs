@@ -30,7 +30,6 @@ pub struct CacheServer {
     uplink: Uplink,
     turns: OwnTurns,
     subscriptions: Subscriptions,
-    ranges: Ranges,
     misses: Misses,
     apps: Apps,
     cache: Cache,
@@ -50,7 +49,6 @@ impl CacheServer {
             uplink: Uplink::new(identity, Role::Cache),
             turns: OwnTurns::default(),
             subscriptions: Subscriptions::default(),
-            ranges: Ranges::default(),
             misses: Misses::default(),
             apps: Apps::new(regions),
             cache: Cache::default(),
@@ -133,7 +131,8 @@ impl CacheServer {
                     self.subscriptions.note_lag(query.snapshot, io.now());
                 }
                 let request = Request { peer, id, query, copies, arrived: io.now() };
-                let site = site(&self.uplink, &self.ranges);
+                let ranges = self.subscriptions.ranges().clone();
+                let site = site(&self.uplink, &ranges);
                 self.misses.begin(request, site, &mut self.subscriptions, &mut self.cache, io);
             }
             Miss::Ready(_) | Miss::Reached | Miss::Filled { .. } => return None,
@@ -147,7 +146,6 @@ impl CacheServer {
         if is_news || !was_ready {
             self.tell_all_ready(io);
         }
-        self.ranges.clone_from(self.subscriptions.ranges());
     }
 
     /// Takes a step of giving up idle apps' rows and freed memory, if one is due. Returns when the next is.
@@ -206,7 +204,7 @@ impl Machine for CacheServer {
             // Executors dial this server, and it dials relays, stores and controllers. So no executor can pass for those.
             (Message::Watch(message), Peer::At(_)) => self.watched(from, message, io),
             (Message::Read(Read::Got { id, results, timing }), Peer::At(_)) => {
-                if let Some(site) = site(&self.uplink, &self.ranges) {
+                if let Some(site) = site(&self.uplink, self.subscriptions.ranges()) {
                     self.misses.reads.got(id, results, timing, site, io);
                 }
             }
@@ -223,7 +221,7 @@ impl Machine for CacheServer {
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.apps.detach(peer, &self.cache, io.now());
         self.subscriptions.lost(peer, io.now());
-        if let Some(site) = site(&self.uplink, &self.ranges) {
+        if let Some(site) = site(&self.uplink, self.subscriptions.ranges()) {
             self.misses.reads.lost(peer, site, io);
         }
     }
@@ -234,7 +232,7 @@ impl Machine for CacheServer {
         self.turns.work(now);
         let clean_up = self.clean_up(now);
         self.subscriptions.poll(!self.apps.is_empty(), &mut self.cache, io);
-        if let Some(site) = site(&self.uplink, &self.ranges) {
+        if let Some(site) = site(&self.uplink, self.subscriptions.ranges()) {
             self.misses.reads.poll(site, io);
         }
         self.misses.finish(&mut self.subscriptions, &mut self.cache);
