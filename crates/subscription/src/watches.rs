@@ -11,10 +11,11 @@ use causal::Time;
 use lattice::Change;
 use wire::message::read::{Fill, Query, Unable};
 use wire::message::watch::Watch;
-use wire::{Io, Moment, Peer, Table};
+use wire::{Io, Moment, Peer, Table, codec};
 
-/// While this many keys wait for the next request, further ones are fetched without being cached.
-const MAX_UNSENT_KEYS: usize = 1 << 14;
+/// A read that would make the next request larger than this is fetched without being cached, unless it is the only
+/// one. That fits in a frame, as it came in one.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
 
 /// The part of one read that is in this shard. The cache expects each of its keys.
 struct Read {
@@ -43,7 +44,7 @@ struct Request {
 pub struct Watches {
     reads: Table<u64, Read>,
     unsent: Vec<u64>,
-    unsent_keys: usize,
+    unsent_bytes: usize,
     request: Option<Request>,
 }
 
@@ -58,13 +59,14 @@ impl Read {
 impl Watches {
     /// Begins to watch the wants at these places of a read. Its `id` must never be used again.
     pub fn begin(&mut self, id: u64, query: &Query, places: Vec<usize>, cache: &mut Cache) {
-        if self.unsent_keys >= MAX_UNSENT_KEYS {
+        let query = query.part(&places);
+        let bytes = self.unsent_bytes + codec::size(&query.wants);
+        if bytes > MAX_UNSENT_BYTES && !self.unsent.is_empty() {
             return;
         }
-        let query = query.part(&places);
         query.wants.iter().for_each(|want| cache.expect(&want.key));
         self.unsent.push(id);
-        self.unsent_keys += places.len();
+        self.unsent_bytes = bytes;
         self.reads.insert(id, Read { query, places, progress: Progress::Begun });
     }
 
@@ -75,7 +77,7 @@ impl Watches {
         let after = queries().map(|query| query.snapshot).min().unwrap_or_default();
         let wants = queries().flat_map(|query| query.wants.iter().cloned()).collect();
         io.send(relay, Watch::Add { id, after, wants }.into());
-        self.unsent_keys = 0;
+        self.unsent_bytes = 0;
         self.request = Some(Request { id, reads: std::mem::take(&mut self.unsent), sent: io.now() });
     }
 
@@ -113,5 +115,27 @@ impl Watches {
         for read in std::mem::take(self).reads.into_values() {
             read.finish(std::iter::repeat(None), None, cache);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lattice::{Family, Key, Kind, Selector};
+    use wire::message::read::Want;
+
+    use super::*;
+
+    #[test]
+    fn reads_that_each_fit_in_a_frame_never_make_a_request_that_does_not() {
+        let key = Key { family: Family::new("app", "set", Kind::Set), id: "i".repeat(1024).into() };
+        let want = Want { key, selector: Selector::Element("m".repeat(1024).into()) };
+        let (mut watches, mut cache) = (Watches::default(), Cache::default());
+        for (id, keys) in [(1, 10_000), (2, 30_000)] {
+            let query = Query::new(Time::default(), vec![want.clone(); keys]);
+            assert!(codec::size(&query) < codec::MAX_FRAME);
+            watches.begin(id, &query, (0..keys).collect(), &mut cache);
+        }
+        let bytes: usize = watches.unsent.iter().map(|id| codec::size(&watches.reads[id].query)).sum();
+        assert!((1..codec::MAX_FRAME).contains(&bytes));
     }
 }
