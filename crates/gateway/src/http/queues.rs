@@ -127,6 +127,8 @@ pub struct Inbox {
     waker: Waker,
     /// Those on their way to it are counted too.
     pub http2_connections: AtomicUsize,
+    /// What its connections held in buffers, as of its last turn.
+    pub held_bytes: AtomicUsize,
     /// When it was first given answers that it has not taken, or [`Moment::NEVER`].
     behind_since: AtomicU64,
 }
@@ -134,8 +136,9 @@ pub struct Inbox {
 impl Inbox {
     pub fn new(waker: Waker) -> (Inbox, Receiver<Delivery>) {
         let (deliveries, receiver) = mpsc::channel();
+        let behind_since = Moment::NEVER.0.into();
         (
-            Inbox { deliveries, waker, http2_connections: 0.into(), behind_since: Moment::NEVER.0.into() },
+            Inbox { deliveries, waker, http2_connections: 0.into(), held_bytes: 0.into(), behind_since },
             receiver,
         )
     }

@@ -22,7 +22,7 @@ use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 
 const LISTENER: u64 = u64::MAX;
-/// For requests that are partly received and responses that are partly sent, all of one worker's together.
+/// For requests that are partly received and responses that are partly sent, all of the gateway's together.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// Enough to empty the kernel's queue. Clients would time out in it, reconnect, and so keep it full.
 const ACCEPTS_A_TURN: usize = 4096;
@@ -205,15 +205,23 @@ impl Worker {
         }
     }
 
+    /// A worker may hold what the others leave, and always its equal share. One that has more gives way in its next turn.
     fn limit_memory(&mut self, now: Moment) {
-        if self.held_bytes <= MAX_HELD_BYTES {
+        let share = MAX_HELD_BYTES / self.inboxes.len();
+        if self.held_bytes <= share {
+            return;
+        }
+        let others = self.inboxes.iter().enumerate().filter(|&(number, _)| number != self.number);
+        let taken = others.map(|(_, inbox)| inbox.held_bytes.load(Relaxed)).sum();
+        let limit = share.max(MAX_HELD_BYTES.saturating_sub(taken));
+        if self.held_bytes <= limit {
             return;
         }
         // At least one is above the mean, and an ordinary request is far below it.
         let large = self.held_bytes / self.connections.len() / 2;
         let is_large = move |connection: &dyn Protocol| connection.held_bytes() >= large;
         for slot in self.least_deserving(is_large) {
-            while self.held_bytes > MAX_HELD_BYTES / 8 * 7
+            while self.held_bytes > limit / 8 * 7
                 && self.connections.get(slot).map(Connection::protocol).is_some_and(is_large)
             {
                 self.step(slot, now, |connection, _, _| connection.shed());
@@ -276,6 +284,8 @@ impl Machine for Worker {
         for slot in resumable {
             self.step(slot, now, |connection, calls, _| connection.resume(calls));
         }
+        self.limit_memory(now);
+        self.inboxes[self.number].held_bytes.store(self.held_bytes, Relaxed);
         if self.outbox.len() > 0 || !self.resumable.is_empty() || !self.handshakes.is_empty() {
             return now;
         }

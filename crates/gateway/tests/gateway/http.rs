@@ -1,6 +1,6 @@
 #![allow(clippy::disallowed_methods)]
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -125,6 +125,26 @@ fn clients_of_several_threads_each_get_their_own_answers() {
             assert_eq!([client.answer().body, client.answer().body], [body(number, 0), body(number, 1)]);
         }
     }
+}
+
+#[test]
+fn the_limit_on_buffers_is_for_all_threads_together() {
+    let address = once_ready(start_gateway_for(Executor::default(), None, 3));
+    let request = post("app/call/echo", "", &" ".repeat(3 << 20));
+    let sockets = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+    for mut socket in &sockets {
+        // The gateway may close this very connection.
+        _ = socket.write_all(&request.as_bytes()[..request.len() - 1]);
+        socket.set_nonblocking(true).unwrap();
+    }
+    let is_held = |socket: &&TcpStream| match socket.peek(&mut [0]) {
+        Ok(answered) if answered > 0 => panic!("the uploads were held until they timed out"),
+        outcome => outcome.is_err_and(|error| error.kind() == ErrorKind::WouldBlock),
+    };
+    while sockets.iter().filter(is_held).count() > 256 / 3 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(sockets.iter().filter(is_held).count() > 256 / 3 / 2);
 }
 
 #[test]
