@@ -199,3 +199,19 @@ This covers every existing test that was changed from `4c0818a` to `4094c78`, by
 
 **Seed 328, from the sixth review, still fails if every key costs 600 µs**, as does 649, of seeds 0 to 1,199. Little of the collapse is left: in its last 10 s, 36 tries missed 21,470 keys
 and stores were asked for 32,074, which is 1.5 times as many and not 3.6. A read still goes on after every request that wanted it has ended.
+
+## A ninth review: the eighth's own changes
+
+This covers `ac7b337`, and every commit from `ecf4b76` to `d5fef9e`, by someone who wrote none of them. **Nothing was eased.**
+
+| Change | Verdict |
+|---|---|
+| `a_relay_that_is_short_causes_no_refusal` takes its costs from `slow_watches` | The same costs, load and limit |
+| The new `caches_fill_while_a_relay_is_short` | Stricter, and the claim for it holds. With one request to watch for each read it has over 1,800 refusals a second, while the test above still passes. Its first second has no limit on time, but must have no refusal |
+| The new `a_refusal_names_the_store_even_if_relays_are_short_too` | It has the load, the costs and the 90% of the test that `283a4cc` removed. Only the role that must be named differs, as no read queues at a relay |
+| A slow relay is allowed the limit for reads and two ticks | Stricter: 40 ms for 50, with the same workload. It is still fitted to the code, and says so. The limit would grow with the default tick |
+| A deaf relay is held to `assert_within_limits` | Stricter. That includes the old `assert_all_answered`, over the same span |
+| The later commits | They add tests, and change no existing one |
+
+`scripts/overload` has pinned its drivers' threads since `182e2b5`, and grown HAProxy's table of descriptors since `db5f3c9`. It judges no limits, but its
+figures from before and after differ in the drivers as well as in Hence.
