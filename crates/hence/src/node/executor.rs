@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use cache::Region;
 use net::{Driver, Listener, Waker};
-use wire::message::invoke::Invoke;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::huge_pages;
@@ -21,9 +20,6 @@ use crate::local::{Presence, Slot};
 const LONGEST_DRAIN: Duration = Duration::from_secs(60);
 /// A function that computes for longer without waiting is moved to the slow lane.
 const SLICE: Duration = Duration::from_millis(20);
-/// Huge pages make a busy executor quicker, but double the size of an idle one, of which a machine
-/// may have thousands. So an executor earns them by running this many calls.
-const CALLS_BEFORE_HUGE_PAGES: u64 = 2000;
 const STACK_BYTES: usize = 8 << 20;
 
 /// Runs one executor until its standard input gives a line or closes. Agents do this, and first send it its app's cache there.
@@ -107,18 +103,16 @@ fn tell_agent(line: &str) {
     }
 }
 
-/// An executor that drains once it is dismissed, and then stops its driver. It also notes what
-/// the executor is sent, to choose the size of its pages.
+/// An executor that drains once it is dismissed, and then stops its driver.
 struct UntilDismissed {
     executor: executor::Executor,
     dismissed: Arc<AtomicBool>,
     waker: Waker,
-    calls: u64,
 }
 
 impl UntilDismissed {
     fn new(executor: executor::Executor, waker: Waker) -> UntilDismissed {
-        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone(), calls: 0 };
+        let machine = UntilDismissed { executor, dismissed: Arc::default(), waker: waker.clone() };
         let dismissed = machine.dismissed.clone();
         std::thread::spawn(move || {
             _ = std::io::stdin().read_line(&mut String::new());
@@ -133,13 +127,6 @@ impl UntilDismissed {
 
 impl Machine for UntilDismissed {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        if let Message::Invoke(Invoke::Request(_) | Invoke::Call(_)) = message {
-            self.calls += 1;
-            if self.calls == CALLS_BEFORE_HUGE_PAGES {
-                huge_pages::allow(true);
-                huge_pages::use_for_code();
-            }
-        }
         self.executor.receive(from, message, io);
     }
 
