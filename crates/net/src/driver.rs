@@ -170,7 +170,7 @@ impl Driver {
         let mut until = due.unwrap_or(Moment::NEVER);
         if until > began {
             self.alarm.set_asleep(true);
-            if !self.endpoints.iter_mut().all(Endpoint::prepare_to_sleep) {
+            if self.endpoints.iter().any(Endpoint::is_woken) {
                 until = began;
             }
         }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use wire::{Address, Machine, Message, Moment, Peer};
+use wire::{Address, Machine, Message, Moment};
 
 use crate::channel::Acceptor;
 use crate::links::{Links, count};
@@ -56,7 +56,7 @@ impl Endpoint {
         self.links.acceptor = Some(Acceptor::register(address, self.waker.clone()));
     }
 
-    /// Uses shared memory with other processes that call this, if their IP address is the listener's.
+    /// Uses Unix sockets with other processes that call this, if their IP address is the listener's.
     /// That is from [`Listener::bind_local`].
     pub fn link_within_machine(&mut self, mut listener: Listener) -> io::Result<()> {
         listener.watch(&self.links.pollers.urgent, self.first_token + LOCAL_LISTENER)?;
@@ -83,12 +83,12 @@ impl Endpoint {
             .fold(self.deadline.min(self.links.deadline()), Moment::min)
     }
 
-    /// Has its peers on this machine wake the thread from now on. Returns false if one has work for it already.
-    pub(crate) fn prepare_to_sleep(&mut self) -> bool {
-        !self.waker.is_woken() && self.links.prepare_to_sleep()
+    /// Whether another thread has work for it already.
+    pub(crate) fn is_woken(&self) -> bool {
+        self.waker.is_woken()
     }
 
-    /// Deals with one of its sockets. Returns how many messages that has brought from a caller.
+    /// Deals with one of its sockets. Returns how many messages that has brought from a caller on the network.
     pub(crate) fn ready(&mut self, event: Event, machine: &mut dyn Machine, buffers: &mut Buffers) -> usize {
         self.deadline = Moment(0);
         match event.token - self.first_token {
@@ -106,12 +106,12 @@ impl Endpoint {
         0
     }
 
-    /// Reads a link once. Returns how many messages that has brought, if the peer is a caller.
+    /// Reads a link once. Returns how many messages that has brought, if the peer is a caller on the network.
     fn deliver(&mut self, token: u64, machine: &mut dyn Machine, buffers: &mut Buffers) -> usize {
         let Some(peer) = self.links.read(token, &mut buffers.scratch, &mut buffers.messages) else {
             return 0;
         };
-        let requests = if let Peer::Caller(_) = peer { buffers.messages.len() } else { 0 };
+        let requests = if self.links.is_from_network(token) { buffers.messages.len() } else { 0 };
         for message in buffers.messages.drain(..) {
             self.deadline = Moment(0);
             if self.links.exists(token) && self.links.halted.is_none() {
@@ -125,7 +125,9 @@ impl Endpoint {
     pub(crate) fn finish_turn(&mut self, machine: &mut dyn Machine, buffers: &mut Buffers, now: Moment) {
         let is_woken = self.waker.take();
         let mut tokens = std::mem::take(&mut buffers.tokens);
-        self.links.list_polled(is_woken, &mut tokens);
+        if is_woken {
+            self.links.list_channels(&mut tokens);
+        }
         for token in tokens.drain(..) {
             if self.links.write_backlog(token) {
                 self.deadline = Moment(0);

@@ -6,12 +6,12 @@
 //! | The peer is | Messages travel | See |
 //! |---|---|---|
 //! | in this process | as they are, in a queue | `channel` |
-//! | on this machine | as frames, in shared memory | `local`, `ring` |
+//! | on this machine | as frames, over a Unix socket | `local`, `stream` |
 //! | anywhere else | as frames, over TCP and perhaps TLS | `stream`, [`tls`] |
 //!
 //! A request's cost is mostly system calls and wake-ups, so a turn is built to need few of them: one
 //! wait, one read for each socket that is ready, and one write for each peer that has something
-//! queued. The first two ways need no system call unless the peer sleeps, and `coalescing` makes one
+//! queued. A channel needs no system call unless the peer sleeps, and `coalescing` makes one
 //! wake-up serve several requests. `pinning` keeps a thread that is woken from waiting for a core.
 //!
 //! A connection is lost when it is closed or reset, when what it carries is not acknowledged for a
@@ -33,7 +33,6 @@ mod local;
 mod other_builds;
 mod pinning;
 mod poller;
-mod ring;
 mod stream;
 pub mod tls;
 mod waker;

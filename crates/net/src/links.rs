@@ -21,10 +21,9 @@ use wire::{Address, Io, Message, Moment, Peer, Table};
 
 use crate::channel::{Acceptor, Channel};
 use crate::listener::node_socket;
-use crate::local::LocalStream;
 use crate::other_builds::{OtherBuilds, is_other_build};
 use crate::poller::Pollers;
-use crate::{Event, Scratch, Stream, Tls, now, wall};
+use crate::{Event, Scratch, Stream, Tls, local, now, wall};
 
 const MAX_BACKLOG: usize = 2 * MAX_FRAME;
 /// Just past TCP's first retransmission, so that one lost packet is not a failure.
@@ -60,7 +59,7 @@ enum State {
     /// Not dialled yet, with what has been sent to it meanwhile.
     Paused(Vec<u8>),
     Tcp(Stream),
-    Local(LocalStream),
+    Local(Stream),
     Channel(Channel),
     Failed,
 }
@@ -69,8 +68,7 @@ impl State {
     fn backlog(&self) -> usize {
         match self {
             State::Paused(queue) => queue.len(),
-            State::Tcp(stream) => stream.backlog(),
-            State::Local(stream) => stream.backlog(),
+            State::Tcp(stream) | State::Local(stream) => stream.backlog(),
             State::Channel(channel) => channel.backlog(),
             State::Failed => 0,
         }
@@ -80,8 +78,7 @@ impl State {
     fn outgoing(&mut self) -> Option<&mut Vec<u8>> {
         match self {
             State::Paused(queue) => Some(queue),
-            State::Tcp(stream) => Some(stream.outgoing()),
-            State::Local(stream) => Some(stream.outgoing()),
+            State::Tcp(stream) | State::Local(stream) => Some(stream.outgoing()),
             State::Channel(_) | State::Failed => None,
         }
     }
@@ -111,14 +108,12 @@ struct Link {
 pub(crate) struct Links {
     pub pollers: Pollers,
     tls: Option<Tls>,
-    /// This machine's address, if other processes there may be reached through shared memory.
+    /// This machine's address, if other processes there may be reached through Unix sockets.
     pub host: Option<IpAddr>,
     /// Present if other roles of this process may be reached through channels.
     pub acceptor: Option<Arc<Acceptor>>,
     /// Every link that is a channel. They are all looked at when the endpoint is woken.
     channels: Vec<u64>,
-    /// Local links that have not asked for a doorbell. They are looked at in every turn.
-    awake: Vec<u64>,
     /// By token, which is never used twice. A caller's token is its number.
     links: Table<u64, Link>,
     next_token: u64,
@@ -144,7 +139,6 @@ impl Links {
             host: None,
             acceptor: None,
             channels: Vec::new(),
-            awake: Vec::new(),
             links: Table::default(),
             next_token: first_token,
             dialled: Table::default(),
@@ -172,7 +166,7 @@ impl Links {
     }
 
     pub fn accept_local(&mut self, socket: Socket) {
-        match LocalStream::new(socket, &self.pollers.urgent, self.next_token) {
+        match local::stream(socket, &self.pollers.urgent, self.next_token) {
             Ok(stream) => self.greet_caller(State::Local(stream)),
             Err(error) => tracing::debug!("refused a caller on this machine: {error}"),
         }
@@ -240,9 +234,8 @@ impl Links {
         if let Some((queued, outgoing)) = link.state.outgoing().zip(state.outgoing()) {
             std::mem::swap(outgoing, queued);
         }
-        match state {
-            State::Local(_) => self.awake.push(token),
-            _ => _ = self.timers.insert((now() + CONNECT_LIMIT, token)),
+        if let State::Tcp(_) = state {
+            self.timers.insert((now() + CONNECT_LIMIT, token));
         }
         link.state = state;
         link.unflushed = true;
@@ -252,7 +245,7 @@ impl Links {
     fn connect(&self, token: u64, address: Address) -> io::Result<State> {
         let poller = &self.pollers.urgent;
         if self.host == Some(address.ip())
-            && let Ok(stream) = LocalStream::dial(address, self.tls.as_ref(), poller, token)
+            && let Ok(stream) = local::dial(address, self.tls.as_ref(), poller, token)
         {
             return Ok(State::Local(stream));
         }
@@ -270,39 +263,23 @@ impl Links {
 
     /// Deals with an event on a link's socket. Returns whether the socket is to be read.
     pub fn ready(&mut self, event: Event) -> bool {
-        if let Some(Link { state: State::Local(stream), .. }) = self.links.get_mut(&event.token) {
-            match stream.ready(event) {
-                Ok(()) => self.awake.push(event.token),
-                Err(error) => self.fail(event.token, error),
-            }
-            return false;
-        }
         if event.writable {
             self.write(event.token);
         }
         event.readable
     }
 
-    /// Lists the links that no socket will announce, and that are to be read and written in this turn.
-    pub fn list_polled(&mut self, is_woken: bool, tokens: &mut Vec<u64>) {
-        self.awake.sort_unstable();
-        self.awake.dedup();
-        tokens.extend(&self.awake);
-        if is_woken {
-            for channel in self.acceptor.as_ref().map(|acceptor| acceptor.accept()).unwrap_or_default() {
-                self.insert(Peer::Caller(self.next_token), State::Channel(channel));
-            }
-            tokens.extend(&self.channels);
+    /// Accepts new channels, and lists them all. No socket announces them, so each is read and written after a wake-up.
+    pub fn list_channels(&mut self, tokens: &mut Vec<u64>) {
+        for channel in self.acceptor.as_ref().map(|acceptor| acceptor.accept()).unwrap_or_default() {
+            self.insert(Peer::Caller(self.next_token), State::Channel(channel));
         }
+        tokens.extend(&self.channels);
     }
 
-    /// Has each local link ask for a doorbell. Returns false if one has work to do already.
-    pub fn prepare_to_sleep(&mut self) -> bool {
-        self.awake.retain(|token| match self.links.get_mut(token) {
-            Some(Link { state: State::Local(stream), .. }) => !stream.prepare_to_sleep(),
-            _ => false,
-        });
-        self.awake.is_empty()
+    /// Whether the link is one that another node has opened over TCP, and so brings new work.
+    pub fn is_from_network(&self, token: u64) -> bool {
+        matches!(self.links.get(&token), Some(Link { peer: Peer::Caller(_), state: State::Tcp(_), .. }))
     }
 
     /// Reads once, and decodes the messages that are now whole.
@@ -310,8 +287,7 @@ impl Links {
         let link = self.links.get_mut(&token)?;
         let peer = link.peer;
         let result = match &mut link.state {
-            State::Tcp(stream) => stream.read(scratch).and_then(|bytes| link.decode(bytes, messages)),
-            State::Local(stream) => stream.read(scratch).and_then(|bytes| link.decode(bytes, messages)),
+            State::Tcp(stream) | State::Local(stream) => stream.read(scratch).and_then(|bytes| link.decode(bytes, messages)),
             State::Channel(channel) => channel.read(messages),
             State::Paused(_) | State::Failed => return None,
         };
@@ -343,11 +319,7 @@ impl Links {
     fn write(&mut self, token: u64) {
         let Some(link) = self.links.get_mut(&token) else { return };
         let result = match &mut link.state {
-            State::Tcp(stream) => stream.flush(),
-            State::Local(stream) => {
-                // With a backlog it must ask for a doorbell before the thread sleeps.
-                stream.flush().inspect(|()| self.awake.extend((stream.backlog() > 0).then_some(token)))
-            }
+            State::Tcp(stream) | State::Local(stream) => stream.flush(),
             State::Channel(channel) => {
                 channel.flush();
                 Ok(())

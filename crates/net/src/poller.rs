@@ -22,8 +22,6 @@ pub struct Event {
     /// There is something to read, if only an error or the end.
     pub readable: bool,
     pub writable: bool,
-    /// The connection has broken, or the other end has closed it altogether.
-    pub hung_up: bool,
 }
 
 /// A driver's two sets, which are one and the same unless it coalesces wake-ups.
@@ -85,7 +83,7 @@ impl Poller {
             // SAFETY: the kernel filled in the first `count`.
             let libc::epoll_event { events, u64: token } = unsafe { event.assume_init() };
             let hung_up = events & (libc::EPOLLERR | libc::EPOLLHUP) as u32 != 0;
-            Event { token, readable: hung_up || events & READ != 0, writable: events & WRITE != 0, hung_up }
+            Event { token, readable: hung_up || events & READ != 0, writable: events & WRITE != 0 }
         }));
         Ok(())
     }

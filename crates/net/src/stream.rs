@@ -1,7 +1,7 @@
 //! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr};
 
 use socket2::Socket;
 
@@ -13,7 +13,7 @@ const READ_BYTES: usize = 256 << 10;
 
 /// Where a thread's connections read into, one after another.
 pub struct Scratch {
-    pub(crate) raw: Box<[u8]>,
+    raw: Box<[u8]>,
     decrypted: Vec<u8>,
 }
 
@@ -24,7 +24,7 @@ impl Default for Scratch {
 }
 
 pub struct Stream {
-    socket: TcpStream,
+    socket: Socket,
     tls: Option<Box<rustls::Connection>>,
     poller: Poller,
     token: u64,
@@ -42,7 +42,7 @@ impl Stream {
         token: u64,
     ) -> io::Result<Stream> {
         poller.add(&socket, token, READ)?;
-        let (socket, tls, poller) = (socket.into(), tls.map(Box::new), poller.clone());
+        let (tls, poller) = (tls.map(Box::new), poller.clone());
         Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0 })
     }
 
@@ -160,6 +160,6 @@ impl Stream {
 
     /// Returns the other end's address, or `None` unless the connection is established.
     pub(crate) fn peer_address(&self) -> Option<SocketAddr> {
-        self.socket.peer_addr().ok()
+        self.socket.peer_addr().ok()?.as_socket()
     }
 }

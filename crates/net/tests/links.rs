@@ -139,7 +139,7 @@ fn a_halted_machine_sends_nothing_more() {
 enum Way {
     SameThread,
     SameProcess,
-    SharedMemory,
+    SameMachine,
     Tcp,
 }
 
@@ -179,7 +179,7 @@ fn converse(way: Way, messages: Vec<Message>) -> Caller {
         let endpoint = driver.add(listener, None).unwrap();
         match way {
             Way::SameThread | Way::SameProcess => endpoint.link_within_process(address),
-            Way::SharedMemory => {
+            Way::SameMachine => {
                 endpoint.link_within_machine(Listener::bind_local(address, None).unwrap()).unwrap()
             }
             Way::Tcp => {}
@@ -220,7 +220,7 @@ fn code(number: usize, size: usize) -> Message {
 #[test]
 fn every_way_delivers_in_order_through_a_backlog() {
     let sizes: Vec<usize> = (0..25).map(|power| 1 << power).chain(0..4000).collect();
-    for way in [Way::SameThread, Way::SameProcess, Way::SharedMemory, Way::Tcp] {
+    for way in [Way::SameThread, Way::SameProcess, Way::SameMachine, Way::Tcp] {
         let caller =
             converse(way, sizes.iter().enumerate().map(|(number, &size)| code(number, size)).collect());
         let received = caller.received.iter().map(|message| match message {
@@ -233,7 +233,7 @@ fn every_way_delivers_in_order_through_a_backlog() {
 
 #[test]
 fn every_way_tells_of_a_peer_that_hangs_up_or_ends() {
-    for way in [Way::SameThread, Way::SameProcess, Way::SharedMemory, Way::Tcp] {
+    for way in [Way::SameThread, Way::SameProcess, Way::SameMachine, Way::Tcp] {
         let caller = converse(way, vec![Invoke::Ping.into(), code(0, 10)]);
         assert!(caller.is_lost && caller.received.is_empty(), "{way:?}");
         if way != Way::SameThread {
