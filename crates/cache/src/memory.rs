@@ -17,7 +17,6 @@ use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const PAGE: usize = 4 << 10;
-pub const HUGE_PAGE: usize = 2 << 20;
 
 /// A file of `bytes` zeroes, which takes memory only where it is written, and cannot change size.
 pub fn create(name: &str, bytes: usize) -> io::Result<OwnedFd> {
@@ -35,8 +34,6 @@ pub fn read_only(file: &OwnedFd) -> io::Result<OwnedFd> {
 
 /// The whole of a file that [`create`] made.
 pub struct Mapping {
-    /// Address space that is a little larger than the file, so that huge pages line up where the kernel gives them.
-    reserved: *mut c_void,
     start: *mut c_void,
     bytes: usize,
 }
@@ -54,14 +51,10 @@ impl Mapping {
         {
             return Err(io::Error::other("that is not a cache's memory, or is another build's"));
         }
-        let (none, private) = (ProtFlags::empty(), MapFlags::PRIVATE | MapFlags::NORESERVE);
-        // SAFETY: the kernel picks an address that is not in use.
-        let reserved = unsafe { mm::mmap_anonymous(null_mut(), bytes + HUGE_PAGE, none, private) }?;
-        let start = reserved.map_addr(|address| address.next_multiple_of(HUGE_PAGE));
-        let mapping = Mapping { reserved, start, bytes };
         let access = if writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
-        // SAFETY: it replaces only a part of the space that was just reserved, which nothing refers to.
-        unsafe { mm::mmap(start, bytes, access, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
+        // SAFETY: the kernel picks an address that is not in use.
+        let start = unsafe { mm::mmap(null_mut(), bytes, access, MapFlags::SHARED, file, 0) }?;
+        let mapping = Mapping { start, bytes };
         mapping.advise(0..bytes, |start, bytes| {
             // SAFETY: the advice changes nothing that a program can see.
             _ = unsafe { mm::madvise(start, bytes, Advice::LinuxDontDump) }
@@ -104,6 +97,6 @@ impl Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: every slice that was lent out has ended with its borrow of `self`.
-        _ = unsafe { mm::munmap(self.reserved, self.bytes + HUGE_PAGE) };
+        _ = unsafe { mm::munmap(self.start, self.bytes) };
     }
 }

@@ -22,7 +22,7 @@ use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 
 use crate::index;
-use crate::memory::{self, HUGE_PAGE, Mapping};
+use crate::memory::{self, Mapping};
 
 // Places and sizes are in words of eight bytes. The words that change often have a line each.
 const SEED: usize = 0;
@@ -32,7 +32,7 @@ const EPOCH: usize = 8;
 const FRONTIER: usize = 16;
 const LEVELS: usize = 24;
 const SEGMENT_TABLE: usize = 512;
-const INDEX: usize = HUGE_PAGE / 8;
+const INDEX: usize = (2 << 20) / 8;
 const LOG: usize = INDEX + index::WORDS;
 const LOG_WORDS: usize = 1 << 32;
 

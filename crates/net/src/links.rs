@@ -287,7 +287,9 @@ impl Links {
         let link = self.links.get_mut(&token)?;
         let peer = link.peer;
         let result = match &mut link.state {
-            State::Tcp(stream) | State::Local(stream) => stream.read(scratch).and_then(|bytes| link.decode(bytes, messages)),
+            State::Tcp(stream) | State::Local(stream) => {
+                stream.read(scratch).and_then(|bytes| link.decode(bytes, messages))
+            }
             State::Channel(channel) => channel.read(messages),
             State::Paused(_) | State::Failed => return None,
         };

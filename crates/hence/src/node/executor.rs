@@ -12,7 +12,6 @@ use cache::Region;
 use net::{Driver, Listener, Waker};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
-use super::huge_pages;
 use crate::cluster::Cluster;
 use crate::local::{Presence, Slot};
 
@@ -37,7 +36,6 @@ pub struct Executor {
 
 impl Executor {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        huge_pages::allow(false);
         super::prepare_process(cluster, 1024);
         // If the machine runs out of memory, this is the process that it can best do without.
         let _ = std::fs::write("/proc/self/oom_score_adj", "1000");

@@ -5,7 +5,6 @@
 
 mod enrol;
 mod executor;
-mod huge_pages;
 mod purger;
 mod resources;
 
@@ -95,10 +94,10 @@ pub fn serve(cluster: &Cluster, mut config: Config) -> Result<()> {
     prepare_process(cluster, 16_384);
     // SAFETY: there is no other thread yet. This is how executors find the cluster's credentials.
     unsafe { std::env::set_var("HENCE_DIR", &cluster.dir) };
-    huge_pages::use_for_code();
-    // A thread that touches a new huge page stops while the kernel clears it, for up to 20 ms in a virtual machine.
-    // Executors inherit this too. Their allocator would take a huge page before they could say no.
-    huge_pages::allow(false);
+    // A thread that touches a new huge page stops while the kernel clears it, for up to 20 ms in a virtual machine, and
+    // they double the size of an idle executor. Executors inherit this: their allocator would take one before `main`.
+    // SAFETY: this `prctl` takes no pointers.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(true), 0, 0, 0) };
     let _folder = lock_folder(Path::new(&config.node.dir))?;
     check_formats(&config.node)?;
     for (folder, format) in data_folders(&config.node) {
