@@ -67,12 +67,13 @@ So huge pages save an executor about 2%, which is under 1% of the cluster, and a
   from the network. TCP may also be dearer: +3.5% over all 13 turns, but with a range of 45 points.
 - **Huge pages are gone:** an executor's earning them, the padding and collapsing of code, the allocator's giving memory back in 2 MiB pieces,
   and the alignment of the cache, which kernels give none by default. Nodes still refuse them, [for their pauses](one-background-budget.md).
+  Executors' heaps left them first, in 6378d64, for the same reason: at 58,000 requests/s reads' p99.9 fell from 30 ms to 18, for about 1% more CPU.
 - **Packing stays.** It gains nothing when a machine's load needs all its executors, as with two a machine at 30,000/s. But the scaler
   [starts one for each core](sizing-a-machine.md) long before that. Spares were switched off with it, and not measured apart.
 - **Memos stay.** Without them the app ran each card's function for every request, and executors cost about two thirds more.
 
 The two deletions together cost 2.4% (1.7 to 3.2), moved p99 by +1.1, +0.9 and −0.6 ms, and removed 500 lines.
-Neither was measured on separate machines. d5fef9e is the last commit with both.
+Neither was measured on separate machines. 229a8d3 is the last commit with all of both.
 
 **Wrong guess.** [Rings had won by a fifth](links-and-wake-ups.md#rings-against-tcp) of the serving roles' CPU in two runs of three. That was with
 a window of 250 µs at most. With 1 to 2 ms a write carries a whole batch, and a ring's reader is asleep and needs its system call anyway.
