@@ -5,7 +5,7 @@
 //! queue shrinks as soon as answers come, and that of clients who each wait for an answer cannot grow past
 //! their number. An overload's does neither, and then it **sheds**: it stays short, and refuses what does not fit.
 //!
-//! Until it is sure, a queue that grows sends its newest call first ([adaptive LIFO]). So whatever is
+//! Until it is sure, a queue that grows again in a busy round sends its newest call first ([adaptive LIFO]). So whatever is
 //! answered is answered quickly, and the old calls are either refused or served once the excess has passed.
 //! A queue that grows by fits may be unsure for long, so a call is passed over only until a steady overload
 //! would have had it refused.
@@ -53,7 +53,7 @@ pub struct Queue {
     highest_own: u64,
     unserved: u64,
     grew_at: Moment,
-    /// Whether that was in the last round, and in how many busy rounds it has risen.
+    /// Whether it rose in the last round, and that was busy, and in how many busy rounds it has risen.
     is_growing: bool,
     growing_rounds: u32,
     shedding_until: Moment,
@@ -112,7 +112,7 @@ impl Queue {
             return Some(retry.ticket);
         }
         let is_newest_first = self.is_growing
-            && self.growing_rounds > 0
+            && self.growing_rounds > 1
             && (SHORT_WAIT..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
         if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|(ticket, _)| ticket)
     }
@@ -145,14 +145,15 @@ impl Queue {
     /// drift into one function's queue, but cannot make that grow.
     pub fn end_round(&mut self, in_flight: u32, backlog: u64, was_busy: bool, now: Moment) {
         let own = u64::from(in_flight) + self.len() as u64 + self.unserved;
-        self.is_growing = backlog > self.highest_backlog && own > self.highest_own;
+        let has_grown = backlog > self.highest_backlog && own > self.highest_own;
+        self.is_growing = has_grown && was_busy;
         if self.is_empty() || now.since(self.grew_at) >= CALM {
             self.growing_rounds = 0;
         }
         if self.is_empty() {
             self.highest_backlog = backlog;
             self.highest_own = own;
-        } else if self.is_growing {
+        } else if has_grown {
             self.highest_backlog = backlog;
             self.highest_own = own;
             self.grew_at = now;
@@ -194,6 +195,20 @@ mod tests {
     fn the_newest_call_goes_first_only_until_the_oldest_has_waited_long() {
         let mut queue = grown(100);
         assert_eq!([queue.pop(at(1000)), queue.pop(at(1150))], [Some(99), Some(0)]);
+    }
+
+    #[test]
+    fn the_oldest_call_goes_first_unless_the_queue_has_grown_again_in_a_busy_round() {
+        for (rounds, first) in [(&[true][..], 0), (&[true, true], 1), (&[true, true, false], 0)] {
+            let mut queue = Queue::default();
+            queue.end_round(0, 0, false, at(0));
+            queue.push(0, at(0));
+            for (round, &was_busy) in (1..).zip(rounds) {
+                queue.push(1, at(40 * round));
+                queue.end_round(0, round, was_busy, at(40 * round));
+            }
+            assert_eq!(queue.pop(at(120)), Some(first));
+        }
     }
 
     /// Returns an empty queue that is shedding.
