@@ -97,6 +97,7 @@ Begin with the first two.
 | [shards](shards.md) | Dividing the keys among relays, and what still grows too fast in simulated fleets |
 | [runs/performance-of-the-first-design](runs/performance-of-the-first-design.md) | Every run of the design that was rebuilt |
 | [runs/side-by-side](runs/side-by-side.md) | The rebuild against the first design and Redis: half the latency, and only a tenth less CPU |
+| [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
 
 | Evidence | |

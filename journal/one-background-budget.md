@@ -59,4 +59,5 @@ With a delay of 15 ms for each megabyte of a copy the refill ran at 248 MB/s, so
 The kernel's cache was refilling all through those four runs, which favours the later ones. The longest pauses were 31 and 26 ms against 9 and 9.
 
 **Not measured:** separate machines. Nothing makes a copy give way on the network, which [an earlier run](runs/stores-on-twelve-machines.md) suspected.
-A merge of tiers is too short at this size to be seen apart from the folds.
+A merge of tiers is too short at this size to be seen apart from the folds. [A later run](runs/thirty-minutes-at-seventy-percent.md#background-work) has merges and purges:
+several stores that purge on one disk break the limit for writes.

@@ -202,7 +202,7 @@ and stores were asked for 32,074, which is 1.5 times as many and not 3.6. A read
 
 ## A ninth review: the eighth's own changes
 
-This covers `ac7b337`, and every commit from `ecf4b76` to `d5fef9e`, by someone who wrote none of them. **Nothing was eased.**
+This covers `ac7b337`, and every commit from `ecf4b76` to `49931e9`, by someone who wrote none of them. **Nothing was eased.**
 
 | Change | Verdict |
 |---|---|
@@ -211,7 +211,8 @@ This covers `ac7b337`, and every commit from `ecf4b76` to `d5fef9e`, by someone 
 | The new `a_refusal_names_the_store_even_if_relays_are_short_too` | It has the load, the costs and the 90% of the test that `283a4cc` removed. Only the role that must be named differs, as no read queues at a relay |
 | A slow relay is allowed the limit for reads and two ticks | Stricter: 40 ms for 50, with the same workload. It is still fitted to the code, and says so. The limit would grow with the default tick |
 | A deaf relay is held to `assert_within_limits` | Stricter. That includes the old `assert_all_answered`, over the same span |
-| The later commits | They add tests, and change no existing one |
+| The three tests of rings are gone (`fccedba`) | Deleted with what they tested. The tests of links still cover a peer on the same machine, with the same sizes |
+| The other commits | They add tests, and change no existing one |
 
 `scripts/overload` has pinned its drivers' threads since `182e2b5`, and grown HAProxy's table of descriptors since `db5f3c9`. It judges no limits, but its
 figures from before and after differ in the drivers as well as in Hence.
