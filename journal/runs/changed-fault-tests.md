@@ -216,3 +216,17 @@ This covers `ac7b337`, and every commit from `ecf4b76` to `49931e9`, by someone 
 
 `scripts/overload` has pinned its drivers' threads since `182e2b5`, and grown HAProxy's table of descriptors since `db5f3c9`. It judges no limits, but its
 figures from before and after differ in the drivers as well as in Hence.
+
+## Damage to a file that was not yet committed
+
+`rows_that_no_store_could_read_for_a_while_come_back_with_the_writes_since` failed once: two stores found the damage, and the third did not. **The test was wrong.** It stopped the
+stores as soon as the value showed in their files, which is before a fold is committed. The last store then removed that file at its start, as it should, replayed the
+ledger, and repaired the others. So the key was never lost.
+
+| With each sync of a store's data file delayed by 400 ms | Before | After |
+|---|---|---|
+| That test | Failed 3 runs of 3, in the same way. Every store had the right value afterwards | Passed 4 of 4 |
+| `the_spans_of_files_that_do_not_open_are_not_given_up_unasked` | Failed 3 of 3. Nothing was given up | Passed 4 of 4 |
+
+`with_victim` now makes a second write, and waits for that to show too. A store runs one fold at a time, so the first is then committed. No fault, assertion or limit changed.
+`a_flipped_bit_on_each_of_three_stores_is_repaired_where_it_is` waits likewise, since it could have passed with only two stores damaged.

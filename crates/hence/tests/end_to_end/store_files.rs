@@ -37,14 +37,22 @@ fn flip(folder: &Path, text: &str) -> usize {
     find(folder, text).iter().inspect(|found| flip(found)).count()
 }
 
+/// Waits until every store has committed a file that holds `text`. The bytes show before that, and a restart would
+/// then remove the file. A store runs one fold at a time, so the bytes of a later write prove the commit.
+fn wait_until_committed(client: &mut Client, folders: &[PathBuf], text: &str) {
+    let all_have = |text| folders.iter().all(|folder| !find(folder, text).is_empty()).then_some(());
+    eventually("the stores have it", || all_have(text));
+    client.write(json!([["register.put", "marker", "in the next fold"]]));
+    eventually("the stores have committed it", || all_have("in the next fold"));
+}
+
 /// A cluster whose stores have the register `victim` in their files, in a block of its own.
 fn with_victim() -> (Cluster, Client, Vec<PathBuf>) {
     let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
     let put = |id: &str| json!(["register.put", id, format!("value of {id}{}", ".".repeat(1500))]);
     client.write(json!([put("victim"), put("sound")]));
     let folders = store_folders(&cluster);
-    let is_folded = |folder: &PathBuf| !find(folder, "value of victim").is_empty();
-    eventually("the stores have it", || folders.iter().all(is_folded).then_some(()));
+    wait_until_committed(&mut client, &folders, "value of victim");
     (cluster, client, folders)
 }
 
@@ -174,8 +182,7 @@ fn a_flipped_bit_on_each_of_three_stores_is_repaired_where_it_is() {
     let value = |id: usize| format!("the value of {id} {}", ".".repeat(1500));
     client.write((0..300).map(|id| json!(["register.put", id.to_string(), value(id)])).collect());
     let folders = store_folders(&cluster);
-    let is_folded = |folder: &PathBuf| !find(folder, &value(0)).is_empty();
-    eventually("the stores have them", || folders.iter().all(is_folded).then_some(()));
+    wait_until_committed(&mut client, &folders, &value(0));
     cluster.wait_until_whole();
 
     cluster.run("down");
