@@ -56,7 +56,7 @@ Begin with the first two.
 | Requests and executors | |
 |---|---|
 | [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
-| [links-and-wake-ups](links-and-wake-ups.md) | Shared memory, one window in place of naps, and gateway and executor together or apart |
+| [links-and-wake-ups](links-and-wake-ups.md) | Rings in shared memory (since removed), one window in place of naps, and gateway and executor together or apart |
 | [what-each-mechanism-earns](what-each-mechanism-earns.md) | Rings, packing, huge pages and memos switched off in turn, and the two that went |
 | [gateway-cpu](gateway-cpu.md) | A target that was missed |
 | [http-2](http-2.md) | It costs more CPU, not less; and why HTTP/1.1 is still our own |

@@ -47,6 +47,8 @@ little more than one, and adds a timer's wake-up of its own.
 
 ## Rings against TCP
 
+Rings have since been [replaced by Unix sockets](what-each-mechanism-earns.md).
+
 | Serving, each role on its own thread | No window | 250 µs |
 |---|---|---|
 | TCP on loopback | 236 (a noisy run), 228, 192 | 228 (noisy), 205, 174 |

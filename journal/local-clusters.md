@@ -64,4 +64,4 @@ them off, and its executors inherit that.
 
 They do seem to help a busy executor. Two executors under the same 3,000 requests a second used 5.74 and 5.84 s
 of CPU with them, and 5.96 and 6.52 s without. The machine was heavily overloaded by other work, so that is a hint
-and no more. An executor now turns them on after its first 10,000 calls.
+and no more. An executor then turned them on after its first 10,000 calls, until they were [measured properly](what-each-mechanism-earns.md) and dropped.

@@ -36,7 +36,7 @@ closures that took another realm's shape, which was then mended. There was [a se
 
 A first trial, with the code copied onto huge pages, showed nothing: 147.8 and 135.0 µs against 138.2 and 143.2. Sharing the
 file's own pages costs no memory, so it went in anyway. In the paired run above, gateways, relays and ledgers were 5 to 8%
-cheaper with no other change. **That is one run, and the gain is not established.**
+cheaper with no other change. **That is one run, and the gain is not established.** A [later measurement](what-each-mechanism-earns.md) found none, and it was removed.
 
 ## What is left
 
