@@ -90,7 +90,11 @@ impl Limits {
     }
 
     /// How long the background budget may delay the next step.
-    fn max_delay(self, engine: &Engine) -> Duration {
+    pub fn max_delay(self, engine: &Engine) -> Duration {
+        // Writes are refused if the disk fills, so once room is short they depend on these steps.
+        if self.garbage < MAX_GARBAGE {
+            return Duration::ZERO;
+        }
         let version = engine.version();
         let steps = 1 + version.file_bytes / engine.sizes.table;
         let room = 1.0 - version.runs.len() as f64 / (MAX_RUNS / 2) as f64;

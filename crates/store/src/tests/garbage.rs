@@ -106,6 +106,17 @@ fn overwrites_never_fill_a_disk_that_live_data_does_not() {
 }
 
 #[test]
+fn steps_give_way_to_requests_only_while_the_disk_has_room() {
+    let mut rig = Rig::new(NEVER);
+    rig.load(100, 100, 500);
+    for (used_percent, is_delayed) in [(25, true), (50, true), (60, false), (80, false)] {
+        rig.capacity = rig.space().used * 100 / used_percent;
+        let limits = Limits::new(u64::MAX, NEVER, Some(rig.space()), rig.node);
+        assert_eq!(limits.max_delay(&rig.engine) > Duration::ZERO, is_delayed, "{used_percent}% full");
+    }
+}
+
+#[test]
 fn a_full_disk_frees_one_large_key_that_is_deleted() {
     for (bytes, is_oldest) in [(1000, false), (1000, true), (20_000, false), (20_000, true)] {
         let mut rig = Rig::new(NEVER);
