@@ -117,3 +117,28 @@ four seconds was 180, 197, 75 and 98 ms. Without the change it was 197, 9, 10 an
 
 That defect went when misses stopped passing through relays (283a4cc). Someone who had not written that change built the scenario again, with 300 cold pages a second. Pages' p99 in the four
 seconds was 8 ms in each, and 10 or 11 with round trips of 2 ms, as it was while the relays were well. A relay is left once a request to watch has gone unanswered for 0.5 s, which `a_deaf_relay_is_left` checks.
+
+## After direct misses, pinning and the background budget
+
+An independent check read the promises again, and repeated the runs with fresh seeds, on release builds. Each was run once. No promise in the guarantees had changed.
+The check's nodes join as real ones do, so pinning and HTTP threads were on.
+
+| Platform | Seed | Faults | Operations | Took | Result |
+|---|--:|---|--:|--:|---|
+| 05e4a60 | 365186 | All, with the default settings, in four shares on 16 cores | 1,106,616 | 374 s | Passed |
+| c666c4f | 207169 | All, with the small settings of seed 644313 | 642,219 | 325 s | Passed |
+| c666c4f | 303744 | [The overload](../seniority-for-retries.md), in two shares on four cores each | 1,688,570 | 350 s | **Stopped** after 9 of 30 faults (g) |
+| 05e4a60 | | The 25 scripts that repeat known bugs, on busy cores, with their files in memory | | | **One failed** (f) |
+| c666c4f | | The same, on busy cores and a disk | | | Passed |
+
+**(f) Stores that were half full of live data refused 24 of 1,500 overwrites with 507.** The [background budget](../one-background-budget.md) could delay each step of a merge by 4 s, however
+full the disk, so on busy cores garbage grew faster than it was freed. With four spinning processes on the cluster's four cores, 227 and 264 were refused. Since c666c4f no step is delayed once
+the disk is 60% full, and two such runs refused none. The store's own test of overwrites could not see this, as it takes every step at once. The cost to requests on such a disk has not been measured.
+
+**(g) The overload was stopped for lack of time, so it is no pass.** Before each fault the check waits for a moment at which no request is a second old, and that took up to two minutes. When seniority was added, the same
+load got through 15 faults in 186 and 263 s. Why such moments are now rarer has not been traced: the seed and the host's load differed, as well as the code. There were 1.9 million 429s, and the longest waits were
+8.4 and 11.8 s, against 6.2 and 8.2 then, and a limit of 15. What had been recorded keeps 22 promises. The other three (reused keys, refusals and progress) are reported as broken, since they need the final audit, which never ran.
+
+**The limits for killed executors were missed again** with the default settings: reads' and writes' p99 were 65 and 140 ms, against 20 and 50. With two rooms they were 15 and 28.
+
+The operator's guide has new statements that the check does not judge: the bounds on the delay of background work, a node's sizes, and that only one thread claims a core. Nor does it judge the limit on a gateway's HTTP buffers.

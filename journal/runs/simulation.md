@@ -18,6 +18,7 @@ Every run used seeds that no earlier run had. Each failure was fixed before the 
 | e02f85a | 50,000 | 33000000 | None |
 | 4094c78 | 15,000 | 34000000 | None |
 | ecf4b76 | 8,000 | 34015000 | None |
+| 05e4a60 | 34,000 | 35000000 | None |
 
 The three changes to the simulation itself were each reviewed by someone who had not written them. The fixes in 3edec2d and ca8cceb have only their seeds as tests, and the
 second changes its seed's course before the fault that had shown it. It [has since been replaced](../second-readings.md#three-late-changes), with tests.
