@@ -64,6 +64,7 @@ Begin with the first two.
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
 | [one-walk-for-json](one-walk-for-json.md) | An encoder with no slow way, and why executors get dearer |
 | [what-limits-the-rate](what-limits-the-rate.md) | Folds, and not kills; and longer naps |
+| [purging-off-the-serving-threads](purging-off-the-serving-threads.md) | The pauses that broke windows near the top rate |
 | [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
 | [retry-storm](retry-storm.md) | Retries that multiplied with depth |
 | [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
@@ -96,6 +97,8 @@ Begin with the first two.
 | [moving-a-large-cache](moving-a-large-cache.md) | Whole records until the keys are listed, so that a change of relay takes no long step |
 | [shards](shards.md) | Dividing the keys among relays, and what still grows too fast in simulated fleets |
 | [runs/performance-of-the-first-design](runs/performance-of-the-first-design.md) | Every run of the design that was rebuilt |
+| [runs/top-rates-on-one-machine](runs/top-rates-on-one-machine.md) | Every run of the search, for Hence and for Redis |
+| [runs/at-fixed-rates](runs/at-fixed-rates.md) | The tables that those replaced |
 | [runs/side-by-side](runs/side-by-side.md) | The rebuild against the first design and Redis: half the latency, and only a tenth less CPU |
 | [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |

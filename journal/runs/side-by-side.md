@@ -1,6 +1,6 @@
 # The rebuilt system, the first design and the peer, side by side
 
-The runs behind [the performance page](../../docs/performance.md). Fixes that came after b2de15b were not measured.
+The runs behind [the tables at fixed rates](at-fixed-rates.md). Fixes that came after b2de15b were not measured.
 
 | Name | |
 |---|---|
