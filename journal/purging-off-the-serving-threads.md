@@ -18,7 +18,7 @@ Every run is on 8 quiet cores, with the driver on 8 more and other work on the r
 | A purging thread, and paced freeing | 16.5 | 30 | 26 | 100 |
 | **Both** | 10.4 | 17.5 | 13 | 98 |
 
-**Small pages may cost more elsewhere.** On another host a build without them and without rings [took 6% more CPU](runs/top-rates-on-one-machine.md#host-b-05e4a60), and had the worse tail.
+**Small pages may cost more elsewhere.** On another host a build with neither huge pages nor rings [took 6% more CPU](runs/top-rates-on-one-machine.md#host-b-05e4a60), and had the worse tail.
 
 Never purging would have been simpler, but a node would then keep the peak of an import for good. Purging at once, on the thread that frees,
 puts a system call into many frees. Neither was run. Executors still purge for themselves: there may be thousands, and none was seen to pause for it.

@@ -28,7 +28,7 @@ Times below are in ms. *Reads* are the median, the p99 and the worst window's p9
 | Peer | evening | 19,800 | Fail | 2 | 4.5, 16.1, 20.9 | 43, 54 | 302 | 4,241 | 0.9 |
 | Hence | evening | 45,500 | **Pass** | 0 | 3.9, 10.9, 13.8 | 23, 29 | 140 | 3,590 | 0.7 |
 | Hence | evening | 45,500 | **Pass** | 0 | 3.9, 10.4, 15.5 | 22, 24 | 140 | 3,579 | 0.6 |
-| Hence | evening | 50,000 | Fail | 7 | 4.8, 18.9, 24.9 | 28, 33 | 140 | 3,905 | 1.4 |
+| Hence | evening | 50,000 | Fail | 8 | 4.8, 18.9, 24.9 | 28, 33 | 140 | 3,905 | 1.4 |
 
 At 50,000 Hence kept 7 of the 8 cores busy, so here the limit was CPU. Executors took 62 µs a request, and gateways 35.
 
@@ -48,7 +48,7 @@ On `steady.json` it had 23. **The host became busy during the sixth run**, and s
 | Peer | evening | 19,800 | Fail | 15 | 8.2, 32.3, 47.0 | 71, 90 | 301 | 4,246 | **30** |
 | Hence | evening | 45,000 | Fail | 11 | 4.7, 30.4, 47.0 | 38, 49 | 150 | 2,379 | **16** |
 | Hence | evening | 41,000 | Fail | 10 | 4.9, 33.6, 63.3 | 43, 66 | 160 | 2,287 | **24** |
-| Hence | evening | 41,000 | Fail | 12 | 4.1, 28.7, 65.8 | 36, 74 | 155 | 2,191 | **5.5** |
+| Hence | evening | 41,000 | Fail | 11 | 4.1, 28.7, 65.8 | 36, 74 | 155 | 2,191 | **5.5** |
 
 So 05e4a60 has no passing run on `evening.json`. The smaller driver took 7 µs off the gateways, and did not change the verdict near 50,000.
 
@@ -62,7 +62,7 @@ Other work ran on 16 of its cores and on its one disk, which can fail a window. 
 | System | Workload | Rate | | Bad | Reads | Writes | CPU µs | MB |
 |---|---|--:|---|--:|---|---|--:|--:|
 | Peer | steady | 10,000 | Fail | 4 | 4.5, 24.5, 48.0 | 60, 94 | 434 | 12,171 |
-| Hence at 05e4a60 | steady | 10,000 | Fail | 8 | 2.2, 11.1, 64.5 | 70, 129 | 249 | 3,254 |
+| Hence at 05e4a60 | steady | 10,000 | Fail | 7 | 2.2, 11.1, 64.5 | 70, 129 | 249 | 3,254 |
 | Peer | steady | 9,100 | Fail | 3 | 3.2, 18.2, 24.9 | 46, 69 | 456 | 11,273 |
 | Peer | steady | 8,200 | Fail | 5 | 3.2, 16.8, 32.3 | 47, 102 | 512 | 10,311 |
 
