@@ -28,6 +28,9 @@ Earlier, in single runs at 75,000/s on nine serving machines, where p99 was 27 t
 
 **We pin, and use short slices.** Neither needs privileges. The slices' gain is about a millisecond, which is within the noise of these runs.
 
+The finished mechanism was then switched off and on from outside, five times in turn, on eight serving and four storage machines at 50,000/s. Their hosts were
+busy, and took up to a quarter of one machine's time. Reads' p99 was 28.5, 23.4, 23.3, 33.0 and 23.0 ms without it, and 27.0, 17.4, 19.6, 20.7 and 18.6 with it.
+
 ## Who decides
 
 | Option | |

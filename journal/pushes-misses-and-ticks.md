@@ -37,7 +37,7 @@ Cold, invalidating is 3% cheaper, which is within the noise. So the gain belongs
 322. And with a node frozen, the slowest reads take three times as long. Our untested explanation is that each
 executor must find out for itself that a store is silent, where a relay finds out once for all.
 
-*Later this was reversed*, once machines had one cache each and a cold page's trips crossed a real network. Two ways to halve the hops were built: a relay on
+*Later this was reversed*, once machines had one cache each and a cold page's trips crossed a real network. [Two ways to halve the hops](a-cold-pages-hops.md) were built: a relay on
 each serving machine (4d650c9, removed in 1a2bffa), which has each follow every write, and cache servers that ask the stores themselves (283a4cc), which stayed.
 [Its price in packets](../docs/scaling.md#how-traffic-grows-with-the-fleet) falls on stores and serving machines.
 

@@ -46,6 +46,10 @@ moves the store's read earlier, and the round trip to the relay is what a miss c
 second, where the target has 27, and with more a pushed row is more often evicted unread. A model had predicted that 3% of pages
 would wait with 40 caches. We think that the other 4% miss a new reply's parent or a counter that had reached its push limit, but did not count.
 
+**Pushing what is missed later gained nothing.** Over a quarter of trips to the stores are for a new post's empty list of replies, when someone first opens it. An outside experiment learnt such reads
+from a sample of pushed ids, and pushed them too. Once misses went straight to the stores, we ran builds with and without it side by side on the same busy cores, at 8,000 requests/s and the target's proportions.
+CPU a request was 208 and 269 µs with it, and 204 and 272 without. It was left out.
+
 ## A row that nobody asked for
 
 A fill is safe because its read began a watch on the same ordered connection. A pushed row has no read, and that opens a race. A cache

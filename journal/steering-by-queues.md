@@ -103,6 +103,8 @@ Neither kept the limits for a whole stair by then, so the fall of the peak is no
 
 The drivers were saturated for some seconds of both old cold runs, and in neither new one.
 
+Some of these events [were run again](runs/twelve-machines.md#bursts-and-faults) once misses went straight to the stores.
+
 ## Left open
 
 - A cache that had been outrun was slow to leave a relay that then went deaf, as [an independent check](runs/outside-check.md#after-the-last-change-to-hedging) found. That went with the hedging past relays (283a4cc).

@@ -230,3 +230,5 @@ ledger, and repaired the others. So the key was never lost.
 
 `with_victim` now makes a second write, and waits for that to show too. A store runs one fold at a time, so the first is then committed. No fault, assertion or limit changed.
 `a_flipped_bit_on_each_of_three_stores_is_repaired_where_it_is` waits likewise, since it could have passed with only two stores damaged.
+
+Someone who did not write that change read it, and found it as strict: it only makes sure that the damage is done to a file that counts.
