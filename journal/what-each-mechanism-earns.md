@@ -77,3 +77,8 @@ Neither was measured on separate machines. 229a8d3 is the last commit with all o
 
 **Wrong guess.** [Rings had won by a fifth](links-and-wake-ups.md#rings-against-tcp) of the serving roles' CPU in two runs of three. That was with
 a window of 250 µs at most. With 1 to 2 ms a write carries a whole batch, and a ring's reader is asleep and needs its system call anyway.
+
+## A later doubt
+
+In [one later pair of runs](runs/top-rates-on-one-machine.md) on `evening.json` at 54,000 requests/s, a build with rings and huge pages took 125 µs a request, and one without either took 133.
+Reads' p99 was 17.5 and 31 ms. That is more than the 2.4% above, and nearer the top rate. It has not been repeated, and should be before the removal is taken as settled.
