@@ -7,7 +7,7 @@ The peer is the yardstick's `redis`, with Redis 7.0.15 and Node 20.20.2. **No ru
 |---|--:|--:|--:|---|
 | The peer, `evening.json` | 18,000 | | | Passed twice, and failed twice at 19,800 |
 | Hence, `evening.json` | 45,500 | 2.5 | 3, 4 | **Both missed.** Passed twice, and failed twice at 50,000. It is of 6378d64 |
-| Hence, `steady.json` | Not settled | 1.78, if 32,000 holds | 1.75, 3 | One pass at 32,000, and one failure on a disturbed host. Time ran out before the third try, or any other rate |
+| Hence, `steady.json` | At least 32,000 | 1.78 | 1.75, 3 | The floor is met. Two passes, and one failure on a disturbed host. No higher rate was tried |
 | The peer, `steady.json` | Not found | | | It failed its one try at each of 10,000, 9,100 and 8,200, on a shared host |
 
 On `steady.json` at 10,000 requests/s, Hence ended with **3,254 MB** and the peer with **12,171 MB**.
@@ -54,6 +54,9 @@ So 05e4a60 has no passing run on `evening.json`. The smaller driver took 7 µs o
 
 **d5fef9e, which still has rings and executors' huge pages, took 6% less CPU at 54,000 than 05e4a60**, with little over half the p99 and 1.3 GB more memory.
 That is one run each, twelve minutes apart, and other commits lie between them. But the two were removed as worth 2.4% together, so it should be repeated.
+
+The third try on `steady.json` at 32,000 was made later, by itself, on another such host and at e8899ac. It **passed**. Reads took 3.4, 10.0 and 13.0 ms, writes 21 and 24, and a request
+183 µs of CPU. The cores waited 1.4 s.
 
 ## Host C: shared
 
