@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use crate::harness::{Cluster, fails, succeeds};
+use crate::harness::{Cluster, fails, succeeds, transcript};
 
 const SMALL: &str = "--users 200 --follows 5 --posts 2 --rate 100 --warm-up 0 --seconds 2";
 
@@ -24,10 +24,14 @@ fn a_failed_run_says_why_and_keeps_its_report() {
     let report = complaint.split_whitespace().last().unwrap();
     let written = || std::fs::metadata(report).unwrap().modified().unwrap();
     let (before, mut merge) = (written(), cluster.command(&format!("bench merge {report} --read-ms 0")));
-    let table = merge.env("TMPDIR", cluster.scratch.path()).output().unwrap().stdout;
+    let output = merge.env("TMPDIR", cluster.scratch.path()).output().unwrap();
     assert_eq!(written(), before, "a merge that fails must leave its files alone");
-    let table = String::from_utf8(table).unwrap();
-    assert!(table.lines().last().unwrap().starts_with("FAIL: p99 of reads"), "{table}");
+    let table = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        table.lines().last().is_some_and(|verdict| verdict.starts_with("FAIL: p99 of reads")),
+        "{}",
+        transcript(&merge, &output)
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
+use crate::harness::{Client, Cluster, eventually, succeeds, transcript, uuid_v7};
 
 /// Short, so that folds, trims and repairs come within seconds.
 pub const BRISK: &str =
@@ -105,7 +105,7 @@ fn may_mount(test: &str) -> bool {
     let mut again = unshare();
     again.arg(std::env::current_exe().unwrap()).args(["--exact", &format!("full_disks::{test}")]);
     let output = again.env("HENCE_TEST_MAY_MOUNT", "1").output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    assert!(output.status.success(), "{}", transcript(&again, &output));
     false
 }
 

@@ -283,8 +283,8 @@ fn a_store_may_have_more_files_than_it_may_open() {
         let mut command = std::process::Command::new("sh");
         command.arg("-c").arg(format!("ulimit -n {LIMIT} && exec \"$0\" --exact {name}"));
         let output = command.arg(std::env::current_exe().unwrap()).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stdout);
-        return assert!(said.contains("1 passed"), "{said}");
+        let [said, complaint] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+        return assert!(said.contains("1 passed"), "{said}{complaint}");
     }
     let folder = tempfile::tempdir().unwrap();
     let disk = RealDisk(folder.path().into());

@@ -1,6 +1,6 @@
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -33,11 +33,17 @@ pub fn hence() -> Command {
     command
 }
 
+/// How a command ended and all that it wrote, for the message of a test that fails.
+pub fn transcript(command: &Command, output: &Output) -> String {
+    let [printed, complaint] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    format!("{command:?} ended with {}\n{printed}{complaint}", output.status)
+}
+
 /// Gives what it printed.
 #[track_caller]
 pub fn succeeds(command: &mut Command) -> String {
     let output = command.output().unwrap();
-    assert!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{}", transcript(command, &output));
     String::from_utf8(output.stdout).unwrap().trim_end().into()
 }
 
@@ -45,7 +51,7 @@ pub fn succeeds(command: &mut Command) -> String {
 #[track_caller]
 pub fn fails(command: &mut Command) -> String {
     let output = command.output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "{command:?}: {output:?}");
+    assert_eq!(output.status.code(), Some(1), "{}", transcript(command, &output));
     String::from_utf8(output.stderr).unwrap().trim_end().into()
 }
 
@@ -140,6 +146,24 @@ impl Cluster {
         succeeds(&mut self.command(words))
     }
 
+    /// Gives what it printed in the end. A test that fails shows each different way in which it failed meanwhile.
+    #[track_caller]
+    pub fn run_until_it_succeeds(&self, words: &str) -> String {
+        let (mut command, mut last) = (self.command(words), String::new());
+        eventually(&format!("`hence {words}` succeeds"), || {
+            let output = command.output().unwrap();
+            if output.status.success() {
+                return Some(String::from_utf8(output.stdout).unwrap().trim_end().into());
+            }
+            let failure = transcript(&command, &output);
+            if failure != last {
+                eprintln!("{failure}");
+                last = failure;
+            }
+            None
+        })
+    }
+
     #[track_caller]
     pub fn refuses(&self, words: &str) -> String {
         fails(&mut self.command(words))
@@ -163,9 +187,7 @@ impl Cluster {
     }
 
     pub fn wait_until_whole(&self) {
-        eventually("verify passes", || {
-            self.command("verify").output().unwrap().status.success().then_some(())
-        });
+        self.run_until_it_succeeds("verify");
     }
 }
 
@@ -173,8 +195,9 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
             for words in ["status", "logs --lines 15"] {
-                let output = self.command(words).output().unwrap();
-                eprintln!("$ hence {words}\n{}", String::from_utf8_lossy(&output.stdout));
+                let mut command = self.command(words);
+                let output = command.output().unwrap();
+                eprintln!("{}", transcript(&command, &output));
             }
         }
         let _ = self.command("down").output();

@@ -4,7 +4,7 @@ mod cluster;
 use std::time::{Duration, Instant};
 
 pub use client::{Client, uuid_v7};
-pub use cluster::{Cluster, Ports, fails, hence, succeeds};
+pub use cluster::{Cluster, Ports, fails, hence, succeeds, transcript};
 
 /// Waits for `check` to give a value.
 #[track_caller]
