@@ -30,6 +30,19 @@ impl Memory {
     }
 }
 
+/// What a job holds, in bytes.
+struct Weight {
+    own: usize,
+    /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
+    engines: usize,
+}
+
+impl Weight {
+    fn total(&self) -> usize {
+        self.own + self.engines
+    }
+}
+
 impl Executor {
     pub(crate) fn patrol_memory(&mut self, io: &mut dyn Io) {
         if io.now() < self.memory.next_weighing {
@@ -37,12 +50,12 @@ impl Executor {
         }
         self.memory.next_weighing = io.now() + WEIGH_EVERY;
         let mut weights = Vec::from_iter(self.weigh_jobs());
-        let mut total: usize = weights.iter().map(|(_, bytes)| bytes).sum();
-        weights.sort_unstable_by_key(|&(id, bytes)| (bytes, id));
+        let mut total: usize = weights.iter().map(|(_, weight)| weight.total()).sum();
+        weights.sort_unstable_by_key(|(id, weight)| (weight.total(), *id));
         while total > self.memory.bound
-            && let Some((heaviest, bytes)) = weights.pop()
+            && let Some((heaviest, weight)) = weights.pop()
         {
-            if bytes > self.memory.bound {
+            if weight.own > self.memory.bound {
                 let complaint = format!(
                     "the request's calls held more than {} MiB at once: run fewer of them side by side",
                     self.memory.bound >> 20
@@ -51,17 +64,21 @@ impl Executor {
             } else {
                 self.refuse(heaviest, self.overloaded(Resource::Memory), io);
             }
-            total -= bytes;
+            total -= weight.total();
         }
     }
 
-    fn weigh_jobs(&mut self) -> Table<JobId, usize> {
+    fn weigh_jobs(&mut self) -> Table<JobId, Weight> {
         let mut weights = Table::default();
         for (&id, call) in &self.work.calls {
             let Some(job) = self.work.jobs.get(&call.job) else { continue };
-            let heap = self.programs.runtime(job.scope.code).map_or(0, |runtime| runtime.memory(id));
-            let weight = weights.entry(call.job).or_insert(size_of::<Job>() + job.run.fetched_bytes);
-            *weight += size_of::<Call>() + call.arguments.len() + call.writes.bytes() + heap;
+            let own = size_of::<Job>() + job.run.fetched_bytes;
+            let weight = weights.entry(call.job).or_insert(Weight { own, engines: 0 });
+            weight.own += size_of::<Call>() + call.arguments.len() + call.writes.bytes();
+            if let Some(runtime) = self.programs.runtime(job.scope.code) {
+                weight.own += runtime.memory(id);
+                weight.engines += runtime.engine_share(id);
+            }
         }
         weights
     }

@@ -92,9 +92,10 @@ pub enum Step {
     /// For a missed read or a callee.
     Waiting,
     Done(Outcome),
-    /// It was dropped, and should run again where it holds nobody up. Either it ran past
-    /// [`Limits::slice`], or it was waiting in an engine that a runaway call has wrecked.
+    /// It ran past [`Limits::slice`] and was dropped. It should run again where it holds nobody up.
     OverSlice,
+    /// It has not begun, as it needed a new engine and the top level failed this time. That is no fault of the call's.
+    NoEngine,
 }
 
 /// What one call may use.

@@ -3,6 +3,7 @@
 mod callees;
 mod cancelling;
 mod chains;
+mod evictions;
 mod misses;
 mod refusals;
 mod rig;
