@@ -1,12 +1,12 @@
-//! Which nodes a ledger should be on. Nothing here bears on safety, but for the two zones.
+//! Which nodes a ledger should be on. Nothing here bears on safety, but for the three machines and two zones.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causal::LedgerId;
 use wire::Room;
-use wire::map::{Map, NodeId, Role};
+use wire::map::{MIN_ZONES, Map, NodeId, Role};
 use wire::message::replicate::Health;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -81,7 +81,7 @@ pub fn founders(map: &Map, ledger: LedgerId) -> Option<Trio> {
     })
 }
 
-/// The best `per_zone` nodes of each zone to ask whether they could join.
+/// The best `per_zone` nodes of each zone to ask whether they could join, on as many machines as can be.
 pub fn candidates(
     map: &Map,
     ledger: LedgerId,
@@ -91,10 +91,14 @@ pub fn candidates(
     let nodes = Nodes::new(map, ledger);
     let mut ranked: Vec<NodeId> = nodes.all().collect();
     ranked.sort_by_cached_key(|&node| (unlikely(node), nodes.draining(node), nodes.rank(node)));
+    let mut machines = BTreeSet::new();
+    let is_first: BTreeMap<_, _> =
+        ranked.iter().map(|&node| (node, machines.insert(map.machine(node)))).collect();
+    ranked.sort_by_cached_key(|&node| (unlikely(node), !is_first[&node]));
     nodes.by_zone(ranked.into_iter()).into_iter().flat_map(|zone| zone.into_iter().take(per_zone)).collect()
 }
 
-/// Three of `available` in at least two zones, by `preference` (lower is better) before all else.
+/// Three of `available` on three machines in at least two zones, by `preference` (lower is better) before all else.
 /// Within a zone, a node that still `has_a_copy` comes before one with less to do.
 pub fn choose<K: Ord>(
     map: &Map,
@@ -104,11 +108,14 @@ pub fn choose<K: Ord>(
     has_a_copy: impl Fn(NodeId) -> bool,
 ) -> Option<Trio> {
     let nodes = Nodes::new(map, ledger);
+    if !map.is_spread(available) {
+        return None;
+    }
     let mut chosen = Vec::new();
     for _ in 0..3 {
         let zones_with = |node| map.zones(&[&chosen[..], &[node]].concat());
-        let others = available.iter().copied().filter(|node| !chosen.contains(node));
-        let best = others.filter(|&node| chosen.len() < 2 || zones_with(node) >= 2).min_by_key(|&node| {
+        let others = available.iter().copied().filter(|&node| map.may_choose(node, &chosen, available));
+        let best = others.min_by_key(|&node| {
             (
                 preference(node),
                 nodes.draining(node),
@@ -122,7 +129,7 @@ pub fn choose<K: Ord>(
 }
 
 /// A better trio that differs by one member, or else by which of them leads. Unless `for_balance`,
-/// it is better only if it has fewer unfit members or more zones.
+/// it is better only if it has more machines, fewer unfit members or more zones.
 pub fn improve(
     map: &Map,
     ledger: LedgerId,
@@ -135,14 +142,20 @@ pub fn improve(
     let unfit = |node| nodes.draining(node) || slow.contains(&node);
     let cost = |trio: &Trio| {
         let load: usize = trio.iter().map(|&node| nodes.load(node)).sum();
-        (trio.iter().filter(|&&node| unfit(node)).count(), Reverse(map.zones(trio)), load)
+        (
+            Reverse(map.machines(trio)),
+            trio.iter().filter(|&&node| unfit(node)).count(),
+            Reverse(map.zones(trio)),
+            load,
+        )
     };
     let newcomers = nodes.all().filter(|&node| !members.contains(&node) && !unfit(node) && usable(node));
     let [leader, second, third] = members;
     let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
-    let best = swaps.filter(|trio| map.zones(trio) >= 2).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
-    let (unfit_members, zones, load) = cost(&members);
-    let to_beat = (unfit_members, zones, if for_balance { load } else { 0 });
+    let is_apart = |trio: &Trio| map.zones(trio) >= MIN_ZONES && !map.shares_machine(trio[2], &trio[..2]);
+    let best = swaps.filter(is_apart).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
+    let (machines, unfit_members, zones, load) = cost(&members);
+    let to_beat = (machines, unfit_members, zones, if for_balance { load } else { 0 });
     if let Some(trio) = best.filter(|trio| cost(trio) < to_beat) {
         return Some(trio);
     }
@@ -158,4 +171,50 @@ pub fn improve(
         .into_iter()
         .min_by_key(|trio| (unfit(trio[0]), for_balance.then(|| leads(trio[0]))))
         .filter(|trio| *trio != members)
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::map::{Epoch, Node};
+
+    use super::*;
+
+    /// Nodes from 0 up, each in a zone and on a machine.
+    fn map_of(places: &[(&str, u8)]) -> Map {
+        let node = |(id, &(zone, machine)): (NodeId, &(&str, u8))| {
+            let roles = [(Role::Ledger, ([127, 0, 0, machine], id as u16).into())].into();
+            let (name, zone) = (id.to_string(), zone.to_owned());
+            (id, Node { name, zone, dir: String::new(), roles, url: None, draining: false, spare: false })
+        };
+        Map {
+            version: 1,
+            secret: [0; 32],
+            settings: wire::Settings::default(),
+            nodes: (0..).zip(places).map(node).collect(),
+            ledgers: vec![Epoch::default()],
+            ranges: Vec::new(),
+            apps: BTreeMap::new(),
+            import: None,
+        }
+    }
+
+    fn lowest_trio(places: &[(&str, u8)]) -> Option<Trio> {
+        let map = map_of(places);
+        choose(&map, 0, &Vec::from_iter(map.nodes.keys().copied()), |node| node, |_| false)
+    }
+
+    #[test]
+    fn members_are_on_three_machines_or_there_are_none() {
+        assert_eq!(lowest_trio(&[("a", 1), ("a", 1), ("b", 2), ("b", 2), ("b", 3)]), Some([0, 2, 4]));
+        assert_eq!(lowest_trio(&[("a", 1), ("a", 1), ("b", 2), ("c", 2)]), None);
+        assert_eq!(lowest_trio(&[("a", 1), ("a", 2), ("a", 3), ("b", 2)]), Some([0, 2, 3]));
+        assert_eq!(lowest_trio(&[("a", 1), ("b", 1), ("c", 1)]), Some([0, 1, 2]), "a local cluster");
+    }
+
+    #[test]
+    fn a_planned_move_parts_members_that_share_a_machine_and_joins_none() {
+        let map = map_of(&[("a", 1), ("a", 1), ("b", 2), ("b", 3)]);
+        assert!(improve(&map, 0, [0, 1, 2], &[], false, |_| true).is_some_and(|trio| map.is_spread(&trio)));
+        assert_eq!(improve(&map, 0, [0, 2, 3], &[3], true, |_| true), None);
+    }
 }

@@ -2,6 +2,7 @@
 //! by an operator's command, and is never consulted on a request's path except from memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr};
 
 use causal::{LedgerId, Time};
 use lattice::{Kind, Place, Span, Text};
@@ -11,6 +12,19 @@ use crate::import::Import;
 use crate::{Address, Settings};
 
 pub type NodeId = u32;
+
+/// How many copies of a range or a ledger there are, each on a machine of its own.
+pub const COPIES: usize = 3;
+/// The fewest failure domains that those may be in.
+pub const MIN_ZONES: usize = 2;
+
+/// Tells the nodes that are lost together when a machine is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MachineId {
+    At(IpAddr),
+    /// A node that stands for a machine, as in a local cluster.
+    Own(NodeId),
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Map {
@@ -49,6 +63,45 @@ impl Map {
     pub fn zones(&self, nodes: &[NodeId]) -> usize {
         let is_first = |at: usize| nodes[..at].iter().all(|&other| self.zone(other) != self.zone(nodes[at]));
         (0..nodes.len()).filter(|&at| is_first(at)).count()
+    }
+
+    /// The machine that a node is on, which is told by its IP address. If all storage is at 127.0.0.1, where no
+    /// other machine can reach it, this is a local cluster, and each node stands for a machine.
+    pub fn machine(&self, node: NodeId) -> MachineId {
+        let is_local = || {
+            let mut storage = self.with_role(Role::Ledger).chain(self.with_role(Role::Store));
+            storage.all(|(_, address)| address.ip() == Ipv4Addr::LOCALHOST)
+        };
+        match self.nodes.get(&node).and_then(|node| node.roles.values().next()).map(Address::ip) {
+            Some(ip) if ip != Ipv4Addr::LOCALHOST || !is_local() => MachineId::At(ip),
+            _ => MachineId::Own(node),
+        }
+    }
+
+    /// How many machines these nodes are on.
+    pub fn machines(&self, nodes: &[NodeId]) -> usize {
+        nodes.iter().map(|&node| self.machine(node)).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Whether `node` is on the machine of one of the `others`.
+    pub fn shares_machine(&self, node: NodeId, others: &[NodeId]) -> bool {
+        let machine = self.machine(node);
+        others.iter().any(|&other| self.machine(other) == machine)
+    }
+
+    /// Whether these nodes can keep copies that outlast the loss of any two machines, or of a zone.
+    pub fn is_spread(&self, nodes: &[NodeId]) -> bool {
+        self.machines(nodes) >= COPIES && self.zones(nodes) >= MIN_ZONES
+    }
+
+    /// Whether `node` may be the next to get a copy, after those `chosen`, so that all are spread in the end.
+    /// If the nodes that are `available` [are spread](Map::is_spread), one of them always may.
+    pub fn may_choose(&self, node: NodeId, chosen: &[NodeId], available: &[NodeId]) -> bool {
+        let with = [chosen, &[node]].concat();
+        let adds_a_zone =
+            |&other: &NodeId| self.zone(other) != self.zone(node) && !self.shares_machine(other, &with);
+        !self.shares_machine(node, chosen)
+            && (self.zones(&with) >= MIN_ZONES || (with.len() < COPIES && available.iter().any(adds_a_zone)))
     }
 
     /// How many ledgers and ranges a node has any part in.

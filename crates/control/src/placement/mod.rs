@@ -8,7 +8,7 @@
 //!    could answer for.
 //!
 //! So a copy is given up only while three others are known to be whole. Repair, draining, spreading
-//! over failure domains and balancing differ only in why a move begins, which `planner` decides by
+//! over machines and failure domains, and balancing differ only in why a move begins, which `planner` decides by
 //! the one measure in `cost`. When no store has room for a range, `room` has writes refused.
 
 mod cost;
@@ -29,11 +29,8 @@ use planner::Planner;
 pub use room::{disk_warning, fullest, room};
 use sightings::Sightings;
 use wire::Space;
-use wire::map::{Map, NodeId, Range};
+use wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range};
 use wire::message::control::{Effort, RangeReport};
-
-const COPIES: usize = 3;
-const LEAST_ZONES: usize = 2;
 
 /// A store's last heartbeat.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +55,6 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
     let (mut brought_in, mut let_go) = (Vec::new(), None);
     if ranges.is_empty() {
         ranges = shape::found(&seen);
-        brought_in = shape::spares_to_found_with(&seen);
     } else {
         ranges.iter_mut().for_each(|range| moves::settle(range, &seen));
         strays::reclaim(&mut ranges, &seen);
@@ -72,6 +68,22 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
     }
     let changed = ranges != map.ranges || !brought_in.is_empty() || let_go.is_some();
     map.ranges = ranges;
+    assign_spares(map, &brought_in, let_go);
+    changed
+}
+
+/// Brings in the spares that a cluster with no ranges needs, if it has too few other stores. That is for when
+/// no more are expected: machines start in any order. Returns whether the map changed.
+pub fn found_with_spares(map: &mut Map, stores: &Stores) -> bool {
+    if !map.ranges.is_empty() {
+        return false;
+    }
+    let brought_in = shape::spares_to_found_with(&Sightings::new(map, stores));
+    assign_spares(map, &brought_in, None);
+    !brought_in.is_empty()
+}
+
+fn assign_spares(map: &mut Map, brought_in: &[NodeId], let_go: Option<NodeId>) {
     for (id, node) in &mut map.nodes {
         if brought_in.contains(id) {
             tracing::info!("the spare {} is brought in", node.name);
@@ -81,7 +93,6 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
             node.draining = true;
         }
     }
-    changed
 }
 
 /// The least time between two changes of the ranges. Each sends the whole map to the registry and to
@@ -128,13 +139,15 @@ fn lowest(map: &Map, stores: &Stores, reported: fn(&Sightings, NodeId, &Range) -
 pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
     let seen = Sightings::new(map, stores);
     if map.ranges.is_empty() {
-        return vec!["three stores in two failure domains: start them with `hence node start`".into()];
+        return vec![
+            "stores on three machines in two failure domains: start them with `hence node start`".into(),
+        ];
     }
     let count = |stuck: &dyn Fn(&Range) -> bool| map.ranges.iter().filter(|range| stuck(range)).count();
     let lost = count(&|range| range.replicas.iter().all(|&node| seen.gone(node)));
     let cramped = count(&|range| {
         let unfit = |&node: &NodeId| seen.gone(node) || seen.draining(node);
-        range.joining.is_empty() && range.replicas.iter().any(unfit)
+        range.joining.is_empty() && (range.replicas.iter().any(unfit) || !map.is_spread(&range.replicas))
     });
     let mut waiting = Vec::new();
     if lost > 0 {
@@ -145,8 +158,9 @@ pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
     }
     if cramped > lost {
         let cramped = cramped - lost;
-        waiting
-            .push(format!("a store with room for a copy of {cramped} ranges: start a dead node, or add one"));
+        waiting.push(format!(
+            "a store with room for a copy of {cramped} ranges, on a machine that has none: start a dead node, or add one"
+        ));
     }
     waiting
 }

@@ -1,9 +1,8 @@
 //! Finishing and calling off moves.
 
 use wire::Space;
-use wire::map::{NodeId, Range};
+use wire::map::{MIN_ZONES, Map, NodeId, Range};
 
-use super::LEAST_ZONES;
 use super::sightings::Sightings;
 
 /// Takes a range's moves as far as its stores' reports allow.
@@ -11,12 +10,11 @@ pub fn settle(range: &mut Range, seen: &Sightings) {
     range.joining.retain(|joining| !seen.gone(joining.to) && !seen.draining(joining.to));
     for joining in std::mem::take(&mut range.joining) {
         let informed = seen.sighting(joining.to).is_some_and(|store| store.map_version > joining.after);
-        let replicas = swapped(&range.replicas, joining.from, joining.to);
         match seen.durable(joining.to, range) {
             // It counted on another move to keep the copies apart. It is chosen afresh.
-            Some(_) if informed && seen.map.zones(&replicas) < LEAST_ZONES => {}
+            Some(_) if informed && !may_replace(seen.map, &range.replicas, joining.from, joining.to) => {}
             Some(durable) if informed => {
-                range.replicas = replicas;
+                range.replicas = swapped(&range.replicas, joining.from, joining.to);
                 range.leaving.push(joining.from);
                 range.handover = range.handover.max(durable);
             }
@@ -29,6 +27,16 @@ pub fn settle(range: &mut Range, seen: &Sightings) {
     if range.replicas.iter().all(|&node| seen.durable(node, range) >= outstayed) {
         range.leaving.clear();
     }
+}
+
+/// Whether `to` would have a machine to itself in the place of `from`, and leave the replicas in enough zones.
+pub fn may_replace(map: &Map, replicas: &[NodeId], from: NodeId, to: NodeId) -> bool {
+    !map.shares_machine(to, &without(replicas, from)) && map.zones(&swapped(replicas, from, to)) >= MIN_ZONES
+}
+
+/// The replicas that stay when `from` goes.
+pub fn without(replicas: &[NodeId], from: NodeId) -> Vec<NodeId> {
+    replicas.iter().copied().filter(|&node| node != from).collect()
 }
 
 /// The replicas, with `to` in the place of `from`.

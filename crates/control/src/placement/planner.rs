@@ -1,23 +1,23 @@
 //! Choosing which moves to begin.
 //!
-//! A replica moves because it must (its store is gone, failing, draining or full), because it shares a failure
-//! domain needlessly, or because the move lowers the higher [utilization](super::cost) of the two
-//! stores. In every case it goes to the store that keeps the most failure domains and then has the
-//! lowest utilization, among those whose disks have room for it beside the copies already on their way.
+//! A replica moves because it must (its store is gone, failing, draining or full, or on another replica's machine),
+//! because it shares a failure domain needlessly, or because the move lowers the higher [utilization](super::cost) of
+//! the two stores. In every case it goes to the store that keeps the most failure domains and then has the lowest
+//! utilization, among those on other machines whose disks have room for it beside the copies already on their way.
 //! As many moves begin at once as their sources and targets can bear, each from the replica with the least to send.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use wire::import::Phase;
-use wire::map::{Move, NodeId, Range};
+use wire::map::{MachineId, Move, NodeId, Range};
 use wire::message::control::Effort;
 use wire::{Space, Table};
 
 use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
-use super::moves::planned;
+use super::moves::{planned, without};
 use super::sightings::Sightings;
-use super::{COPIES, LEAST_ZONES};
+use super::{COPIES, MIN_ZONES};
 
 /// How many ranges one store may be joining, which is as many as it copies at a time.
 const JOINS: f64 = 8.0;
@@ -46,6 +46,7 @@ fn copies(range: Demand) -> f64 {
 /// A store that is up and has measured its disk, as it will be once the moves under way are done.
 struct Store {
     zone: usize,
+    machine: MachineId,
     capacity: Capacity,
     demand: Demand,
     /// The bytes on its disk, and those of the copies that are on their way to it.
@@ -140,6 +141,7 @@ impl<'a> Planner<'a> {
             };
             let store = Store {
                 zone: zones[&node],
+                machine: seen.map.machine(node),
                 capacity: Capacity { space, operations, width },
                 demand: Demand::default(),
                 committed: space.used as f64,
@@ -229,22 +231,23 @@ impl<'a> Planner<'a> {
     /// The stores that could take the place of `from`, busy or not.
     fn offers(&self, range: &Range, index: usize, from: NodeId) -> impl Iterator<Item = Offer> {
         let demand = self.demands[index];
-        let staying = planned(range).into_iter().filter(|&node| node != from);
-        let mut others: Vec<Option<usize>> = staying.map(|node| self.zones.get(&node).copied()).collect();
+        let staying = without(&planned(range), from);
+        let taken: Vec<MachineId> = staying.iter().map(|&node| self.seen.map.machine(node)).collect();
+        let mut others: Vec<Option<usize>> =
+            staying.iter().map(|node| self.zones.get(node).copied()).collect();
         others.sort_unstable();
         others.dedup();
         self.stores.iter().filter_map(move |(&node, store)| {
             let zones = others.len() + usize::from(!others.contains(&Some(store.zone)));
             let has_room = store.capacity.fits(store.committed + demand.bytes);
-            (store.duty != Duty::Draining && zones >= LEAST_ZONES && has_room && !range.needs(node)).then(
-                || Offer {
-                    node,
-                    zones,
-                    cost: store.cost(demand),
-                    is_standby: store.duty == Duty::Standby,
-                    joins: store.joins,
-                },
-            )
+            let is_apart = zones >= MIN_ZONES && !taken.contains(&store.machine);
+            (store.duty != Duty::Draining && is_apart && has_room && !range.needs(node)).then(|| Offer {
+                node,
+                zones,
+                cost: store.cost(demand),
+                is_standby: store.duty == Duty::Standby,
+                joins: store.joins,
+            })
         })
     }
 
@@ -295,7 +298,7 @@ impl<'a> Planner<'a> {
         range.joining.push(Move { from, to, source, after: self.seen.map.version });
     }
 
-    /// Replaces replicas that are gone, failing, draining or full, or that share a failure domain needlessly.
+    /// Replaces replicas that are gone, failing, draining or full, or share a machine, or needlessly a failure domain.
     fn repair(&mut self, range: &mut Range, index: usize) {
         let seen = self.seen;
         let mut replicas = range.replicas.clone();
@@ -305,9 +308,10 @@ impl<'a> Planner<'a> {
             let spread = seen.map.zones(&nodes);
             let is_draining = seen.draining(from) && !self.brought_in.contains(&from);
             let is_lost = seen.gone(from) || seen.is_failing(from, range);
-            let least = match is_lost || is_draining || self.must_shed(from, range) {
+            let is_crowded = seen.map.shares_machine(from, &without(&nodes, from));
+            let least = match is_lost || is_draining || is_crowded || self.must_shed(from, range) {
                 _ if !nodes.contains(&from) => continue,
-                true => LEAST_ZONES,
+                true => MIN_ZONES,
                 false if spread < COPIES && range.joining.is_empty() && seen.up(from) => spread + 1,
                 false => continue,
             };

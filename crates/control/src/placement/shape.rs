@@ -7,7 +7,7 @@ use wire::map::{NodeId, Range};
 
 use super::cost::Demand;
 use super::sightings::Sightings;
-use super::{COPIES, LEAST_ZONES};
+use super::{COPIES, MIN_ZONES};
 
 /// Each store holds about this many ranges at least, so that its load can change by small steps.
 const RANGES_A_STORE: usize = 4;
@@ -32,7 +32,7 @@ fn ranges_a_store(seen: &Sightings) -> usize {
 /// as few distinct sets of replicas as it can, which saves the ledgers work.
 pub fn found(seen: &Sightings) -> Vec<Range> {
     let expected = |node| !seen.up(node) && !seen.gone(node) && !seen.draining(node);
-    if seen.fit.len() < COPIES || seen.map.zones(&seen.fit) < LEAST_ZONES || seen.all().any(expected) {
+    if !seen.map.is_spread(&seen.fit) || seen.all().any(expected) {
         return Vec::new();
     }
     let mut held: Vec<(usize, NodeId)> = seen.fit.iter().map(|&node| (0, node)).collect();
@@ -43,7 +43,7 @@ pub fn found(seen: &Sightings) -> Vec<Range> {
             let crowd =
                 |node| set.iter().filter(|&&other| seen.map.zone(other) == seen.map.zone(node)).count();
             let overlap = |node| set.iter().filter_map(|&other| shared.get(&(node, other))).sum::<usize>();
-            let others = held.iter_mut().filter(|(_, node)| !set.contains(node));
+            let others = held.iter_mut().filter(|(_, node)| seen.map.may_choose(*node, &set, &seen.fit));
             let (count, node) = others
                 .min_by_key(|(count, node)| (crowd(*node), *count, overlap(*node), *node))
                 .expect("there are enough stores");
@@ -65,13 +65,19 @@ pub fn found(seen: &Sightings) -> Vec<Range> {
     (0..).zip(sets).map(|(index, replicas)| Range::new(span(index), replicas)).collect()
 }
 
-/// The spares to bring in, if a new cluster has too few other stores. Those that it can do without
-/// are let go again later.
+/// The spares to bring in, if a new cluster has too few other stores: each adds a machine or a zone that it lacks.
 pub fn spares_to_found_with(seen: &Sightings) -> Vec<NodeId> {
-    let others: Vec<NodeId> = seen.all().filter(|&node| !seen.gone(node) && !seen.draining(node)).collect();
-    let are_enough = others.len() >= COPIES && seen.map.zones(&others) >= LEAST_ZONES;
-    let is_standby = |node: NodeId| seen.map.nodes[&node].spare && seen.draining(node) && seen.up(node);
-    seen.all().filter(|&node| !are_enough && is_standby(node)).collect()
+    let map = seen.map;
+    let mut stores: Vec<NodeId> =
+        seen.all().filter(|&node| !seen.gone(node) && !seen.draining(node)).collect();
+    let others = stores.len();
+    let spread = |nodes: &[NodeId]| (map.zones(nodes).min(MIN_ZONES), map.machines(nodes).min(COPIES));
+    for spare in seen.all().filter(|&node| map.nodes[&node].spare && seen.draining(node) && seen.up(node)) {
+        if spread(&[&stores[..], &[spare]].concat()) > spread(&stores) {
+            stores.push(spare);
+        }
+    }
+    stores.split_off(others)
 }
 
 /// Halves the ranges that are too wide, large or hot. No data moves. Returns whether there were any.

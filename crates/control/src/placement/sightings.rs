@@ -6,7 +6,7 @@ use wire::map::{Map, NodeId, Range, Role};
 use wire::message::control::{Effort, RangeReport};
 
 use super::cost::Demand;
-use super::{COPIES, LEAST_ZONES, Sighting, Stores};
+use super::{COPIES, Sighting, Stores};
 
 /// A report older than this may be of a disk that has since been lost.
 const FRESH: Duration = Duration::from_millis(1500);
@@ -17,7 +17,7 @@ pub struct Sightings<'a> {
     stores: &'a Stores<'a>,
     /// Those that are up and may take ranges.
     pub fit: Vec<NodeId>,
-    /// Whether so many stores are gone that three copies in two zones need those that an operator is
+    /// Whether so many stores are gone that three machines in two zones need those that an operator is
     /// draining. They then take ranges like any other, until enough stores are back.
     pub drains_suspended: bool,
 }
@@ -28,8 +28,7 @@ impl<'a> Sightings<'a> {
         let stays = |node: &NodeId| map.nodes[node].spare || !map.nodes[node].draining;
         let (staying, leaving): (Vec<_>, Vec<_>) =
             seen.all().filter(|&node| !seen.gone(node)).partition(stays);
-        seen.drains_suspended =
-            !leaving.is_empty() && (staying.len() < COPIES || map.zones(&staying) < LEAST_ZONES);
+        seen.drains_suspended = !leaving.is_empty() && !map.is_spread(&staying);
         seen.fit = seen.all().filter(|&node| seen.up(node) && !seen.draining(node)).collect();
         seen
     }

@@ -8,8 +8,8 @@
 //! 1. A range is cut wherever a store's copy begins or ends inside it. Each store then has each piece
 //!    entirely or not at all, which is what copying and the rest of placement expect.
 //! 2. A store with a stray takes the place of a replica that lacks the range, by an ordinary move that
-//!    has nothing to copy. One that may not, because it is drained or in the wrong failure domain, is
-//!    listed as `leaving`, so that it answers reads and is copied from.
+//!    has nothing to copy. One that may not, because it is drained, or on the wrong machine or in the wrong
+//!    failure domain, is listed as `leaving`, so that it answers reads and is copied from.
 //!
 //! Neither step gives up a copy, so a report that is out of date costs only time. Ranges never merge, so
 //! the first step does nothing unless the map has gone back, or a store has restarted halfway through a copy.
@@ -19,8 +19,7 @@ use std::collections::BTreeSet;
 use lattice::{Place, Span};
 use wire::map::{Move, NodeId, Range};
 
-use super::LEAST_ZONES;
-use super::moves::{planned, swapped};
+use super::moves::{may_replace, planned, swapped};
 use super::sightings::Sightings;
 
 /// Cuts ranges at the ends of the stores' whole copies, and puts the strays among those to use.
@@ -62,7 +61,9 @@ fn enlist(range: &mut Range, seen: &Sightings) {
         // A replica that has only just gone silent probably has the range still.
         let lacks_it = |node: NodeId| seen.gone(node) || (seen.up(node) && !is_whole(node, range));
         let replaced = (range.replicas.iter().copied())
-            .filter(|&from| nodes.contains(&from) && lacks_it(from) && zones_without(from) >= LEAST_ZONES)
+            .filter(|&from| {
+                nodes.contains(&from) && lacks_it(from) && may_replace(seen.map, &nodes, from, holder)
+            })
             .max_by_key(|&from| (zones_without(from), seen.gone(from)));
         if let Some(from) = replaced.filter(|_| !seen.draining(holder)) {
             tracing::info!(span = ?range.span, "node {holder} replaces node {from}, as it has a whole copy");

@@ -28,8 +28,17 @@ struct Model {
     moves: usize,
 }
 
+fn on_machine(machine: u32, node: NodeId) -> Address {
+    (std::net::Ipv4Addr::from_bits((10 << 24) + machine), node as u16).into()
+}
+
 impl Model {
     fn new(stores: u32, zones: u32) -> Model {
+        Model::on_machines(stores, stores, zones)
+    }
+
+    /// Stores are dealt out to the machines in turn, and machines to the zones.
+    fn on_machines(stores: u32, machines: u32, zones: u32) -> Model {
         let map = Map {
             version: 1,
             secret: [0; 32],
@@ -44,7 +53,10 @@ impl Model {
         let now = Time::from_millis(1_000_000);
         let mut model =
             Model { map, now, dead, copies, disks, speeds, bytes: 1e6, operations: (0.0, 0.0), moves: 0 };
-        (1..=stores).for_each(|node| model.add(node, node % zones, false));
+        for (node, machine) in (1..=stores).zip((1..=machines).cycle()) {
+            model.add(node, machine % zones, false);
+            model.put(node, machine);
+        }
         assert!(model.round());
         for range in &model.map.ranges {
             range.replicas.iter().for_each(|&node| model.copies.entry(node).or_default().push(range.span));
@@ -53,11 +65,22 @@ impl Model {
     }
 
     fn add(&mut self, id: NodeId, zone: u32, spare: bool) {
-        let roles = [(Role::Store, Address::from(([127, 0, 0, 1], id as u16)))].into();
+        let roles = [(Role::Store, on_machine(id, id))].into();
         let (name, zone) = (id.to_string(), zone.to_string());
         self.map
             .nodes
             .insert(id, Node { name, zone, dir: String::new(), roles, url: None, draining: spare, spare });
+    }
+
+    fn put(&mut self, node: NodeId, machine: u32) {
+        self.map.nodes.get_mut(&node).unwrap().roles.insert(Role::Store, on_machine(machine, node));
+    }
+
+    /// How many ranges have two replicas on one machine.
+    fn crowded(&self) -> usize {
+        let machine = |&node: &NodeId| self.map.address(node, Role::Store).unwrap().ip();
+        let machines = |range: &Range| range.replicas.iter().map(machine).collect::<BTreeSet<_>>().len();
+        self.map.ranges.iter().filter(|range| machines(range) < 3).count()
     }
 
     fn has(&self, node: NodeId, span: Span) -> bool {
@@ -162,7 +185,9 @@ impl Model {
             assert!(!has_grown || after.share() < Space::COPY_LIMIT, "{node} is filled to {after:?}");
         }
         let founded = !self.map.ranges.is_empty();
+        let was_apart = self.crowded() == 0;
         let changed = self.with_stores(improve);
+        assert!(!was_apart || self.crowded() == 0, "two copies have been put on one machine");
         self.map.version += u64::from(changed);
 
         let mut next = 0;
@@ -480,4 +505,50 @@ fn a_range_with_no_whole_copy_moves_only_to_a_store_with_room_for_it() {
         improve(&mut model.map, &stores);
         assert_eq!(model.holds(4) > 0.0, has_room);
     }
+}
+
+#[test]
+fn copies_stay_on_three_machines_through_repairs_drains_and_spares() {
+    for (stores, machines, zones) in [(12, 6, 3), (12, 6, 2), (10, 5, 3), (20, 5, 2)] {
+        let mut model = Model::on_machines(stores, machines, zones);
+        let on = |machine| (1..=stores).filter(move |node| node % machines == machine);
+        model.dead = on(3).map(|node| (node, model.now)).collect();
+        model.settle();
+        on(2).for_each(|node| model.map.nodes.get_mut(&node).unwrap().draining = true);
+        model.settle();
+        assert!(on(3).chain(on(2)).all(|node| model.holds(node) == 0.0));
+        for spare in 31..=34 {
+            model.add(spare, 0, true);
+            model.put(spare, 31);
+        }
+        for operations in [2e6, 0.0] {
+            model.operations.0 = operations;
+            model.settle();
+            assert_eq!(model.holds(31) > 0.0, operations > 0.0);
+        }
+    }
+}
+
+#[test]
+fn copies_that_share_a_machine_move_apart_as_soon_as_there_is_another() {
+    let mut model = Model::new(3, 2);
+    model.put(3, 1);
+    model.add(4, 0, false);
+    model.put(4, 2);
+    model.settle();
+    assert_eq!(model.crowded(), model.map.ranges.len());
+    assert!(
+        model.with_stores(|map, stores| waiting_for(map, stores))[0].contains("on a machine that has none")
+    );
+    model.add(5, 1, true);
+    model.settle();
+    assert_eq!(model.crowded(), 0);
+}
+
+#[test]
+fn a_repair_waits_rather_than_put_two_copies_on_a_machine() {
+    let mut model = Model::on_machines(6, 3, 3);
+    model.dead = [3, 6].map(|node| (node, model.now)).into();
+    model.settle();
+    assert!(model.holds(3) + model.holds(6) > 0.99);
 }

@@ -1,8 +1,8 @@
 use causal::Time;
 use follow::Uplink;
 use hence_control::code_id;
-use wire::map::{AppKey, Function, Manifest, Role};
-use wire::message::admin::{Declined, Edit};
+use wire::map::{AppKey, Function, Manifest, Node, Role};
+use wire::message::admin::{Command, Declined, Edit, Reply};
 use wire::message::control::{Amendment, Control};
 use wire::message::invoke::{Bundle, Invoke};
 use wire::{Message, Peer};
@@ -133,4 +133,49 @@ fn a_minority_of_fast_clocks_does_not_move_the_pulse() {
         assert!(cluster.gateway(0).uplink.pulse().wall < world::GENESIS + ms(10_000));
     }
     assert!(cluster.gateway(0).uplink.pulse().wall > world::GENESIS);
+}
+
+#[test]
+fn a_status_that_calls_a_running_role_down_is_provisional() {
+    let mut cluster = Cluster::start();
+    let check = |cluster: &mut Cluster| {
+        for _ in 0..500 {
+            if let Ok(Reply::Status(status)) = cluster.command(cluster.controller(0), Command::Status) {
+                let mut gateways = status.roles.iter().filter(|role| role.role == Role::Gateway);
+                assert!(status.is_provisional || (gateways.all(|it| it.up) && status.frontier > Time::ZERO));
+            }
+            cluster.world.run_for(ms(4));
+        }
+        assert!(!cluster.status(0).is_provisional);
+    };
+    cluster.world.kill(cluster.controllers[0]);
+    cluster.start_controller(0);
+    check(&mut cluster);
+    cluster.world.pause(cluster.controllers[0]);
+    cluster.world.run_for(ms(3000));
+    cluster.world.resume(cluster.controllers[0]);
+    check(&mut cluster);
+}
+
+#[test]
+fn a_new_cluster_uses_spares_only_for_stores_that_do_not_come() {
+    for late_stores in [2, 1] {
+        let mut cluster = Cluster::start();
+        for (index, spare) in
+            [false, true, true, true, false, false].into_iter().take(4 + late_stores).enumerate()
+        {
+            let (name, zone) = (format!("s{index}"), (index % 3).to_string());
+            let host = cluster.world.add_host(&name);
+            let store =
+                Node { zone, spare, draining: spare, ..node(&name, &[(Role::Store, host.address(1))]) };
+            let id = *cluster.edit(0, Edit::Join(store)).unwrap().nodes.keys().last().unwrap();
+            let uplink = Uplink::new(cluster.identity(id), Role::Store);
+            cluster.world.start(host, host.address(1), Listener { uplink, rosters: Vec::new() });
+            cluster.world.run_for(ms(1000));
+        }
+        cluster.world.run_for(ms(15_000));
+        let map = cluster.registry.map();
+        assert!(!map.ranges.is_empty());
+        assert_eq!(map.nodes.values().filter(|node| node.spare && !node.draining).count(), 2 - late_stores);
+    }
 }

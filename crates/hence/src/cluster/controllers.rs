@@ -13,12 +13,22 @@ use super::{Cluster, controllers_in};
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// How long the first answer waits for others, in case its controller's map is behind.
 const SECOND_OPINIONS: Duration = Duration::from_millis(50);
+/// How long to go on asking while the best answer is provisional. A large cluster's slowest roles take most of it.
+const ROLL_CALL: Duration = Duration::from_secs(10);
 const EDIT_PATIENCE: Duration = Duration::from_secs(10);
 const GIVE_UP: Duration = Duration::from_secs(30);
 
 impl Cluster {
+    /// The cluster as a controller sees it that has had the time to hear every node.
     pub fn status(&self) -> Result<Status> {
-        Ok(self.reach()?.swap_remove(0).1)
+        let began = Instant::now();
+        loop {
+            let (_, status) = self.reach()?.swap_remove(0);
+            if !status.is_provisional || began.elapsed() > ROLL_CALL {
+                return Ok(status);
+            }
+            std::thread::sleep(SECOND_OPINIONS);
+        }
     }
 
     /// Returns once every live gateway has the change.
@@ -61,7 +71,9 @@ impl Cluster {
         }
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();
-        answered.sort_by_cached_key(|(_, status)| std::cmp::Reverse((status.map.version, heard(status))));
+        answered.sort_by_cached_key(|(_, status)| {
+            std::cmp::Reverse((status.map.version, !status.is_provisional, heard(status)))
+        });
         let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
         self.remember_controllers(&newest.map);
         Ok(answered)

@@ -52,6 +52,7 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         executors: Vec::new(),
         frontier: Time(1),
         frontier_age: Duration::ZERO,
+        is_provisional: false,
     }
 }
 

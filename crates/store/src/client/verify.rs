@@ -7,14 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causal::Time;
-use wire::map::{Map, NodeId, Range, Role};
+use wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range, Role};
 use wire::message::admin::Status;
 use wire::message::survey::{Content, Digest, Purpose, Sample};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::{Errand, Failure};
 
-const COPIES: usize = 3;
 /// This bounds the size of a question. A store with more ranges is sent several at once.
 const MAX_RANGES_A_SURVEY: usize = 512;
 /// How often all stores are asked again at a later snapshot, because one no longer had the last.
@@ -139,10 +138,8 @@ impl Verify {
                 findings.problems.push(format!("{}: the replicas differ: {all}", label(range)));
             } else if !lacking.is_empty() {
                 findings.problems.push(format!("{}: there is no whole copy on {lacking}", label(range)));
-            } else if !spread(map, &range.replicas) {
-                findings
-                    .problems
-                    .push(format!("{}: it lacks three copies in two failure domains", label(range)));
+            } else if let Some(problem) = misplacement(map, &range.replicas, "copies") {
+                findings.problems.push(format!("{}: {problem}", label(range)));
             } else if digests.len() == range.replicas.len() {
                 findings.ranges += 1;
                 findings.keys += digests[0].1.keys;
@@ -210,10 +207,14 @@ fn label(range: &Range) -> String {
     format!("range {:016x}", range.span.first.0)
 }
 
-fn spread(map: &Map, nodes: &[NodeId]) -> bool {
-    let zones: BTreeSet<_> =
-        nodes.iter().filter_map(|node| map.nodes.get(node)).map(|node| &node.zone).collect();
-    BTreeSet::from_iter(nodes).len() >= COPIES && zones.len() >= 2
+/// Why the loss of two machines or a zone could take all the `copies` on these nodes, if it could.
+fn misplacement(map: &Map, nodes: &[NodeId], copies: &str) -> Option<String> {
+    let known = Vec::from_iter(nodes.iter().copied().filter(|node| map.nodes.contains_key(node)));
+    if BTreeSet::from_iter(&known).len() < COPIES || map.zones(&known) < MIN_ZONES {
+        return Some(format!("it lacks three {copies} in two failure domains"));
+    }
+    let names = Vec::from_iter(known.iter().map(|&node| name(map, node))).join(", ");
+    (!map.is_spread(&known)).then(|| format!("its {copies} are not on three machines: {names}"))
 }
 
 /// Whether members are whole is for the ledgers' own audit, which asks them. What they last told a
@@ -222,8 +223,8 @@ fn ledger_problems(status: &Status) -> Vec<String> {
     let mut problems = Vec::new();
     for (ledger, epoch) in (0..).zip(&status.map.ledgers) {
         let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
-        if !spread(&status.map, &members) {
-            problems.push(format!("ledger {ledger}: it lacks three members in two failure domains"));
+        if let Some(problem) = misplacement(&status.map, &members, "members") {
+            problems.push(format!("ledger {ledger}: {problem}"));
         }
         let is_up = |node| {
             status.roles.iter().any(|role| (role.node, role.role, role.up) == (node, Role::Ledger, true))

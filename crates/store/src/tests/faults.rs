@@ -429,3 +429,19 @@ fn random_faults(scrubs_often: bool) {
         }
     }
 }
+
+#[test]
+fn verify_fails_if_two_copies_are_on_one_machine() {
+    let mut cluster = Cluster::new(11, 3, 3);
+    cluster.run(seconds(3));
+    assert_eq!(cluster.problems(), Vec::<String>::new());
+    let mut status = cluster.status();
+    let map = std::sync::Arc::make_mut(&mut status.map);
+    // A node's first role tells its machine. This way its store stays where it can be asked.
+    let neighbour = map.address(1, wire::map::Role::Store).unwrap();
+    map.nodes.get_mut(&2).unwrap().roles.insert(wire::map::Role::Gateway, neighbour);
+    map.ledgers[0].members = (1..=3).map(|node| wire::map::Member { node, disk: 0, run: 0 }).collect();
+    let ranges = map.ranges.len();
+    let problems = cluster.operate(Verify::new(status), Verify::outcome).problems;
+    assert_eq!(problems.iter().filter(|it| it.contains("not on three machines")).count(), ranges + 1);
+}

@@ -125,6 +125,8 @@ pub struct Status {
     pub frontier: Time,
     /// How long the frontier has stood still.
     pub frontier_age: std::time::Duration,
+    /// The controller has only just started or woken, so a role that is not `up` may merely not have spoken yet.
+    pub is_provisional: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
