@@ -47,6 +47,12 @@ impl Change {
         self.ops.iter().filter(|(op, _)| op.adds_to_collection()).map(|(_, origin)| origin.stamp)
     }
 
+    /// About how many bytes of memory it takes.
+    pub fn weight(&self) -> usize {
+        let ops: usize = self.ops().map(|op| size_of::<(Op, Origin)>() + op.weight()).sum();
+        size_of::<Change>() + self.key.id.len() + ops
+    }
+
     pub fn apply_to(&self, value: &mut Value) {
         self.ops.iter().for_each(|(op, origin)| value.apply(op, origin));
     }

@@ -96,9 +96,28 @@ pub struct Imported {
     pub done: Option<Duration>,
 }
 
-/// What one replica held for a key.
+/// Whose copy of a key was inspected.
+#[derive(Clone, Copy)]
+pub enum Holder {
+    Store(NodeId),
+    /// That of the node with this index.
+    Cache(usize),
+    Relay(wire::Address),
+}
+
+impl std::fmt::Display for Holder {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Holder::Store(node) => write!(f, "store {node}"),
+            Holder::Cache(index) => write!(f, "the cache of the plan's node {index}"),
+            Holder::Relay(address) => write!(f, "the relay at {address}"),
+        }
+    }
+}
+
+/// What one copy of a key held.
 pub struct Inspection {
-    pub store: NodeId,
+    pub holder: Holder,
     pub snapshot: Time,
     pub family: Family,
     pub id: Text,

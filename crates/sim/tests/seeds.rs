@@ -11,3 +11,10 @@ fn the_first_seeds_keep_every_promise() {
 fn a_seed_replays_exactly() {
     assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
 }
+
+#[test]
+fn so_do_the_first_that_focus_on_caches_and_they_replay_too() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Caches, seed, false).unwrap();
+    (0..3).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+    assert_eq!(run(3), run(3));
+}

@@ -1,4 +1,5 @@
 //! After healing, every replica of every key, asked directly, holds the same value: the right one.
+//! So does every row that a cache was seen to hold, or a relay to push.
 
 use causal::View;
 
@@ -6,12 +7,10 @@ use super::{Model, Verdict};
 use crate::history::Inspection;
 
 pub fn check(model: &Model) -> Verdict {
-    for Inspection { store, snapshot, family, id, value } in &model.history.inspections {
+    for Inspection { holder, snapshot, family, id, value } in &model.history.inspections {
         let expected = model.stored(*family, id, &model.in_view(&View::at(*snapshot)));
         if *value != expected {
-            return Err(format!(
-                "at {snapshot:?} store {store} has {family:?} {id} as {value}, not {expected}"
-            ));
+            return Err(format!("at {snapshot:?} {holder} has {family:?} {id} as {value}, not {expected}"));
         }
     }
     Ok(())

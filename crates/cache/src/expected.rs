@@ -1,0 +1,81 @@
+//! The keys that are being fetched, and the changes that come meanwhile.
+//!
+//! A fill is brought up to date with those changes, and whatever is older than the last of them is then taken to be
+//! in it. So they must be an unbroken run (rule 50). Some fetch of a busy key may always be under way, so the run
+//! is cut at its old end, and a fill from before the cut is not cached.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use causal::{Time, rules};
+use lattice::{Change, Tag};
+use wire::Table;
+
+/// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
+const MAX_CHANGES: usize = 256;
+
+#[derive(Default)]
+pub struct Expected {
+    by_tag: Table<Tag, Run>,
+    /// The weight of all the changes.
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Run {
+    /// How many fills are under way.
+    fills: u32,
+    /// In order of arrival. Some may be there twice, or be joined in two ways.
+    changes: VecDeque<Arc<Change>>,
+    /// Changes up to here have been dropped.
+    cut: Time,
+}
+
+impl Expected {
+    pub fn contains(&self, tag: Tag) -> bool {
+        self.by_tag.contains_key(&tag)
+    }
+
+    pub fn begin(&mut self, tag: Tag) {
+        self.by_tag.entry(tag).or_default().fills += 1;
+    }
+
+    /// Keeps a change if its key is expected, and then drops that key's oldest until all weigh at most `max_bytes`.
+    pub fn collect(&mut self, tag: Tag, change: &Arc<Change>, max_bytes: usize) {
+        let Some(run) = self.by_tag.get_mut(&tag) else { return };
+        // A change comes when it arrives, and again when the frontier passes it.
+        if run.changes.iter().rev().any(|other| Arc::ptr_eq(other, change)) {
+            return;
+        }
+        self.bytes += change.weight();
+        run.changes.push_back(change.clone());
+        while (self.bytes > max_bytes || run.changes.len() > MAX_CHANGES)
+            && let Some(oldest) = run.changes.pop_front()
+        {
+            self.bytes -= oldest.weight();
+            run.cut = run.cut.max(oldest.last);
+        }
+    }
+
+    /// Ends one fill. If it has a value that holds `through` some time, and no later change has been dropped,
+    /// returns the changes in order of time.
+    pub fn end(&mut self, tag: Tag, through: Option<Time>) -> Option<Vec<Arc<Change>>> {
+        let run = self.by_tag.get_mut(&tag)?;
+        let is_unbroken = through.is_some_and(|through| through >= run.cut || !rules::holds(50));
+        let mut changes = is_unbroken.then(|| Vec::from_iter(run.changes.iter().cloned()));
+        run.fills -= 1;
+        if run.fills == 0 {
+            self.bytes -= run.changes.iter().map(|change| change.weight()).sum::<usize>();
+            self.by_tag.remove(&tag);
+        }
+        // A replay may have come after later changes.
+        changes.iter_mut().for_each(|changes| changes.sort_by_key(|change| change.first));
+        changes
+    }
+
+    /// Drops every change, as those that come next do not follow on from them.
+    pub fn restart(&mut self) {
+        self.by_tag.values_mut().for_each(|run| run.changes = VecDeque::new());
+        self.bytes = 0;
+    }
+}

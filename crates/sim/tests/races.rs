@@ -1,0 +1,262 @@
+//! Races on the read path that are too narrow for seeds to meet often. Each holds up a few messages between real roles.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cache::{Reader, Regions};
+use cache_server::CacheServer;
+use causal::{Stamp, Time, View};
+use follow::Identity;
+use lattice::{Change, Count, Family, Key, Kind, Op, Origin, Selector, Value, Write};
+use wire::map::{Node, Role};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use wire::message::invoke::Outcome;
+use wire::message::miss::Miss;
+use wire::message::publish::Publish;
+use wire::message::read::{Query, Read, Unable, Want};
+use wire::message::watch::Watch;
+use wire::shards::Shard;
+use wire::{Address, Machine, Message, Peer, Settings};
+use world::{Fate, World};
+
+const LAYOUT: [(usize, Role); 5] =
+    [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (3, Role::Store), (3, Role::Controller)];
+
+fn key(name: &str, kind: Kind, id: &str) -> Key {
+    Key { family: Family::new("app", name, kind), id: id.into() }
+}
+
+/// Real roles at their default settings, but for the executor, which the test plays.
+struct Cluster {
+    world: World,
+    executor: Address,
+    server: Peer,
+    leader: Peer,
+    reader: Reader,
+    /// The relay that the cache has for its first shard.
+    relay: Address,
+    writes: u64,
+}
+
+impl Cluster {
+    fn found(shards: u8, families: &[(&str, Kind)]) -> Cluster {
+        let (mut world, mut hosts, mut nodes) = (World::new(1), Vec::new(), Vec::new());
+        for (role, number) in
+            LAYOUT.into_iter().flat_map(|(count, role)| (0..count).map(move |it| (role, it)))
+        {
+            let (name, zone) = (format!("{role:?}{number}"), format!("zone{}", number % 3));
+            let host = world.add_host(&name);
+            let (roles, dir) = ([(role, host.address(1))].into(), String::new());
+            nodes.push(Node { name, zone, dir, roles, url: None, draining: false, spare: false });
+            hosts.push(host);
+        }
+        let settings = Settings { shards, cache_bytes: Some(16 << 20), ..Settings::default() };
+        let (map, regions) = (control::found([7; 32], settings, 1, nodes), Regions::default());
+        let region = regions.open("app", || 1).unwrap();
+        let registry = registry::Memory::new(map.clone());
+        let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+        for ((&node, entry), &host) in map.nodes.iter().zip(&hosts) {
+            let me = Identity { node, pid: node, controllers: controllers.clone() };
+            let (role, &at) = entry.roles.iter().next().unwrap();
+            match role {
+                Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
+                Role::Ledger => {
+                    let disk = ledger::MemoryDisk::default();
+                    world.start(host, at, ledger::LedgerNode::new(me, disk, Default::default()));
+                }
+                Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
+                Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
+                _ => world.start(host, at, CacheServer::new(me, regions.clone())),
+            }
+        }
+        world.run_for(Duration::from_secs(3));
+
+        let relay = Rc::new(Cell::new(None));
+        let seen = relay.clone();
+        world.set_filter(move |envelope| {
+            if matches!(envelope.message, Message::Watch(Watch::Subscribe { span, .. }) if span.first.0 == 0)
+            {
+                seen.set(Some(envelope.to));
+            }
+            Fate::Deliver
+        });
+        let (executor, server) =
+            (world.add_probe("executor"), Peer::At(map.with_role(Role::Cache).next().unwrap().1));
+        world.send(executor, server, Miss::Attach { app: "app".into(), secret: region.secret() });
+        world.send(
+            executor,
+            server,
+            Miss::Declare(families.iter().map(|&(it, kind)| (it.into(), kind)).collect()),
+        );
+        world.run_for(Duration::from_secs(1));
+        let (map, relay) = (registry.map(), relay.get().expect("the cache has subscribed"));
+        let leader = Peer::At(map.leader(0).unwrap());
+        Cluster { world, executor, server, leader, reader: Reader::new(region), relay, writes: 0 }
+    }
+
+    /// Returns the time at which the record was saved.
+    fn write(&mut self, writes: Vec<(Key, Op)>) -> Time {
+        self.writes += 1;
+        let write = |(Key { family, id }, op)| Write { family, op, ids: [id].into() };
+        let attempt = Arc::new(Attempt {
+            claim: Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
+            guard: None,
+            view: View::default(),
+            writes: writes.into_iter().map(write).collect(),
+            outcome: Outcome::Returned("null".into()),
+            barrier: false,
+        });
+        self.world.send(self.executor, self.leader, Append::Submit { id: 0, ledger: 0, attempt });
+        self.answer(|message| match message {
+            Message::Append(Append::Verdict { verdict: Verdict::Saved(saved), .. }) => Some(saved.time()),
+            _ => None,
+        })
+    }
+
+    fn begin_read(&mut self, snapshot: Time, wants: &[(&Key, Selector)]) {
+        let wants =
+            wants.iter().map(|(key, selector)| Want { key: (*key).clone(), selector: selector.clone() });
+        let query = Query::new(snapshot, Vec::from_iter(wants));
+        self.world.send(self.executor, self.server, Miss::Read { id: 0, query, copies: true });
+    }
+
+    /// Reads at the cache's frontier, from the cache if it can.
+    fn read(&mut self, wants: &[(&Key, Selector)]) -> Result<Vec<Option<Value>>, Unable> {
+        self.begin_read(self.reader.frontier(), wants);
+        self.answer(|message| match message {
+            Message::Miss(Miss::Filled { values, .. }) => Some(values),
+            _ => None,
+        })
+    }
+
+    fn answer<T>(&mut self, pick: impl Fn(Message) -> Option<T>) -> T {
+        for _ in 0..5000 {
+            self.world.run_for(Duration::from_millis(1));
+            if let Some(answer) = self.world.received(self.executor).into_iter().find_map(|(_, it)| pick(it))
+            {
+                return answer;
+            }
+        }
+        panic!("no answer in 5 s");
+    }
+}
+
+/// Two users like a post. Returns what the cache then says of its likes.
+fn likes_after(relay_stands_in: bool) -> Option<Value> {
+    let (register, counter, feed) = (Kind::Register, Kind::Counter, Kind::Feed);
+    let mut cluster = Cluster::found(2, &[("posts", register), ("likes", counter), ("timelines", feed)]);
+    let in_first_shard = |id: &String| Shard::of(key("posts", register, id).tag(), 2).index == 0;
+    let ids = Vec::from_iter((0..).map(|id| id.to_string()).filter(in_first_shard).take(2));
+    let (post, likes) = (key("posts", register, &ids[0]), key("likes", counter, &ids[0]));
+    let (timeline, relay, millis) = (key("timelines", feed, &ids[0]), cluster.relay, Duration::from_millis);
+    let publish = || {
+        let append = Op::Append { entry: "1".into(), keep: 10 };
+        vec![(post.clone(), Op::Assign(Some("1".into()))), (timeline.clone(), append)]
+    };
+    let like = || vec![(likes.clone(), Op::Add(Count(1)))];
+    // The relay learns that a post's likes are read with it.
+    let (other_post, other_likes) = (key("posts", register, &ids[1]), key("likes", counter, &ids[1]));
+    cluster.read(&[(&other_post, Selector::Whole), (&other_likes, Selector::Whole)]).unwrap();
+
+    cluster.write(publish());
+    // Other traffic, so that the ledger sends a follower that has gone back more than one message.
+    let text = "1".repeat(50 << 10);
+    for _ in 0..3 {
+        cluster.write(vec![(key("other", register, &ids[0]), Op::Assign(Some(text.as_str().into())))]);
+    }
+    let first_like = cluster.write(like());
+    cluster.world.run_for(millis(30));
+    cluster.read(&[(&timeline, Selector::Newest(10))]).unwrap();
+
+    // The post is published again. The relay fetches its likes, to push them, and the stores are slow.
+    let is_fetch =
+        move |it: &world::Envelope| it.from == relay && matches!(it.message, Message::Read(Read::Get { .. }));
+    cluster.world.set_filter(move |it| if is_fetch(&it) { Fate::Hold } else { Fate::Deliver });
+    cluster.write(publish());
+    cluster.world.run_for(millis(30));
+    cluster.write(like());
+    cluster.world.run_for(millis(30));
+
+    // Another cache asks the relay for the second shard. The stores answer before the relay has caught up.
+    let stranger = cluster.world.add_probe("another cache");
+    if relay_stands_in {
+        let (span, after) = (Shard { index: 1, count: 2 }.span(), Some(cluster.reader.frontier()));
+        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after });
+    }
+    let is_late = move |it: &world::Envelope| {
+        let Message::Publish(Publish::Records { after, through, .. }) = it.message else { return false };
+        it.to == relay && *after < first_like && first_like <= *through
+    };
+    cluster
+        .world
+        .set_filter(move |it| if is_fetch(&it) || is_late(&it) { Fate::Hold } else { Fate::Deliver });
+    cluster.world.run_for(millis(5));
+    cluster.world.set_filter(move |it| if is_late(&it) { Fate::Hold } else { Fate::Deliver });
+    cluster.world.run_for(millis(5));
+    cluster.world.clear_filter();
+
+    cluster.world.run_for(Duration::from_secs(10));
+    cluster.read(&[(&likes, Selector::Whole)]).unwrap().remove(0)
+}
+
+#[test]
+fn a_relay_that_stays_put_pushes_every_like() {
+    assert_eq!(likes_after(false), Some(Value::Counter(Count(2))));
+}
+
+/// What it had collected for a fetch lies in the future once it has gone back, and is not for the next fetch.
+#[test]
+fn a_relay_that_goes_back_pushes_every_like() {
+    assert_eq!(likes_after(true), Some(Value::Counter(Count(2))));
+}
+
+/// A relay that follows two shards may send a change that is none of its business, ahead of the key's own relay.
+#[test]
+fn a_change_from_another_shards_relay_is_ignored() {
+    let mut cluster = Cluster::found(2, &[("likes", Kind::Counter)]);
+    let mut keys = (0..).map(|id| key("likes", Kind::Counter, &id.to_string()));
+    let likes = keys.find(|key| Shard::of(key.tag(), 2).index == 1).unwrap();
+    cluster.read(&[(&likes, Selector::Whole)]).unwrap();
+    cluster.world.run_for(Duration::from_secs(1));
+
+    let frontier = cluster.reader.frontier();
+    let origin = Origin { stamp: Stamp::new(frontier + Duration::from_secs(1), 0), view: View::default() };
+    let changes = vec![Arc::new(Change::new(likes.clone(), &Op::Add(Count(1)), &origin))];
+    let (Peer::At(server), relay) = (cluster.server, Peer::At(cluster.relay)) else { unreachable!() };
+    let stray = Watch::Changes { frontier, changes };
+    cluster.world.drive(server, |server: &mut CacheServer, io| server.receive(relay, stray.into(), io));
+    cluster.world.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(0)))]));
+}
+
+/// The first like waits for the other shard's frontier, and the second is replayed for another miss.
+#[test]
+fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
+    let mut cluster = Cluster::found(2, &[("likes", Kind::Counter)]);
+    let mut keys = (0..).map(|id| key("likes", Kind::Counter, &id.to_string()));
+    let likes = keys.find(|key| Shard::of(key.tag(), 2).index == 0).unwrap();
+    let (relay, tick) = (cluster.relay, Settings::default().tick);
+    let is_fetch = |it: &world::Envelope| matches!(it.message, Message::Read(Read::Get { .. }));
+    let lags = move |it: &world::Envelope| {
+        it.from != relay && matches!(it.message, Message::Watch(Watch::Changes { .. }))
+    };
+    cluster.world.set_filter(move |it| if is_fetch(&it) || lags(&it) { Fate::Hold } else { Fate::Deliver });
+
+    cluster.begin_read(cluster.reader.frontier(), &[(&likes, Selector::Whole)]);
+    cluster.world.run_for(tick / 10);
+    let first_like = cluster.write(vec![(likes.clone(), Op::Add(Count(1)))]);
+    cluster.world.run_for(tick);
+    cluster.write(vec![(likes.clone(), Op::Add(Count(1)))]);
+    cluster.world.run_for(tick * 3 / 2);
+    cluster.begin_read(first_like, &[(&likes, Selector::Whole)]);
+    cluster.world.run_for(tick / 10);
+    cluster.world.set_filter(move |it| if lags(&it) { Fate::Hold } else { Fate::Deliver });
+    cluster.world.run_for(tick / 2);
+    cluster.world.clear_filter();
+
+    cluster.world.run_for(Duration::from_secs(1));
+    cluster.world.received(cluster.executor);
+    assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(2)))]));
+}
