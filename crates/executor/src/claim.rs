@@ -19,9 +19,9 @@ fn hash(parts: &[&[u8]]) -> u128 {
 
 pub fn claim(app: &str, key: &IdempotencyKey, guard: Option<u128>, function: &str, arguments: &str) -> Claim {
     let (key, issued) = match key {
-        IdempotencyKey::Client(key) => (
+        IdempotencyKey::Client { key, sent } => (
             hash(&[app.as_bytes(), &guard.unwrap_or(0).to_le_bytes(), key.as_bytes()]),
-            uuid_v7_time(key).map_or(Issued::Unknown, Issued::Dated),
+            uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated),
         ),
         IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
     };

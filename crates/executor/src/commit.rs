@@ -10,7 +10,7 @@ use std::time::Duration;
 use causal::{Stamp, Time, View, rules};
 use lattice::{Origin, Record, Write};
 use wire::flow::{Resource, Wait};
-use wire::message::append::{Append, Attempt, Verdict};
+use wire::message::append::{Append, Attempt, Issued, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use wire::message::span::Activity;
 use wire::{Address, Io, Moment, Peer, Table};
@@ -148,7 +148,11 @@ impl Executor {
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
-            Verdict::KeyExpired => return self.refuse(id, Refusal::KeyExpired, io),
+            Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
+                return self.refuse(id, Refusal::KeyExpired, io);
+            }
+            // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
+            Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
             Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };

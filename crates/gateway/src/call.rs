@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use causal::{Signer, Time};
 use lattice::{Json, Text};
-use wire::Table;
 use wire::map::Map;
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
+use wire::{Moment, Table};
 
 use crate::Problem;
 
@@ -34,6 +34,8 @@ pub struct Call<Part> {
     pub traceparent: Option<Part>,
     /// How long the client will wait. The cluster's own limit applies if that is shorter.
     pub timeout: Option<Duration>,
+    /// Since when it may have been waiting, in a socket or a queue. `None` if it has only just come.
+    pub waiting_since: Option<Moment>,
 }
 
 impl<Part> Call<Part> {
@@ -48,6 +50,7 @@ impl<Part> Call<Part> {
             affinity: self.affinity.as_ref().map(&mut convert),
             traceparent: self.traceparent.as_ref().map(&mut convert),
             timeout: self.timeout,
+            waiting_since: self.waiting_since,
         }
     }
 }
@@ -101,7 +104,7 @@ impl Directory {
             seen: if function.mutation { token.clone() } else { causal::View::default() },
             token,
             key: function.mutation.then(|| match call.key {
-                Some(key) => IdempotencyKey::Client(key.into()),
+                Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),
             date,

@@ -20,6 +20,8 @@ pub struct Job {
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     pub arrived: Moment,
+    /// Since when it may have been waiting to be read.
+    pub waiting_since: Moment,
     /// When the client's first attempt came, if this gateway has refused the call before.
     pub first_attempt: Option<Moment>,
     pub deadline: Moment,

@@ -4,6 +4,11 @@
 //! When it goes, the horizon takes over what is needed to know its key again: the date of a client's
 //! UUIDv7, and for a key that a gateway made, the receipt's stamp. Such a key is refused from then on.
 //!
+//! **No attempt outlives its receipt (rule 85).** Any other key counts as new in a call that comes after its
+//! receipt's life. But a call that came within it may reach the leader much later, by way of a frozen process.
+//! So such a key's attempt says when its call came, and is refused if that is more than [`max_delay`] ago; and
+//! its receipt is held for that much longer. A jump of cluster time can only make an attempt look older.
+//!
 //! Wall clocks serve only to keep that from hurting new keys. A date that has been forgotten is
 //! refused to everyone, so the ledger takes no key from far ahead, and forgets no date that new keys
 //! may still have. It has two opinions of what those are: the median of the wall clocks, and cluster
@@ -17,8 +22,9 @@ use std::time::Duration;
 
 use causal::{Time, rules};
 use wire::message::append::{Issued, Verdict};
+use wire::message::invoke::UNNOTICED_WAIT;
 use wire::message::replicate::{Horizon, Stretch};
-use wire::{Dates, Moment, Table};
+use wire::{Dates, Moment, Settings, Table};
 
 use crate::clock::MAX_DATE_ERROR;
 use crate::context::Context;
@@ -26,15 +32,29 @@ use crate::replica::Replica;
 
 /// Beyond this many misdated keys all are forgotten, which only starts their waits again.
 const MAX_MISDATED: usize = 1 << 15;
+/// A gateway's floor is less than this behind cluster time, while all is well.
+const FLOOR_LAG: Duration = Duration::from_secs(1);
 
 /// Whether a key that has no receipt may have had one.
-pub fn may_be_forgotten(issued: Issued, horizon: &Horizon) -> bool {
+pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, cx: &Context) -> bool {
     rules::holds(23)
         && match issued {
             Issued::Unknown => false,
             Issued::After(floor) => floor < horizon.forgotten,
             Issued::Dated(date) => horizon.dates.contains(date),
+            Issued::Undated { sent } => {
+                let is_late =
+                    horizon.forgotten > Time::ZERO && sent + max_delay(&cx.map.settings) < cx.time();
+                is_late || sent < horizon.forgotten
+            }
         }
+}
+
+/// How long a call whose key has no date may take to reach the leader. That is far longer than a request
+/// may take, unless receipts have a very short life.
+fn max_delay(settings: &Settings) -> Duration {
+    let Settings { receipt_life, request_limit, .. } = *settings;
+    (receipt_life / 16).max(request_limit.min(receipt_life / 4) + FLOOR_LAG)
 }
 
 /// Whether a new key's date agrees with neither opinion. [`MisdatedKeys`] decides what becomes of such a key.
@@ -71,9 +91,13 @@ impl MisdatedKeys {
 pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     let life = cx.map.settings.receipt_life;
     let today = cx.date();
-    for (held_since, through, dates) in replica.receipts.tables_after(horizon.forgotten) {
+    // Cluster time, by which delays are judged, may run a sixteenth slow.
+    let grace = (max_delay(&cx.map.settings) + UNNOTICED_WAIT) * 16 / 15;
+    for table in replica.receipts.after(horizon.forgotten) {
+        let (through, dates) = (table.summary.stretch.through, &table.summary.dates);
+        let life = if table.may_hold_undated { life + grace } else { life };
         let is_current = |opinion| dates.overlapping(current(opinion, cx)).is_some();
-        if cx.now().since(held_since) < life || is_current(today) || is_current(cx.time()) {
+        if cx.now().since(table.held_since) < life || is_current(today) || is_current(cx.time()) {
             break;
         }
         horizon.forgotten = through;

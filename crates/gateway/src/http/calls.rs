@@ -32,6 +32,8 @@ pub struct Calls<'a> {
     pub outbox: &'a mut Outbox,
     pub slot: usize,
     pub now: Moment,
+    /// Since when what the connection reads now may have been waiting in its socket.
+    pub waiting_since: Moment,
 }
 
 /// What became of a request.
@@ -42,8 +44,8 @@ pub enum Handled {
 }
 
 impl Calls<'_> {
-    /// Passes on a call or a health check, and answers anything else.
-    pub fn handle(&mut self, request: Request) -> Handled {
+    /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
+    pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
         let target = request.path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once("/call/"));
         let problem = match (request.method, request.path, target) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
@@ -58,6 +60,7 @@ impl Calls<'_> {
                         affinity: request.affinity.as_deref(),
                         traceparent: request.traceparent,
                         timeout: request.timeout,
+                        waiting_since: Some(waiting_since.min(self.waiting_since)),
                     };
                     return Handled::Started(self.outbox.call(self.slot, call));
                 }

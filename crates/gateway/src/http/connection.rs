@@ -52,7 +52,7 @@ pub trait Protocol: Send {
 }
 
 enum Version {
-    Http1(Http1),
+    Http1(Box<Http1>),
     Http2(Box<Http2>),
 }
 
@@ -65,7 +65,7 @@ pub struct Connection {
 impl Connection {
     /// Every connection begins so, until it [wants HTTP/2](Connection::wants_http2).
     pub fn http1(stream: Stream, now: Moment) -> Connection {
-        Connection { version: Version::Http1(Http1::new(stream, now)), is_proven: false }
+        Connection { version: Version::Http1(Box::new(Http1::new(stream, now))), is_proven: false }
     }
 
     pub fn http2(http2: Http2) -> Connection {
@@ -78,14 +78,14 @@ impl Connection {
 
     pub fn protocol(&self) -> &dyn Protocol {
         match &self.version {
-            Version::Http1(http1) => http1,
+            Version::Http1(http1) => &**http1,
             Version::Http2(http2) => &**http2,
         }
     }
 
     pub fn protocol_mut(&mut self) -> &mut dyn Protocol {
         match &mut self.version {
-            Version::Http1(http1) => http1,
+            Version::Http1(http1) => &mut **http1,
             Version::Http2(http2) => &mut **http2,
         }
     }

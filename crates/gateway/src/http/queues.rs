@@ -115,10 +115,10 @@ pub struct Answers {
 
 pub enum Delivery {
     Answers(Answers),
-    /// A connection that has just been accepted.
-    Socket(Socket),
-    /// A connection that has begun to speak HTTP/2, and what has been read from it.
-    Http2(Stream, Vec<u8>),
+    /// A connection that has just been accepted, and since when it may have been waiting.
+    Socket(Socket, Moment),
+    /// A connection that has begun to speak HTTP/2, what has been read from it, and the same.
+    Http2(Stream, Vec<u8>, Moment),
 }
 
 /// The way to a worker. What waits in it is bounded by the worker's calls, and by the process's open files.

@@ -20,6 +20,7 @@ use super::handshakes::HandshakeQueue;
 use super::http2::Http2;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
+use super::waits::Pauses;
 
 const LISTENER: u64 = u64::MAX;
 /// For requests that are partly received and responses that are partly sent, all of the gateway's together.
@@ -28,6 +29,7 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 const ACCEPTS_A_TURN: usize = 4096;
 /// If this many have gathered, one that has closed its end has given up, and is not waiting for an answer.
 const CROWD: usize = 128;
+/// It is well under [`wire::message::invoke::UNNOTICED_WAIT`], so an idle worker does not seem to have paused.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Worker {
@@ -49,6 +51,7 @@ pub struct Worker {
     /// Slots with a pipelined request to go on to, or with responses to send together.
     resumable: Vec<usize>,
     next_check: Moment,
+    pauses: Pauses,
 }
 
 impl Worker {
@@ -80,6 +83,7 @@ impl Worker {
             held_bytes: 0,
             resumable: Vec::new(),
             next_check: Moment(0),
+            pauses: Pauses::default(),
         })
     }
 
@@ -92,12 +96,13 @@ impl Worker {
         let most = ACCEPTS_A_TURN.min(self.max_connections / 8);
         let sockets: Vec<Socket> =
             std::iter::from_fn(|| self.listener.as_mut()?.accept()).take(most).collect();
+        let waiting_since = self.pauses.run(now);
         let is_crowd = sockets.len() >= CROWD;
         for socket in sockets.into_iter().filter(|socket| !(is_crowd && net::has_hung_up(socket))) {
             self.accepted += 1;
             match self.accepted % self.inboxes.len() {
                 worker if worker == self.number => self.take(socket, now),
-                worker => self.inboxes[worker].send(Delivery::Socket(socket)),
+                worker => self.inboxes[worker].send(Delivery::Socket(socket, waiting_since)),
             }
         }
     }
@@ -133,13 +138,13 @@ impl Worker {
 
     /// Passes a connection that has begun to speak HTTP/2 to the worker that has the fewest such. A load
     /// balancer opens only a few, so dealing them in turn among all other connections would leave it to chance.
-    fn switch_to_http2(&mut self, slot: usize) {
+    fn switch_to_http2(&mut self, slot: usize, waiting_since: Moment) {
         let (mut stream, unread) = self.connections.remove(slot).into_parts();
         if stream.unwatch().is_ok() {
             let inbox = self.inboxes.iter().min_by_key(|inbox| inbox.http2_connections.load(Relaxed));
             let inbox = inbox.expect("its own is among them");
             inbox.http2_connections.fetch_add(1, Relaxed);
-            inbox.send(Delivery::Http2(stream, unread));
+            inbox.send(Delivery::Http2(stream, unread, waiting_since));
         }
     }
 
@@ -174,14 +179,15 @@ impl Worker {
         step: impl FnOnce(&mut dyn Protocol, &mut Calls, &mut Scratch) -> io::Result<()>,
     ) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
-        let calls = &mut Calls { outbox: &mut self.outbox, slot, now };
+        let waiting_since = self.pauses.run(now);
+        let calls = &mut Calls { outbox: &mut self.outbox, slot, now, waiting_since };
         self.held_bytes -= connection.protocol().held_bytes();
         if step(connection.protocol_mut(), calls, &mut self.scratch).is_err() {
             self.inboxes[self.number].http2_connections.fetch_sub(connection.is_http2().into(), Relaxed);
             return self.connections.remove(slot).protocol_mut().abandon_calls(calls);
         }
         if connection.wants_http2() {
-            return self.switch_to_http2(slot);
+            return self.switch_to_http2(slot, waiting_since);
         }
         self.held_bytes += connection.protocol().held_bytes();
         if connection.protocol().can_resume() {
@@ -262,13 +268,17 @@ impl Machine for Worker {
         let deliveries = Vec::from_iter(self.deliveries.try_iter());
         self.inboxes[self.number].caught_up();
         for delivery in deliveries {
+            if let Delivery::Socket(_, since) | Delivery::Http2(_, _, since) = delivery {
+                self.pauses.note_wait(since, io.now());
+            }
             match delivery {
                 Delivery::Answers(answers) => self.respond(answers, io.now()),
-                Delivery::Socket(socket) => self.take(socket, io.now()),
-                Delivery::Http2(stream, unread) => self.open_http2(stream, unread, io.now()),
+                Delivery::Socket(socket, _) => self.take(socket, io.now()),
+                Delivery::Http2(stream, unread, _) => self.open_http2(stream, unread, io.now()),
             }
         }
         let now = io.now();
+        self.pauses.run(now);
         for socket in self.handshakes.admit(now) {
             self.open(socket, now);
         }

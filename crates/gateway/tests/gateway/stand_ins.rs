@@ -202,7 +202,7 @@ impl Machine for Executor {
             let outcome = match request.function.as_str() {
                 "throw" => Outcome::Threw("\"no\"".into()),
                 "key" => Outcome::Returned(match request.key.unwrap() {
-                    IdempotencyKey::Client(key) => format!("{key:?}").as_str().into(),
+                    IdempotencyKey::Client { key, .. } => format!("{key:?}").as_str().into(),
                     IdempotencyKey::Gateway { nonce, .. } => format!("\"{nonce:x}\"").as_str().into(),
                 }),
                 _ => Outcome::Returned(request.arguments),

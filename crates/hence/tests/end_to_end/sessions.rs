@@ -1,5 +1,7 @@
 //! Tokens, idempotency keys, guards and barriers.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::{Duration, SystemTime};
 
 use serde_json::json;
@@ -85,6 +87,46 @@ fn an_old_key_is_refused_and_never_applied_twice() {
     assert_eq!(client.send("gamble", &uuid_v7(SystemTime::now() - day), arguments.clone()).status, 410);
     assert_eq!(client.send("gamble", &uuid_v7(SystemTime::now() + 400 * day), arguments).status, 400);
     assert_eq!(client.read(json!([["counter.get", "a"]])), json!([1]));
+}
+
+#[test]
+fn a_call_that_lay_in_a_frozen_gateways_socket_does_not_outlive_its_receipt() {
+    let (cluster, mut client) =
+        Cluster::serving_with("--storage 3 --ledgers 1 --gateways 2 --receipt-life-s 2");
+    let url = client.gateways.remove(0);
+    let gateway = cluster.nodes("gateway").swap_remove(0);
+    let connect = || TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let mut accepted = connect();
+    accepted.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    accepted.read_exact(&mut [0]).unwrap();
+
+    gateway.signal(libc::SIGSTOP);
+    let mut sockets = [("accepted", accepted), ("queued", connect())];
+    for (id, socket) in &mut sockets {
+        let (arguments, bearer) = (json!({ "id": id }), &client.key);
+        let length = arguments.to_string().len();
+        let head =
+            format!("Authorization: Bearer {bearer}\r\nIdempotency-Key: {id}\r\nContent-Length: {length}");
+        write!(
+            socket,
+            "POST /v1/apps/contract/call/gamble HTTP/1.1\r\nConnection: close\r\n{head}\r\n\r\n{arguments}"
+        )
+        .unwrap();
+        client.send("gamble", id, arguments).ok();
+    }
+    // Receipts are forgotten in order.
+    let first = client.send("gamble", "later", json!({"id": "later"})).ok();
+    eventually("a later key counts as new", || {
+        (client.send("gamble", "later", json!({"id": "later"})).ok() != first).then_some(())
+    });
+
+    gateway.signal(libc::SIGCONT);
+    for (id, mut socket) in sockets {
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).unwrap();
+        assert!(answer.contains("\"retryable\":true"), "{id}: {answer}");
+        assert_eq!(client.read(json!([["counter.get", id]])), json!([1]));
+    }
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl PendingBatch {
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if expiry::may_be_forgotten(claim.issued, &horizon) {
+        if expiry::may_be_forgotten(claim.issued, &horizon, cx) {
             return Ok(Ruling::Now(Verdict::KeyExpired));
         }
         if let Issued::Dated(date) = claim.issued

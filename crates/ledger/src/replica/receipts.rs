@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use causal::Time;
 use serde_bytes::ByteBuf;
+use wire::Moment;
 use wire::message::append::Claim;
 use wire::message::replicate::{Entry, Piece, Receipt, Stretch};
-use wire::{Dates, Moment};
 
 use super::above;
 use super::files::Files;
@@ -80,7 +80,7 @@ impl Receipts {
     }
 
     /// The tables that end after `time`, oldest first.
-    fn after(&self, time: Time) -> impl DoubleEndedIterator<Item = &Table> {
+    pub fn after(&self, time: Time) -> impl DoubleEndedIterator<Item = &Table> {
         self.tables.range(above(time)).map(|(_, (table, _))| table)
     }
 
@@ -284,12 +284,6 @@ impl Receipts {
         };
         receipts.retain(|receipt| stretch.contains(receipt.time));
         Ok(Some((held.within(stretch), receipts)))
-    }
-
-    /// Of each table that ends after `time`, oldest first: since when this process has held it, where
-    /// it ends, and the dates of its keys.
-    pub fn tables_after(&self, time: Time) -> impl Iterator<Item = (Moment, Time, &Dates)> {
-        self.after(time).map(|table| (table.held_since, table.summary.stretch.through, &table.summary.dates))
     }
 
     pub fn forget(&mut self, through: Time, cx: &mut Context) {

@@ -25,6 +25,8 @@ pub struct Table {
     pub name: Name,
     /// Ages go by the monotonic clock, which no one can set. A restart makes them start again.
     pub held_since: Moment,
+    /// Whether a client's key in it may have no date. Its file does not say.
+    pub may_hold_undated: bool,
     pub summary: Summary,
 }
 
@@ -91,7 +93,7 @@ impl Table {
         }
         let dates = receipts.iter().filter_map(|receipt| match receipt.claim.issued {
             Issued::Dated(date) => Some(Dates::point(date)),
-            Issued::Unknown | Issued::After(_) => None,
+            Issued::Unknown | Issued::After(_) | Issued::Undated { .. } => None,
         });
         let summary = Summary { stretch, dates: expiry::cover(dates, cx), offsets, guards };
         let packed = fingerprints.iter().flat_map(|it| it.to_le_bytes().into_iter().take(FINGERPRINT_BYTES));
@@ -100,7 +102,8 @@ impl Table {
         // A last, empty frame: a file that ends with it was written to the end.
         name.framing().append(&(), &mut bytes);
         cx.files.put(name, bytes);
-        (Table { name, held_since: cx.now(), summary }, fingerprints)
+        let may_hold_undated = receipts.iter().any(|it| matches!(it.claim.issued, Issued::Undated { .. }));
+        (Table { name, held_since: cx.now(), may_hold_undated, summary }, fingerprints)
     }
 
     /// Its file, for another node to make a [copy](Table::copy) of. `None` if any of it is damaged.
@@ -140,7 +143,9 @@ impl Table {
         let summary: Summary = decode(summary)?;
         let in_file = matches!(summary.offsets[..], [0, .., end] if end <= bytes.len() as u64);
         let sound = in_file && summary.offsets.is_sorted() && summary.guards.is_sorted();
-        sound.then(|| (Table { name, held_since: now, summary }, fingerprints.collect()))
+        sound.then(|| {
+            (Table { name, held_since: now, may_hold_undated: true, summary }, fingerprints.collect())
+        })
     }
 
     /// Tells whether a file would load, and every receipt in it could then be read.

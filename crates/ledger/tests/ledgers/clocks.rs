@@ -155,6 +155,32 @@ fn a_gateways_key_is_applied_once_whatever_the_date() {
     assert!(matches!(script.ask(attempt), Verdict::KeyExpired));
 }
 
+fn undated(script: &mut Script, key: u64, sent: Time) -> Verdict {
+    let attempt = script.attempt(key);
+    script.ask(Attempt { claim: Claim { issued: Issued::Undated { sent }, ..attempt.claim }, ..attempt })
+}
+
+#[test]
+fn a_retry_that_came_within_the_life_is_not_applied_however_late_it_is_judged() {
+    for came_after in [0, LIFE / 2, LIFE] {
+        let mut script = script();
+        let first = script.wall();
+        stamp_of(undated(&mut script, 0, first));
+        script.wait(seconds(came_after));
+        let sent = script.wall();
+        let mut verdicts = Vec::new();
+        for _ in 0..30 * LIFE {
+            verdicts.push(undated(&mut script, 0, sent));
+            script.wait(millis(100));
+        }
+        assert!(verdicts.iter().all(|it| matches!(it, Verdict::Earlier { .. } | Verdict::KeyExpired)));
+        assert!(matches!(verdicts[..], [Verdict::Earlier { .. }, .., Verdict::KeyExpired]));
+        // In a call that comes now, the key is new.
+        let sent = script.wall();
+        stamp_of(undated(&mut script, 0, sent));
+    }
+}
+
 #[test]
 fn a_leader_says_when_the_clocks_repeat_forgotten_dates() {
     let refusal = |script: &Script| {

@@ -53,12 +53,15 @@ pub struct Claim {
 /// What a key says of when it was made, by which it is refused once its receipt has been forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Issued {
-    /// The key says nothing, so it counts as new after its receipt's life.
+    /// The key says nothing, and no client will send it again.
     Unknown,
     /// The key is a UUIDv7, with this date from its client's wall clock.
     Dated(Time),
     /// A gateway made the key, and every attempt with it is stamped above this cluster time.
     After(Time),
+    /// A client's key that says nothing, and so counts as new in a call that comes after its receipt's life.
+    /// This attempt's call came no earlier than this cluster time.
+    Undated { sent: Time },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +77,7 @@ pub enum Verdict {
     /// The guard's last record is not in the attempt's view. Join this token and run again.
     Behind(View),
     KeyReused,
+    /// The key has no receipt, but may have had one. If the key has no date, that is said of this attempt alone.
     KeyExpired,
     KeyFromFuture,
     /// The key's date looks wrong, but the wall clocks may just have jumped. Send it again after a heartbeat.

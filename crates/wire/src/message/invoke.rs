@@ -74,12 +74,16 @@ pub struct Request {
 /// Names a mutation, in all its attempts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum IdempotencyKey {
-    /// The client sent this one.
-    Client(Text),
+    /// The client sent this one. `sent` is the gateway's floor when it started the request, less the time for
+    /// which the call may have waited until then. So the call's age is at most cluster time less this (rule 85).
+    Client { key: Text, sent: Time },
     /// The client sent none. `floor` is the gateway's when it started the request, so every attempt
     /// is stamped above it.
     Gateway { nonce: u128, floor: Time },
 }
+
+/// The longest that a call can lie in a gateway's sockets without the gateway's counting it.
+pub const UNNOTICED_WAIT: Duration = Duration::from_millis(1500);
 
 /// What a function did. For a mutation this is saved, and every retry gets it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,31 @@
+# A machine that thawed applied its calls a second time
+
+**How it showed.** A serving machine was frozen for longer than a receipt's life. Its clients got their 200s elsewhere. When it
+thawed it carried out the calls in its sockets, and those whose keys were no UUIDv7 were applied again. So were calls with no key that
+HAProxy had given a UUIDv4. A 422 could be overturned in the same way.
+
+**The cause.** Nothing bounded the age of an attempt whose key has no date.
+
+**The fix** is rule 85.
+
+- Such an attempt carries the cluster time at which its call came: its gateway's floor, less the time that the call may have waited
+  before it was started. The leader refuses it once that is too long ago, unless it has the receipt. The client gets 504. That covers every
+  socket and queue after the gateway, and a freeze at any point of a turn, since only the leader decides.
+- A table with such receipts is held for that much longer than its life.
+- No socket says how long its bytes have lain. An HTTP worker therefore notices when it has not run, and for 3 s afterwards dates all that it reads,
+  on old and new connections, from before the pause. A pipelined request dates from when it was read, or held back.
+
+**What would not have done.** Comparing the floor with the horizon alone, as for a gateway's own keys: a retry that comes in a receipt's last minute has a floor far above
+the receipt's stamp, and needs only two minutes in a socket. Closing all connections after a pause: that fails queries and dated keys too.
+
+**Tests.** `a_retry_that_came_within_the_life_is_not_applied_however_late_it_is_judged` (ledger), and
+`a_call_that_lay_in_a_frozen_gateways_socket_does_not_outlive_its_receipt` (end to end).
+
+**What it cost.** Nothing changes for UUIDv7 keys, except that tables read from disk are held longer too. For other keys:
+
+- Receipts are held 7% longer by default, and take 8 more bytes. With a life of seconds it is up to 3 s and a quarter longer.
+- A call gets 504 if it takes over 225 s to reach its ledger, or if floors have stood still for that long, as when another ledger is down. With a life under four times the
+  request limit the bound is 1 s and a quarter of the life. After a longer pause than that, a gateway's fresh calls get 504 for 3 s.
+- `IdempotencyKey::Client` has a new field. `Issued`, which is on disk, has a new variant: old folders are read as they are.
+
+Speed was not measured.
