@@ -16,7 +16,7 @@ const program = process.env.HENCE ?? fromRoot("target/debug/hence");
 const dir = mkdtempSync(join(tmpdir(), "hence-pages-"));
 const run = (command, words) => execFileSync(command, words, { encoding: "utf8", stdio: "pipe" }).trim();
 const hence = (...words) => run(program, [...words, "--dir", dir]);
-let browser, server;
+let browser, server, address;
 
 before(async () => {
   for (let port = 17500; ; port += 200) {
@@ -55,8 +55,8 @@ async function visit(address, name, steps) {
 
 test("two users post, reply, react and hide while executors are killed", async () => {
   server = spawn("node", [fromRoot("examples/murmurline/web/serve.mjs"), program, "--dir", dir]);
-  const [address] = await once(server.stdout, "data");
-  await visit(address.toString(), "murmurline", async (page) => {
+  address = String(await once(server.stdout, "data"));
+  await visit(address, "murmurline", async (page) => {
     const item = (user, text) => page.locator(`#${user} li`, { has: page.locator("span", { hasText: text }) });
     const say = async (user, text) => {
       await page.fill(`#${user} input`, text);
@@ -79,6 +79,29 @@ test("two users post, reply, react and hide while executors are killed", async (
     assert.match(await page.textContent("#tally"), / 0 calls failed · 0 effects/);
   });
 });
+
+// Of two timelines in flight, the later may have the older snapshot, and show a hidden post again.
+test("the page asks for one timeline at a time", () =>
+  visit(address, "one-timeline", async (page) => {
+    const body = `export class Client {
+      async call(name, { user }) {
+        if (name !== "timeline" || user !== "grace") return null;
+        if (window.held) return new Promise((answer) => held.push(answer));
+        return { items: [{ id: "1", author: "ada", text: "secret", reactions: 0, replies: 0, parent: null }] };
+      }
+    }`;
+    await page.route("**/sdk/index.js", (route) => route.fulfill({ contentType: "text/javascript", body }));
+    await page.reload();
+    await page.getByText("secret").waitFor();
+    await page.evaluate("window.held = []");
+    await page.waitForFunction(() => held.length > 0);
+    await page.click("#grace .react");
+    assert.equal(await page.evaluate("held.length"), 1);
+
+    await page.evaluate("held[0]({ items: [] })");
+    await page.getByText("secret").waitFor({ state: "detached" });
+    await page.waitForFunction(() => held.length > 1);
+  }));
 
 test("the console shows nothing without the operator's key", () =>
   visit(hence("console").replace(/#.*/, `#${hence("key", "murmurline")}`), "locked", async (page) => {

@@ -1,5 +1,7 @@
 // Bringing in old threads from elsewhere, under the ids that they already have.
-import { mutation } from "hence";
+import { mutation, type QueryContext } from "hence";
+import { timeOf } from "./delivery";
+import { checkNames, checkText } from "./limits";
 import { inbox, outbox, posts, reactionCounts, replies, replyCounts } from "./state";
 
 interface OldThread {
@@ -10,18 +12,46 @@ interface OldThread {
   replies: { id: string; author: string; text: string }[];
 }
 
-/** Saves threads that `user` began, oldest first. Followers are not told. A batch that is there already is left alone. */
-export const archive = mutation(async (ctx, { user, threads }: { user: string; threads: OldThread[] }) => {
-  if (threads.length === 0 || (await posts.get(ctx, threads[0].id)) !== undefined) return;
-  for (const thread of threads) {
-    posts.put(ctx, thread.id, { author: user, text: thread.text, parent: null });
-    outbox.append(ctx, user, thread.id);
-    inbox.append(ctx, user, thread.id);
-    if (thread.reactions > 0) reactionCounts.add(ctx, thread.id, thread.reactions);
-    if (thread.replies.length > 0) replyCounts.add(ctx, thread.id, thread.replies.length);
-    for (const { id, author, text } of thread.replies) {
-      posts.put(ctx, id, { author, text, parent: thread.id });
-      replies.append(ctx, thread.id, id);
+/** A post that is newer than this may exist though the request's snapshot lacks it, and a later one is yet to be made. */
+const LEAST_AGE_MS = 3_600_000;
+
+/**
+ * Saves threads that `user` began, oldest first. Followers are not told. A thread that the user has brought in already
+ * is left alone, and any other id that is taken fails the batch. It is a barrier, so that later batches see these ids taken.
+ */
+export const archive = mutation(
+  { barrier: true },
+  async (ctx, { user, threads }: { user: string; threads: OldThread[] }) => {
+    const earlier = await posts.getMany(ctx, threads.map((thread) => thread.id));
+    const fresh = threads.filter((_, index) => !(earlier[index]?.author === user && earlier[index].parent === null));
+    const all = fresh.flatMap(({ id, text, replies }) => [
+      { id, author: user, text, parent: null },
+      ...replies.map((reply) => ({ ...reply, parent: id })),
+    ]);
+    for (const { id, author, text } of all) {
+      checkNames(id, author);
+      checkText(text);
     }
-  }
-});
+    await mustBeFree(ctx, all.map((post) => post.id));
+
+    for (const { id, author, text, parent } of all) {
+      posts.put(ctx, id, { author, text, parent });
+      if (parent !== null) replies.append(ctx, parent, id);
+    }
+    for (const thread of fresh) {
+      outbox.append(ctx, user, thread.id);
+      inbox.append(ctx, user, thread.id);
+      if (thread.reactions > 0) reactionCounts.add(ctx, thread.id, thread.reactions);
+      if (thread.replies.length > 0) replyCounts.add(ctx, thread.id, thread.replies.length);
+    }
+  },
+);
+
+async function mustBeFree(ctx: QueryContext, ids: string[]) {
+  if (new Set(ids).size < ids.length) throw new Error("two posts have the same id");
+  const [found, latest] = [await posts.getMany(ctx, ids), Math.max(0, ctx.now() - LEAST_AGE_MS)];
+  ids.forEach((id, index) => {
+    if (found[index] !== undefined) throw new Error(`there is already a post with the id ${id}`);
+    if (timeOf(id) > latest) throw new RangeError(`${id} is not the id of an old post`);
+  });
+}

@@ -148,3 +148,85 @@ fn spread_requests_make_ten_calls() {
         assert_eq!(app.0.host.calls - before, 10, "{function}");
     }
 }
+
+fn old_thread(id: &Value, replies: &[&Value]) -> Value {
+    let replies =
+        Vec::from_iter(replies.iter().map(|id| json!({ "id": id, "author": "bob", "text": "old" })));
+    json!({ "id": id, "text": "old", "reactions": 2, "replies": replies })
+}
+
+#[test]
+fn an_archive_replaces_no_post() {
+    let mut app = Murmurline::new();
+    app.0.host.now = 1_800_000_000_000;
+    let (post, old, reply, new) = (app.post("ann", "mine"), json!("old"), json!("reply"), json!("new"));
+    let batch = json!({ "user": "ann", "threads": [old_thread(&old, &[&reply])] });
+    assert_eq!(app.call("archive", batch.clone()), Value::Null);
+    let show = |app: &mut Murmurline| {
+        [&post, &old, &new].map(|id| app.call("thread", json!({ "user": "ann", "post": id })))
+    };
+    let before = show(&mut app);
+    assert_eq!(app.call("archive", batch), Value::Null);
+
+    // As the ids of posts that this snapshot has yet to see, or that have yet to be made.
+    let [unseen, future] = [&post.as_str().unwrap()[..9], "zzzzzzzzz"].map(|it| json!(format!("{it:0<21}")));
+    for age in [0, 7_200_000] {
+        app.0.host.now += age;
+        for id in [&post, &old, &reply, &future].into_iter().chain((age == 0).then_some(&unseen)) {
+            for threads in [
+                json!([old_thread(&new, &[]), old_thread(id, &[])]),
+                json!([old_thread(&new, &[id])]),
+                json!([old_thread(&new, &[&new])]),
+            ] {
+                let answer = app.call("archive", json!({ "user": "eve", "threads": threads }));
+                assert!(answer.is_string(), "{threads} gave {answer}");
+            }
+        }
+    }
+    assert_eq!(show(&mut app), before);
+}
+
+#[test]
+fn a_reply_to_an_archived_post_takes_no_time_from_an_id_of_another_form() {
+    let mut app = Murmurline::new();
+    for id in [json!("zzzzzzzzz"), json!("#1")] {
+        app.call("archive", json!({ "user": "eve", "threads": [old_thread(&id, &[])] }));
+        let before = app.post("ann", "before");
+        let reply = app.call("reply", json!({ "user": "ann", "parent": id, "text": "" }))["id"].take();
+        assert!(
+            reply.as_str().is_some_and(|id| id.len() == 21) && reply.as_str() > before.as_str(),
+            "{reply}"
+        );
+    }
+}
+
+#[test]
+fn no_texts_or_names_make_a_page_too_large() {
+    let mut app = Murmurline::new();
+    let (text, name) = ("€".repeat(((64 << 10) - 2) / 3), "\u{1}".repeat(256));
+    app.follow("cat", &[&name]);
+    let post = app.post(&name, &text);
+    let post = app.call("reply", json!({ "user": name, "parent": post, "text": text }))["id"].take();
+    for _ in 0..50 {
+        app.call("reply", json!({ "user": name, "parent": post, "text": text }));
+    }
+    let (long_text, long_name) = (format!("{text}€"), "é".repeat(129));
+    let old = |author: &str, text: &str| {
+        let replies = json!([{ "id": "reply", "author": author, "text": text }]);
+        json!({ "user": "eve", "threads": [{ "id": "old", "text": "", "reactions": 0, "replies": replies }] })
+    };
+    for (function, arguments) in [
+        ("reply", json!({ "user": "eve", "parent": post, "text": long_text })),
+        ("post", json!({ "user": "eve", "text": "\u{1}".repeat(11_000) })),
+        ("post", json!({ "user": long_name, "text": "" })),
+        ("follow", json!({ "user": long_name, "targets": ["cat"] })),
+        ("archive", old("eve", &long_text)),
+        ("archive", old(&long_name, "")),
+    ] {
+        let answer = app.call(function, arguments);
+        assert!(answer.as_str().is_some_and(|it| it.contains("must be at most")), "{function} gave {answer}");
+    }
+    let thread = app.call("thread", json!({ "user": "cat", "post": post }));
+    assert_eq!(thread["replies"].as_array().map(Vec::len), Some(50));
+    assert_eq!(app.timeline("cat").len(), 20);
+}
