@@ -7,6 +7,7 @@
 //! 2. [`steps`] runs its calls, in turns that [`run_queue`] shares fairly. They read the machine's cache in place through [`host`], with their own writes laid
 //!    over it ([`overlay`]). What they miss goes to the cache server in one message ([`misses`]), and a call
 //!    with an affinity goes to another executor, view and all ([`remote`]), if that one is answering ([`callees`]).
+//!    Guarded callees take [`turns`].
 //! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
 //!
 //! Until step 3 nothing has happened that anyone else can see, and the ledger takes only one
@@ -14,6 +15,7 @@
 
 mod admission;
 mod cache_link;
+mod call_count;
 mod callees;
 mod claim;
 mod commit;
@@ -32,5 +34,7 @@ mod run_queue;
 mod slow_lane;
 mod steps;
 mod trace;
+mod turns;
 
+pub use claim::guard;
 pub use executor::{Config, Executor, Log, SlowLane};

@@ -129,6 +129,8 @@ fn wrote(id: usize) -> Returned {
         outcome: Outcome::Returned("0".into()),
         writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],
         barrier: false,
+        is_guarded: false,
+        calls_made: 0,
         stats: Stats::default(),
         executors: Vec::new(),
         spans: Vec::new(),

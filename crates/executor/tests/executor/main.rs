@@ -1,6 +1,7 @@
 //! Tests of executors without the other roles.
 
 mod callees;
+mod calling;
 mod cancelling;
 mod chains;
 mod evictions;

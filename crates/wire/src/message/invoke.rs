@@ -188,6 +188,10 @@ pub struct Returned {
     /// The callee's own writes; none if it threw.
     pub writes: Vec<Write>,
     pub barrier: bool,
+    /// Whether a guarded function ran beneath it, so that it must have had a turn (rule 65).
+    pub is_guarded: bool,
+    /// The calls that count towards its limit on them.
+    pub calls_made: u32,
     pub stats: Stats,
     /// Where it and its own callees ran.
     pub executors: Vec<Address>,

@@ -1,0 +1,178 @@
+//! What a request's calls come to, wherever they run and in whatever order messages arrive.
+
+use std::time::Duration;
+
+use causal::View;
+use hence_executor::Executor;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use runtime::Limits;
+use wire::message::invoke::{Call, Invoke, Outcome, Scope};
+use wire::message::miss::Miss;
+use wire::{Machine, Message, Peer};
+
+use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, start_among};
+
+const APP: &str = "import { mutation, query, register } from 'hence';
+    const balances = register('balances');
+    const guarded = (body) => mutation({ guard: 'account' }, body);
+    const anywhere = (ctx) => (Math.random() < 0.5 ? {} : { affinity: ctx.uuid() });
+
+    export const withdraw = guarded(async (ctx) => {
+      const balance = await balances.get(ctx, 'a');
+      await ctx.call(one, {}, anywhere(ctx));
+      if (balance < 10) return 0;
+      balances.put(ctx, 'a', balance - 10);
+      return 10;
+    });
+    // Three callees side by side, each of a random kind. Returns what they were paid.
+    const branch = async (ctx, { depth }) => {
+      const pay = () => {
+        const callee = depth > 0 ? [withdraw, open, closed, failing][Math.floor(Math.random() * 4)] : withdraw;
+        return ctx.call(callee, { depth: depth - 1 }, anywhere(ctx)).catch((error) => {
+          if (!error.message.includes('undone')) throw error;
+          return 0;
+        });
+      };
+      return (await Promise.all([pay(), pay(), pay()])).reduce((sum, paid) => sum + paid);
+    };
+    export const open = mutation(branch);
+    export const closed = guarded(branch);
+    export const failing = mutation(async (ctx, args) => { await branch(ctx, args); throw new Error('undone'); });
+    export const tree = mutation(async (ctx, { opening }) => {
+      balances.put(ctx, 'a', opening);
+      const paid = await branch(ctx, { depth: 2 });
+      return paid + (await balances.get(ctx, 'a'));
+    });
+    export const row = mutation((ctx) => {
+      balances.put(ctx, 'a', 25);
+      return Promise.all([1, 2, 3, 4].map(() => ctx.call(withdraw, {}, anywhere(ctx))));
+    });
+    export const swap = mutation(async (ctx, { to }) => {
+      const old = await balances.get(ctx, 'a');
+      balances.put(ctx, 'a', to);
+      return old;
+    });
+    export const unguarded = mutation((ctx) => {
+      balances.put(ctx, 'a', 0);
+      return Promise.all([1, 2].map((to) => ctx.call(swap, { to }, anywhere(ctx))));
+    });
+
+    export const one = query(() => 1);
+    export const gather = query(async (ctx, { count, isSlow }) => {
+      for (let n = 0; n < count; n++) await ctx.call(one, {}).catch(() => {});
+      // Only the slow lane is told that it is one.
+      while (isSlow && !globalThis.isSlowLane);
+    });
+    export const total = query(async (ctx, { count, isSlow, affinity }) => {
+      await Promise.all([1, 2].map(() => ctx.call(gather, { count, isSlow }, { affinity })));
+      return ctx.call(one, {});
+    });";
+
+type Inbox = Vec<(Peer, Message)>;
+
+/// The port at which the rig's executors look for their slow lane.
+const SLOW_LANE: u16 = 9;
+
+/// Runs a function among that many executors and a slow lane, in a request that holds the guard `account`.
+fn run(function: &str, arguments: &str, executors: u16, seed: u64) -> Outcome {
+    let (io, random) = (&mut Outbox::default(), &mut StdRng::seed_from_u64(seed));
+    let ports = 10 + 10 * seed as u16..10 + 10 * seed as u16 + executors;
+    let slice = arguments.contains("isSlow").then_some(Duration::from_millis(200));
+    let start = |port| {
+        let is_lane = port == SLOW_LANE;
+        let app = format!("globalThis.isSlowLane = {is_lane}; {APP}");
+        let limits =
+            Limits { cpu: Duration::from_secs(60), slice: slice.filter(|_| !is_lane), ..Limits::default() };
+        (port, start_among(port, ports.clone(), &app, limits, Box::new(|_, _, _| {}), io), Vec::new())
+    };
+    let mut nodes: Vec<(u16, Executor, Inbox)> = ports.clone().chain([SLOW_LANE]).map(start).collect();
+
+    let (view, seen, guard) =
+        (View::at(FRONTIER), View::default(), Some(hence_executor::guard("account", "{}")));
+    let call = Call {
+        id: 1,
+        app: "app".into(),
+        function: function.into(),
+        arguments: arguments.into(),
+        scope: Scope { code: CODE, view, seen, now: FRONTIER, guard, roster: 1, traced: false },
+        writes: Vec::new(),
+        depth: 0,
+        may_write: true,
+        time_left: Duration::from_secs(30),
+    };
+    nodes[0].2.push((CALLER, Invoke::Call(call).into()));
+    while nodes.iter().any(|(_, executor, inbox)| !executor.is_idle() || !inbox.is_empty()) {
+        let next = random.next_u32() as usize % nodes.len();
+        let (port, executor, inbox) = &mut nodes[next];
+        inbox.drain(..).for_each(|(from, message)| executor.receive(from, message, io));
+        executor.poll(io);
+        for (server, message) in io.misses.drain(..) {
+            match message {
+                Miss::Attach { .. } => inbox.push((server, Miss::Ready(Default::default()).into())),
+                Miss::Read { id, query, .. } => {
+                    let values = Ok(query
+                        .wants
+                        .iter()
+                        .map(|_| Some(lattice::Value::empty(lattice::Kind::Register)))
+                        .collect());
+                    inbox.push((server, Miss::Filled { id, values, timing: Default::default() }.into()));
+                }
+                _ => {}
+            }
+        }
+        let from = Peer::At(address(*port));
+        for (to, message) in io.sent.drain(..) {
+            match (nodes.iter_mut().find(|(port, ..)| Peer::At(address(*port)) == to), message) {
+                (Some((.., inbox)), message) => inbox.push((from, message.into())),
+                (None, Invoke::Return { returned, .. }) => return returned.unwrap().outcome,
+                (None, other) => panic!("it sent {other:?}"),
+            }
+        }
+    }
+    panic!("it was never answered")
+}
+
+fn returned(json: &str) -> Outcome {
+    Outcome::Returned(json.into())
+}
+
+#[test]
+fn guarded_callees_take_turns_in_the_order_of_their_calls() {
+    for seed in 0..10 {
+        assert_eq!(run("row", "{}", 3, seed), returned("[10,10,0,0]"), "seed {seed}");
+    }
+}
+
+#[test]
+fn guarded_calls_take_turns_at_any_depth_and_on_any_executors() {
+    for seed in 0..60 {
+        let opening = ["15", "1000"][seed as usize % 2];
+        let outcome = run("tree", &format!(r#"{{"opening":{opening}}}"#), 1 + seed as u16 % 3, seed);
+        assert_eq!(outcome, returned(opening), "seed {seed}");
+    }
+}
+
+#[test]
+fn other_callees_still_run_side_by_side() {
+    assert_eq!(run("unguarded", "{}", 2, 0), returned("[0,0]"));
+}
+
+#[test]
+fn the_calls_of_a_run_that_is_begun_again_count_once() {
+    assert_eq!(run("total", r#"{"count":9000,"isSlow":true}"#, 1, 0), returned("1"));
+}
+
+#[test]
+fn the_limit_on_calls_does_not_depend_on_where_they_run() {
+    for executors in [1, 4] {
+        assert_eq!(run("total", r#"{"count":11000,"affinity":"a"}"#, executors, 0), returned("1"));
+    }
+    for arguments in [r#"{"count":11000}"#, r#"{"count":11000,"isSlow":true}"#] {
+        let outcome = run("total", arguments, 1, 0);
+        assert!(
+            matches!(&outcome, Outcome::Threw(why) if why.contains("at most 20000 calls")),
+            "{outcome:?}"
+        );
+    }
+}
