@@ -63,6 +63,14 @@ impl Op {
         stamp == origin.stamp || self.covered(origin).contains(stamp)
     }
 
+    /// Whether it may overrule any of `held`, which are oldest first, besides its own record's. This takes logarithmic
+    /// time, as one record may have any number of ops that cover nothing of a long list.
+    pub fn covers_others<T>(&self, origin: &Origin, held: &[T], stamp: impl Fn(&T) -> Stamp) -> bool {
+        let covered = self.covered(origin);
+        held.first().is_some_and(|oldest| covered.contains(stamp(oldest)))
+            || covered.references().iter().any(|it| held.binary_search_by_key(it, &stamp).is_ok())
+    }
+
     /// Whether this puts something in a feed, a set or a map.
     pub fn adds_to_collection(&self) -> bool {
         matches!(self, Op::Append { .. } | Op::Insert(_) | Op::AssignField(_, Some(_)))

@@ -17,7 +17,11 @@ impl Adds {
     /// Folds in an insert or a remove of this member. A new insert stands in for those it saw:
     /// whoever sees it has seen them too.
     pub fn apply(&mut self, op: &Op, origin: &Origin) {
-        self.0.retain(|stamp| !op.covers(origin, *stamp));
+        if op.covers_others(origin, &self.0, |stamp| *stamp) {
+            self.0.retain(|stamp| !op.covers(origin, *stamp));
+        } else if self.0.last() == Some(&origin.stamp) {
+            self.0.pop();
+        }
         if let Op::Insert(_) = op {
             self.0.push(origin.stamp);
         }

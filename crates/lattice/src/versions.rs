@@ -17,8 +17,16 @@ impl FromIterator<(Stamp, Json)> for Versions {
 impl Versions {
     /// Adds the value that `op` puts, in place of those that it covers.
     pub(crate) fn revise(&mut self, value: &Json, op: &Op, origin: &Origin) {
-        self.0.retain(|(stamp, _)| !op.covers(origin, *stamp));
-        self.0.push((origin.stamp, value.clone()));
+        Versions::revise_list(&mut self.0, value.clone(), op, origin);
+    }
+
+    /// Does the same to any list of puts, oldest first, whatever stands for their values.
+    pub fn revise_list<T>(puts: &mut Vec<(Stamp, T)>, value: T, op: &Op, origin: &Origin) {
+        if op.covers_others(origin, puts, |(stamp, _)| *stamp) {
+            puts.retain(|(stamp, _)| !op.covers(origin, *stamp));
+        }
+        puts.pop_if(|(stamp, _)| *stamp == origin.stamp);
+        puts.push((origin.stamp, value));
     }
 
     pub fn values(&self) -> impl ExactSizeIterator<Item = &Json> + Clone {

@@ -2,7 +2,7 @@
 //! of writers may put at once, so the values together may be of any size.
 
 use causal::Stamp;
-use lattice::{Json, Op};
+use lattice::{Json, Op, Versions};
 
 use super::Delta;
 use crate::engine::pack::{Packed, text};
@@ -20,6 +20,28 @@ pub fn value(reader: &Reader, head: RowKey, stamp: Stamp) -> Result<Json> {
     Ok(text(&bytes.ok_or(Fault::Malformed)?)?.into())
 }
 
+/// One of a key's versions.
+pub enum Put<'a> {
+    /// It is in the rows, under this stamp.
+    Stored(Stamp),
+    New(&'a Json),
+}
+
+/// The versions that some deltas leave of the `stored` ones and their own, oldest first.
+pub fn revised<'a>(
+    reader: &Reader,
+    stored: &[Stamp],
+    deltas: impl Iterator<Item = Delta<'a>>,
+) -> Vec<(Stamp, Put<'a>)> {
+    let mut puts = Vec::from_iter(stored.iter().map(|&name| (reader.resolve(name), Put::Stored(name))));
+    for Delta { op, origin } in deltas {
+        if let Op::Revise(json) | Op::ReviseSeen(json, _) = op {
+            Versions::revise_list(&mut puts, Put::New(json), op, origin);
+        }
+    }
+    puts
+}
+
 /// Writes the rows for a key's deltas, which are in order of stamp. It reads no value.
 pub fn fold<'a>(
     reader: &Reader,
@@ -28,13 +50,10 @@ pub fn fold<'a>(
     sink: &mut Sink,
 ) -> Result<()> {
     let old = stamps(reader, head)?;
-    let mut new: Vec<(Stamp, Option<&Json>)> = old.iter().map(|&stamp| (stamp, None)).collect();
-    for Delta { op, origin } in deltas {
-        if let Op::Revise(json) | Op::ReviseSeen(json, _) = op {
-            new.retain(|(stamp, _)| !op.covers(origin, reader.resolve(*stamp)));
-            new.push((origin.stamp, Some(json)));
-        }
-    }
+    let new = Vec::from_iter(revised(reader, &old, deltas).into_iter().map(|(stamp, put)| match put {
+        Put::Stored(name) => (name, None),
+        Put::New(json) => (stamp, Some(json)),
+    }));
     sink(head, Cell::Inline(&Vec::from_iter(new.iter().flat_map(|(stamp, _)| stamp.0.to_be_bytes()))))?;
     let is_gone = |stamp: &Stamp| new.binary_search_by_key(stamp, |(own, _)| *own).is_err();
     let gone = old.into_iter().filter(is_gone).map(|stamp| (stamp, Cell::Tombstone));

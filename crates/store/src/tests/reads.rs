@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
-use lattice::{Kind, Op, Origin, Place, Record, Span, Write};
+use lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
 use wire::Moment;
+use wire::message::read::Want;
 use world::Random;
 
 use super::model::{Model, family};
@@ -112,4 +113,53 @@ fn concurrent_inserts_shrink_to_the_size_of_one() {
 
     assert!(fold_with_horizon(&crowded, &[contested.record], Time(9), contested.due).is_none());
     assert_eq!(exported(&crowded, Span::ALL.into()).unwrap(), exported(&alone, Span::ALL.into()).unwrap());
+}
+
+/// Takes in `earlier` records of one op, none of which has seen another, and folds them. Then takes in, reads and folds
+/// one record of 300,000 ops. It allows a hundred times what that takes, and far less than quadratic work would.
+fn repeat_in_one_record(kind: Kind, earlier: u64, selector: Selector, op: fn(u64) -> Op) -> Value {
+    let work = move || {
+        let key = Key { family: family(kind), id: "id".into() };
+        let record = |time, ops| {
+            let write = |index| Write { family: key.family, op: op(index), ids: [key.id.clone()].into() };
+            let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+            Arc::new(Record { origin, writes: (0..ops).map(write).collect() })
+        };
+        let (engine, end) = (open(&MemoryDisk::default()), Time(earlier + 1));
+        let earlier_records = Vec::from_iter((1..=earlier).map(|time| record(time, 1)));
+        fold_with_horizon(&engine, &earlier_records, Time(earlier), Time::ZERO);
+        let mut history = History::new(engine.version().rows(), Time(earlier), Span::ALL.into());
+        let (generation, last) = (&mut history.newest, record(end.0, 300_000));
+        generation.extend([last.clone()], end);
+        let (reader, want) = (Reader::new(generation.rows.clone(), Mode::Waiting), Want { key, selector });
+        let fill = generation.read(&reader, &want, Place::of("id"), end, &mut (1 << 30)).unwrap();
+        fold_with_horizon(&engine, &[last], end, Time::ZERO);
+        fill.value
+    };
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(work()));
+    receiver.recv_timeout(Duration::from_secs(90)).expect("it ends")
+}
+
+#[test]
+fn a_record_that_adds_one_member_over_and_over_takes_linear_time() {
+    let value = repeat_in_one_record(Kind::Set, 0, Selector::Size, |_| Op::Insert("member".into()));
+    assert!(matches!(value, Value::Set(set) if set.size() == Some(1)));
+}
+
+#[test]
+fn a_record_that_removes_a_much_added_member_over_and_over_takes_linear_time() {
+    let op = |index| match index % 2 {
+        0 => Op::Insert("member".into()),
+        _ => Op::RemoveSeen("member".into(), Box::default()),
+    };
+    let value = repeat_in_one_record(Kind::Set, 50_000, Selector::Size, op);
+    assert!(matches!(value, Value::Set(set) if set.size() == Some(1)));
+}
+
+#[test]
+fn a_record_that_puts_over_and_over_beside_many_versions_takes_linear_time() {
+    let op = |_| Op::ReviseSeen("1".into(), Box::default());
+    let value = repeat_in_one_record(Kind::Versions, 50_000, Selector::Whole, op);
+    assert!(matches!(value, Value::Versions(versions) if versions.values().len() == 50_001));
 }

@@ -1,0 +1,16 @@
+# One record that repeats an op hung every replica
+
+**How it showed.** A mutation that added one member to a set 300,000 times got its 200. All three stores then stopped answering for
+minutes, and again after a restart.
+
+**Cause.** To count a set, a store worked out each change's member from all its earlier changes that the writer had not seen, and a
+record has not seen itself. That is quadratic. Two more products had the same shape: each op went through all of a member's inserts or
+a key's versions even if it covered none, in stores, relays, caches and executors alike; and a read of versions went through all
+the changes for each stored version.
+
+**Fix.** A key's memo keeps what the count has made of each member with more than four changes, and reads go on from there. An op finds
+by binary search whether it covers anything. Reads and folds of versions share one pass.
+
+**Tests.** The three `a_record_that_…_over_and_over_…` in `store/src/tests/reads.rs`. None ended within 90 s before.
+
+**Cost.** A copy of each such member's stamps in the memo. Speed was not measured.
