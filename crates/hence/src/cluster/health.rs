@@ -86,9 +86,14 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
         };
         let examples = Vec::from_iter(lost.files.iter().take(3).map(name)).join(", ");
         text += &format!(
-            ". That counts every id in the span of {} tables that do not open (such as {examples}), though most may \
+            ". That counts every id in the span of {} tables whose index cannot be read (such as {examples}), though most may \
              have sound rows in other files",
             lost.files.len()
+        );
+    } else if let Some(node) = lost.unusable.first() {
+        let name = status.map.nodes.get(node).map_or("a store", |node| &node.name);
+        text += &format!(
+            ". {name} has rows there that may be sound, but are out of date or have lost their manifest"
         );
     }
     (!lost.is_empty()).then_some(text)

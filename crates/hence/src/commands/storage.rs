@@ -42,7 +42,7 @@ pub enum Storage {
         /// Go on although stores are down, and so give up whatever only they can read
         #[arg(long)]
         without_down_stores: bool,
-        /// Go on although whole files do not open, and so erase every id in their spans, which may be all ids
+        /// Go on although the lost spans hold sound rows too, and so erase every id in them, which may be all ids
         #[arg(long)]
         without_missing_files: bool,
     },

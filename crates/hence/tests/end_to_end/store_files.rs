@@ -48,7 +48,11 @@ fn wait_until_committed(client: &mut Client, folders: &[PathBuf], text: &str) {
 
 /// A cluster whose stores have the register `victim` in their files, in a block of its own.
 fn with_victim() -> (Cluster, Client, Vec<PathBuf>) {
-    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
+    with_victim_and("")
+}
+
+fn with_victim_and(options: &str) -> (Cluster, Client, Vec<PathBuf>) {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1 {options}"));
     let put = |id: &str| json!(["register.put", id, format!("value of {id}{}", ".".repeat(1500))]);
     client.write(json!([put("victim"), put("sound")]));
     let folders = store_folders(&cluster);
@@ -157,6 +161,45 @@ fn the_spans_of_files_that_do_not_open_are_not_given_up_unasked() {
     own.try_for_each(|path| fs::rename(path.with_extension("gone"), path)).unwrap();
     cluster.wait_until_whole();
     assert_ne!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
+}
+
+/// Has `harm` done to each store's folder while it is stopped, and waits until the register `victim` is listed as lost.
+fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
+    let (stores, folders) = (cluster.nodes("store"), store_folders(cluster));
+    stores.iter().for_each(|node| node.kill());
+    folders.iter().for_each(|folder| harm(folder));
+    stores.iter().for_each(|node| _ = cluster.run(&format!("node start {}", node.id)));
+    eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
+}
+
+#[test]
+fn the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked() {
+    let (cluster, mut client, _) = with_victim();
+    lose_victim(&cluster, |folder| {
+        for (path, _) in find(folder, "value of victim") {
+            // All but the second copy of the footer.
+            let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+            file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize / 4096 * 4096], 0).unwrap();
+        }
+    });
+    let refusal = cluster.refuses("storage recover");
+    assert!(refusal.contains("--without-missing-files"), "{refusal}");
+    cluster.run("storage recover --without-missing-files");
+    assert_eq!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
+}
+
+#[test]
+fn rows_whose_manifests_are_lost_are_not_given_up_unasked() {
+    let (cluster, _, folders) = with_victim_and("--purge-after-s 20");
+    // Until the ledgers have trimmed it, a store would only replay it.
+    let is_in_a_log = |folder: &PathBuf| {
+        let found = find(&folder.with_file_name("ledger"), "value of victim");
+        found.iter().any(|(path, _)| path.extension().is_some_and(|it| it == "log"))
+    };
+    eventually("it is trimmed", || (!folders.iter().any(is_in_a_log)).then_some(()));
+    lose_victim(&cluster, |folder| fs::remove_file(folder.join("rows-1/manifest")).unwrap());
+    let refusal = cluster.refuses("storage recover");
+    assert!(refusal.contains("--without-missing-files"), "{refusal}");
 }
 
 #[test]

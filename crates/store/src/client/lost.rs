@@ -18,21 +18,24 @@ pub struct Lost {
     pub unheard: Vec<NodeId>,
     /// How many times each of the others has tried again to read what it has set aside.
     pub rereads: BTreeMap<NodeId, u64>,
-    /// The tables that do not open and cover some of these places, by store. A table counts with its whole span, so
-    /// most of the ids there may have sound rows in other files.
+    /// The tables that cover some of these places and do not say which ids they had, by store. Such a table counts
+    /// with its whole span, so most of the ids there may have sound rows in other files.
     pub files: BTreeSet<(NodeId, String)>,
+    /// The stores that have rows in these places which are not known to be damaged, though they cannot use them.
+    pub unusable: BTreeSet<NodeId>,
 }
 
 impl Lost {
     /// A place counts if some store that is to hold it is up, and every store that is up lacks it.
     pub fn of(status: &Status) -> Lost {
         let (mut missing, mut rereads, mut whole) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
-        let mut files = Vec::new();
+        let (mut files, mut unusable) = (Vec::new(), Vec::new());
         for store in status.roles.iter().filter(|role| role.role == Role::Store && role.up) {
             if let (Some(report), Detail::Store(ranges)) = (&store.report.missing, &store.report.detail) {
                 missing.insert(store.node, Spans::from_iter(report.spans.iter().copied()));
                 rereads.insert(store.node, report.rereads);
                 files.extend(report.files.iter().map(|file| (store.node, file)));
+                unusable.extend(report.unusable.iter().map(|&span| (store.node, span)));
                 whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
             }
         }
@@ -45,12 +48,19 @@ impl Lost {
         let stores = status.map.with_role(Role::Store).map(|(node, _)| node);
         let spans = Spans::from_iter(spans).difference(&whole.into_iter().collect());
         files.retain(|(_, file)| spans.overlaps(file.span));
+        unusable.retain(|&(_, span)| spans.overlaps(span));
         Lost {
             spans,
+            unusable: unusable.into_iter().map(|(node, _)| node).collect(),
             files: files.into_iter().map(|(node, file)| (node, file.name.clone())).collect(),
             unheard: stores.filter(|node| !missing.contains_key(node)).collect(),
             rereads,
         }
+    }
+
+    /// Whether to give these places up could erase ids that no damage is known to have touched (rule 90).
+    pub fn may_have_sound_rows(&self) -> bool {
+        !self.files.is_empty() || !self.unusable.is_empty()
     }
 
     /// They are in order.

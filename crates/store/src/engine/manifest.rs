@@ -183,6 +183,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         damage = Some(Damage {
             spans,
             what: format!("{}, or a file that it refers to, cannot be opened", file_name(first)),
+            unindexed: None,
         });
     }
     version.tidy();

@@ -409,6 +409,10 @@ impl Folder for MemoryFolder {
         Ok(lock(&self.device).volume.free().max(0) as u64)
     }
 
+    fn has_set_aside(&self) -> bool {
+        false
+    }
+
     fn remove_set_aside(&self) {}
 }
 

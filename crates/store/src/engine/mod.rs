@@ -44,6 +44,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
 use files::Folder;
+pub use index::MAX_MARK_PLACES;
 use index_cache::IndexCache;
 use lattice::{Place, Span};
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
@@ -94,11 +95,17 @@ pub struct Damage {
     pub spans: Spans,
     /// For an operator.
     pub what: String,
+    /// The table to blame, if its index does not say which ids in the spans it had.
+    pub unindexed: Option<MissingFile>,
 }
 
 impl Fault {
     fn damaged_at(place: Place, what: String) -> Fault {
-        Fault::Damaged(Box::new(Damage { spans: Span { first: place, last: place }.into(), what }))
+        Fault::Damaged(Box::new(Damage {
+            spans: Span { first: place, last: place }.into(),
+            what,
+            unindexed: None,
+        }))
     }
 
     /// Says where a malformed row is.
@@ -285,6 +292,11 @@ impl Engine {
     /// The memory that its index takes.
     pub fn index_bytes(&self) -> u64 {
         self.shared.cache.weight() + self.version().footer_bytes
+    }
+
+    /// Whether a folder that was set aside as unreadable is still there.
+    pub fn has_set_aside(&self) -> bool {
+        self.shared.folder.has_set_aside()
     }
 
     /// Removes any folder that was set aside as unreadable.

@@ -231,7 +231,16 @@ impl Version {
         self.set_aside.iter().flat_map(|kept| kept.spans.iter()).collect()
     }
 
-    /// The part of those that was whole, and so can be brought up to date if it is read again.
+    /// The places in which it may have rows, in use or set aside.
+    pub fn with_rows(&self) -> Spans {
+        let set_aside = self
+            .set_aside
+            .iter()
+            .flat_map(|kept| kept.runs.iter().flatten().flat_map(|&(_, span)| kept.spans.within(span)));
+        self.slices().map(|slice| slice.span).chain(set_aside).collect()
+    }
+
+    /// The part of what is set aside that was whole, and so can be brought up to date if it is read again.
     pub fn recoverable(&self) -> Spans {
         self.set_aside.iter().filter(|kept| kept.base.is_some()).flat_map(|kept| kept.spans.iter()).collect()
     }

@@ -115,9 +115,12 @@ pub struct Missing {
     pub rereads: u64,
     /// The tables to blame for some of the spans, in order.
     pub files: Vec<MissingFile>,
+    /// Those of the spans that are wider than an id, and in which its disk has rows that it cannot use.
+    pub unusable: Vec<Span>,
 }
 
-/// A table that does not open. Nothing says which ids it had, so the store can vouch for none in its span.
+/// A table that does not open, or has lost a piece of its index. Nothing says which ids it had, so the store can
+/// vouch for none in the span.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MissingFile {
     pub name: String,
