@@ -22,8 +22,7 @@
 //!   epoch for good (rule 5). It can save no batch and extend no reservation, and the next epoch starts
 //!   above the reservation that it has (rule 2). If it proposes an epoch too, the registry picks one.
 //! - **The registry was restored**, and names an epoch that has since ended. Two members that missed the
-//!   end would fork the log. So every ledger node is asked during the wait, and one whose disk has a
-//!   later epoch calls it off. If all of those are down, this is a rollback like any other.
+//!   end would fork the log. So the two go on only after a `roll_call`, like any members that have restarted.
 //!
 //! No step depends on a clock. The wait only gives the third disk its chance to outvote two bad ones.
 
@@ -48,25 +47,16 @@ pub enum Absence {
     Untimed,
     /// Two members have been waiting since this moment.
     Since(Moment),
-    /// Some node's disk has a later epoch than the registry, so only an operator can end the wait.
-    Superseded,
 }
 
 impl Absence {
-    /// Starts the wait, unless it has been started or called off. Returns whether it did.
+    /// Starts the wait, unless it has been started. Returns whether it did.
     pub fn begin(&mut self, now: Moment) -> bool {
         let begins = *self == Absence::Untimed;
         if begins {
             *self = Absence::Since(now);
         }
         begins
-    }
-
-    /// Calls the wait off for good, as a node has answered from a later epoch.
-    pub fn supersede(&mut self) {
-        if rules::holds(22) {
-            *self = Absence::Superseded;
-        }
     }
 
     /// When the wait ends, or `None` if it never will by itself.

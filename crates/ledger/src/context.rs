@@ -1,6 +1,6 @@
 use causal::{LedgerId, Time};
 use follow::Uplink;
-use wire::map::{Map, Member, NodeId, Role};
+use wire::map::{Epoch, Map, Member, NodeId, Role};
 use wire::message::replicate::{Replicate, Step};
 use wire::{Io, Moment, Peer};
 
@@ -22,7 +22,16 @@ pub struct Context<'a> {
     pub tuning: &'a Tuning,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// This ledger's epoch, as the map has it.
+    pub fn recorded_epoch(&self) -> &'a Epoch {
+        &self.map.ledgers[usize::from(self.ledger)]
+    }
+
+    pub fn name(&self, node: NodeId) -> &'a str {
+        self.map.nodes.get(&node).map_or("a removed node", |node| &node.name)
+    }
+
     pub fn now(&self) -> Moment {
         self.io.now()
     }

@@ -16,6 +16,7 @@
 //! A sound ledger that only wants other members is not sealed, but handed over: see `leader::handover`.
 //! One that was sealed by mistake, just as the registry stopped, goes on without it: see `reprieve`.
 //! One whose members have all restarted waits for all three, unless it is told not to: see `absence`.
+//! It also asks every other node whether the registry has gone back in time: see `roll_call`.
 //!
 //! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
 //! from joining late or from a damaged file, and fills them from whoever has the piece.
@@ -41,6 +42,7 @@ mod recovery;
 mod registry_probe;
 mod replica;
 mod reprieve;
+mod roll_call;
 mod scrubber;
 mod slow_disks;
 mod tuning;

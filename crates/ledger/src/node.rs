@@ -210,10 +210,7 @@ impl LedgerNode {
     fn oversee(&mut self, from: Peer, message: Oversee, io: &mut dyn Io) {
         match message {
             Oversee::Recover { ledger, epoch } => {
-                self.with_participant(ledger, io, |participant, cx| {
-                    participant.force(epoch, cx);
-                    Ok(())
-                });
+                self.with_participant(ledger, io, |participant, cx| participant.force(epoch, cx));
             }
             Oversee::Describe(ledger) => {
                 if let Some(description) =
@@ -296,9 +293,7 @@ impl Machine for LedgerNode {
                 }
                 if new_map {
                     self.open(io).unwrap_or_else(|error| self.halt(error, io));
-                    self.each_participant(io, |participant, cx| {
-                        participant.learn(&cx.map.ledgers[usize::from(cx.ledger)], cx)
-                    });
+                    self.each_participant(io, Participant::follow_map);
                 }
             }
             Message::Replicate(Replicate { ledger, from: node, step }) => {

@@ -49,6 +49,8 @@ pub struct Pledges {
     pub sealed_for_good: bool,
     /// How far it has closed, if it has led.
     pub closed: Time,
+    /// All three members have been whole, so that no earlier member has the last copy of anything.
+    pub was_whole: bool,
 }
 
 impl Pledges {

@@ -171,15 +171,40 @@ pub struct Epoch {
     /// This one stamps only above this. Unless the last one's end was overtaken, earlier epochs
     /// stamped and closed nothing above it.
     pub start: Time,
-    /// How each of the last few epochs ended, the newest first.
+    /// How each of the last few epochs ended, the newest first. None is dropped until the members are whole.
     pub ends: Vec<End>,
     /// The number and end of every epoch that an operator ended. These are kept for good, as only
     /// they can void what a member that is long away knows to be saved.
     #[serde(default)]
     pub forced: Vec<(u64, Time)>,
+    /// The last few points at which its history could have forked, the oldest first.
+    #[serde(default)]
+    pub branches: Vec<Branch>,
+}
+
+/// Begun by a founding, and by any recovery that has fewer than two members which never stopped. If the
+/// registry had gone back in time, the same epochs may have been made before, on another branch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Branch {
+    /// The number of its first epoch.
+    pub first: u64,
+    /// The run of the process that proposed that.
+    pub run: u64,
 }
 
 impl Epoch {
+    /// Whether neither of the two is the other, or has come from it.
+    pub fn has_diverged_from(&self, other: &Epoch) -> bool {
+        let number = self.number.min(other.number);
+        let branch = |epoch: &Epoch| epoch.branches.iter().rfind(|branch| branch.first <= number).copied();
+        branch(self).zip(branch(other)).is_some_and(|(one, another)| one != another)
+    }
+
+    /// Whether an operator has chosen this one's branch over that of `other`, from which it has diverged.
+    pub fn overrules(&self, other: &Epoch) -> bool {
+        self.start > other.start && self.forced.iter().any(|forced| !other.forced.contains(forced))
+    }
+
     /// Whether a member that has synced this reservation must take it that the last leader went on
     /// working while this epoch was being recorded. Its whole log is then handed over.
     pub fn is_handed_over(&self, reserved: Time) -> bool {

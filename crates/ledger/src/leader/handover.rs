@@ -35,10 +35,10 @@ impl Handover {
     }
 
     /// To be called when the old members and the new have all synced a batch.
-    pub fn propose(&mut self, epoch: &Epoch, closed: Time, cx: &mut Context) {
+    pub fn propose(&mut self, epoch: &Epoch, closed: Time, all_whole: bool, cx: &mut Context) {
         if cx.now() >= self.next_proposal {
             self.next_proposal = cx.now() + PROPOSE_AGAIN;
-            let epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed);
+            let epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed, all_whole);
             cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
         }
     }

@@ -64,7 +64,7 @@ impl Round {
     }
 
     /// Sends the batch to whoever is due it.
-    pub fn send(&mut self, epoch: &Epoch, cx: &mut Context) {
+    pub fn send(&mut self, epoch: &Epoch, all_whole: bool, cx: &mut Context) {
         let timeout = backup::heartbeat_interval(self.last(), cx) + self.timeout;
         for (&node, delivery) in &mut self.awaited {
             if cx.now() < delivery.due {
@@ -77,7 +77,7 @@ impl Round {
             if let Some(&member) = self.joint_members.iter().find(|member| member.node == node) {
                 cx.send(node, Step::Enlist { epoch: epoch.number, member });
             }
-            cx.send(node, Step::Heartbeat { epoch: epoch.number, timeout });
+            cx.send(node, Step::Heartbeat { epoch: epoch.number, timeout, all_whole });
             cx.send(node, Step::Batch(self.batch.clone()));
         }
     }

@@ -1,5 +1,6 @@
 //! What a participant tells operators and controllers, and the one command that it takes from them.
 
+use std::io;
 use std::time::Duration;
 
 use causal::Time;
@@ -15,13 +16,13 @@ use crate::recovery::Recovery;
 
 impl Participant {
     /// An operator says that what this epoch is waiting for will never come.
-    pub fn force(&mut self, number: u64, cx: &mut Context) {
-        // A registry that was restored from an old copy has forgotten who was in this disk's epoch.
-        let unrecorded = Epoch { number: self.replica.log.epoch, ..Epoch::default() };
-        let epoch = self.epoch.get_or_insert(unrecorded).clone();
-        if epoch.number != number && !epoch.members.is_empty() {
-            return;
+    pub fn force(&mut self, number: u64, cx: &mut Context) -> io::Result<()> {
+        if self.epoch.is_none() && !self.has_diverged(cx) {
+            // A registry that was restored from an old copy may have given the members' ids to other nodes.
+            self.learn(&Epoch { members: Vec::new(), ..self.replica.entered.clone() }, cx)?;
         }
+        let is_meant = |epoch: &Epoch| epoch.number == number || epoch.members.is_empty();
+        let Some(epoch) = self.epoch.clone().filter(is_meant) else { return Ok(()) };
         let all_gone = epoch
             .members
             .iter()
@@ -40,6 +41,7 @@ impl Participant {
             }
             _ => {}
         }
+        Ok(())
     }
 
     pub fn describe(&mut self, cx: &Context) -> Description {
@@ -57,10 +59,15 @@ impl Participant {
         let ledger = cx.ledger;
         let mut closed = Time::ZERO;
         match &self.duty {
+            Duty::Aside { .. } if self.has_diverged(cx) => report.waiting_for.push(format!(
+                "ledger {ledger} has forked, and is stopped: the registry went back in time, and the ledger went \
+                 on without writes that this disk knows of. Copy this node's folder; `hence ledger recover {ledger}` \
+                 then goes on without those writes"
+            )),
             Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
                 "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; if \
                  that was restored from an old copy, start every ledger node and run `hence ledger recover {ledger}`",
-                self.replica.log.epoch
+                self.replica.entered.number
             )),
             Duty::Aside { .. } | Duty::Learner { .. } | Duty::Candidate | Duty::JointMember => return None,
             Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),

@@ -12,6 +12,7 @@ use std::time::Duration;
 use causal::LedgerId;
 use serde::{Deserialize, Serialize};
 use wire::flow::Hop;
+use wire::map::Epoch;
 use wire::message::replicate::{Batch, Receipt};
 use wire::{Io, Room};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +32,14 @@ const SET_ASIDE: &str = ".damaged";
 pub fn folder_format() -> medium::Format {
     let shape = wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
     medium::Format::new(format!("{LAYOUT}-{shape:016x}"))
+}
+
+fn epoch_file(ledger: LedgerId) -> String {
+    format!("{ledger}.epoch")
+}
+
+fn decode_epoch(bytes: &[u8]) -> Option<Epoch> {
+    serde_json::from_slice(Framing::new(0).frames(bytes).next()?.1).ok()
 }
 
 /// Says whose disk this is.
@@ -62,6 +71,8 @@ pub struct Ticket(u64);
 pub struct Files {
     disk: Box<dyn Disk>,
     label: Label,
+    /// The ledgers whose epochs have a file.
+    has_epoch: BTreeSet<LedgerId>,
     sequence: u64,
     salt: u32,
     queued: Ticket,
@@ -105,6 +116,7 @@ impl Files {
         let mut files = Files {
             disk,
             label,
+            has_epoch: BTreeSet::new(),
             sequence: names.iter().map(|name| name.sequence).max().unwrap_or(0),
             salt: io.random() as u32,
             queued: Ticket(0),
@@ -161,6 +173,51 @@ impl Files {
     pub fn replace_disk_id(&mut self, ledger: LedgerId, io: &mut dyn Io) -> io::Result<()> {
         self.label.replaced.insert(ledger, io.random());
         self.write_label()
+    }
+
+    /// Returns the latest epoch of a ledger that was written here, unless its file is missing or damaged.
+    pub fn read_epoch(&mut self, ledger: LedgerId) -> io::Result<Option<Epoch>> {
+        let name = epoch_file(ledger);
+        let bytes = match self.disk.read(&name, 0, u32::MAX as usize) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read?,
+        };
+        let epoch = decode_epoch(&bytes);
+        if epoch.is_some() {
+            self.has_epoch.insert(ledger);
+        } else {
+            self.set_epoch_aside(ledger);
+        }
+        Ok(epoch)
+    }
+
+    /// Tells whether the file of a ledger's epoch is sound. `None` if there is none yet.
+    pub fn epoch_inspection(
+        &self,
+        ledger: LedgerId,
+        tell: impl FnOnce(bool) + Send + 'static,
+    ) -> Option<Inspection> {
+        let judge = move |bytes: &[u8]| tell(decode_epoch(bytes).is_some());
+        self.has_epoch.contains(&ledger).then(|| Inspection::new(epoch_file(ledger), u64::MAX, judge))
+    }
+
+    /// Keeps the damaged file of a ledger's epoch under another name.
+    pub fn set_epoch_aside(&mut self, ledger: LedgerId) {
+        self.damaged += 1;
+        let name = epoch_file(ledger);
+        let to = format!("{name}-{:08x}-{}{SET_ASIDE}", self.salt, self.damaged);
+        tracing::warn!("{name} is damaged; it is kept as {to}");
+        let ticket = self.queue(Chore::Rename { name, to: to.clone() });
+        self.set_aside.insert(to, ticket);
+    }
+
+    /// Has an epoch written before any later chore is done. It is JSON, as in the registry, so that it is no
+    /// part of the folder's format.
+    pub fn write_epoch(&mut self, ledger: LedgerId, epoch: &Epoch) {
+        let mut bytes = Vec::new();
+        Framing::new(0).append_encoded(&serde_json::to_vec(epoch).expect("an epoch serializes"), &mut bytes);
+        self.queue(Chore::Put { name: epoch_file(ledger), bytes: Arc::new(bytes) });
+        self.has_epoch.insert(ledger);
     }
 
     /// Logs and counts damage to a file, and sees to it that the file is kept.

@@ -40,6 +40,8 @@ pub struct Log {
     /// Gaps aside, this log is a prefix of that epoch's leader's.
     pub epoch: u64,
     pub marks: Marks,
+    /// The reservation before the last. One batch is in flight at a time, so all three members had synced it.
+    pub confirmed: Time,
     pub last: Time,
     /// By the end of their stretch. They never overlap.
     extents: BTreeMap<Time, Extent>,
@@ -179,7 +181,9 @@ impl Log {
         self.epoch = batch.epoch;
         self.last = batch.entries.last().map_or(batch.after, |entry| entry.time());
         self.marks.saved = self.marks.saved.max(batch.marks.saved);
-        self.marks.reserved = self.marks.reserved.max(batch.marks.reserved);
+        if batch.marks.reserved > self.marks.reserved {
+            self.confirmed = std::mem::replace(&mut self.marks.reserved, batch.marks.reserved);
+        }
         self.marks.horizon.join(batch.marks.horizon);
 
         let mut extent = Extent { stretch: Stretch { after: batch.after, through: self.last }, file, bytes };

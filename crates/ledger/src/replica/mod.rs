@@ -38,6 +38,8 @@ const TIDY: Duration = Duration::from_millis(250);
 pub struct Replica {
     pub log: Log,
     pub receipts: Receipts,
+    /// The latest epoch that it has entered. This stays on the disk when there is no copy (rule 71).
+    pub entered: Epoch,
     /// The chore that writes the last piece that was copied here.
     last_copy: Ticket,
     next_tidy: Moment,
@@ -55,6 +57,12 @@ impl Replica {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
+        replica.entered = cx.files.read_epoch(cx.ledger)?.unwrap_or_default();
+        if replica.entered.number < replica.log.epoch {
+            // All that is known of the log's epoch is its number, and what it must have come from.
+            let Epoch { start, forced, .. } = replica.entered;
+            replica.entered = Epoch { number: replica.log.epoch, start, forced, ..Epoch::default() };
+        }
         Ok(replica)
     }
 
@@ -114,9 +122,19 @@ impl Replica {
         Ok(())
     }
 
+    /// Takes up an epoch that is no earlier than the last.
+    pub fn enter(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
+        self.cut_for(epoch, cx)?;
+        if self.entered != *epoch && rules::holds(71) {
+            cx.files.write_epoch(cx.ledger, epoch);
+        }
+        self.entered = epoch.clone();
+        Ok(())
+    }
+
     /// Cuts the log where its own epoch ended. What remains is a prefix of `epoch`'s, and was saved
     /// unless the log has only been handed over since.
-    pub fn enter(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
+    fn cut_for(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
         let ends = epoch.ends.get(..(epoch.number - self.log.epoch) as usize);
         let end = ends.map_or(Some(self.marks().saved), |ends| {
             (!ends.is_empty()).then(|| End::cut(ends, self.log.last))
@@ -126,7 +144,7 @@ impl Replica {
         let end = forced.fold(end, |end, &(_, forced)| end.min(forced));
         if end < self.marks().saved {
             tracing::warn!("ledger {} was recovered without this node's copy, which must go", cx.ledger);
-            self.discard(cx.files);
+            self.discard(cx)?;
             // Beside a newer log, whatever a crash left of it would pass for saved.
             cx.files.finish_chores()?;
         }
@@ -231,11 +249,27 @@ impl Replica {
     }
 
     /// The end of the log goes last, so that whatever a crash leaves still says what it belongs to.
-    pub fn discard(&mut self, files: &mut Files) {
-        let Replica { log, receipts, .. } = std::mem::take(self);
+    pub fn discard(&mut self, cx: &mut Context) -> io::Result<()> {
+        // An empty log must not pass for the one that an epoch, or a proposal, knew on this disk.
+        if rules::holds(71) {
+            cx.files.replace_disk_id(cx.ledger, cx.io)?;
+            cx.me.disk = cx.files.disk_id(cx.ledger);
+        }
+        let Replica { log, receipts, entered, .. } = std::mem::take(self);
         self.log.epoch = log.epoch;
-        receipts.discard(files);
-        log.discard(files);
+        self.entered = entered;
+        receipts.discard(cx.files);
+        log.discard(cx.files);
+        Ok(())
+    }
+
+    /// Leaves a branch that an operator has given up. Its files are kept, as they may be the last copies.
+    pub fn set_aside(&mut self, cx: &mut Context) -> io::Result<()> {
+        let tables = self.receipts.tables().map(|(_, name)| name);
+        self.log.lengths().keys().copied().chain(tables).for_each(|name| cx.files.keep(name));
+        self.discard(cx)?;
+        *self = Replica::default();
+        cx.files.finish_chores()
     }
 }
 

@@ -36,6 +36,7 @@ pub struct Scrub {
 #[derive(Clone, Copy)]
 enum Subject {
     Label,
+    Epoch,
     /// A segment or a copy.
     Batches(Name),
     /// By the end of its stretch.
@@ -61,7 +62,7 @@ impl Scrub {
         let batches = replica.log.lengths().keys().map(|&name| Subject::Batches(name));
         let tables = replica.receipts.tables().map(|(end, name)| Subject::Table(end, name));
         Scrub {
-            left: batches.chain(tables).chain([Subject::Label]).collect(),
+            left: batches.chain(tables).chain([Subject::Label, Subject::Epoch]).collect(),
             handful: Vec::new(),
             ticket: Ticket::default(),
             saved: Time::ZERO,
@@ -113,6 +114,10 @@ impl Scrub {
         let Some(at) = finding.damaged_at else { return Ok(()) };
         match subject {
             Subject::Label => cx.files.replace_damaged_label()?,
+            Subject::Epoch => {
+                cx.files.set_epoch_aside(cx.ledger);
+                cx.files.write_epoch(cx.ledger, &replica.entered);
+            }
             Subject::Batches(name) if replica.log.lengths().get(&name).is_some_and(|&length| at < length) => {
                 replica.log.rescue(name, at, self.saved, cx)?;
                 // The log was the only copy of these on the disk.
@@ -141,6 +146,7 @@ impl Subject {
         let whole = |sound: bool| Finding { damaged_at: (!sound).then_some(0), ..Finding::default() };
         Some(match self {
             Subject::Label => (cx.files.label_inspection(move |sound| tell(whole(sound))), 0),
+            Subject::Epoch => (cx.files.epoch_inspection(cx.ledger, move |sound| tell(whole(sound)))?, 0),
             Subject::Batches(name) => {
                 let length = *replica.log.lengths().get(&name)?;
                 (Inspection::new(name, length, move |bytes| tell(judge_batches(name, length, bytes))), length)

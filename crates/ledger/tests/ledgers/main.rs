@@ -11,6 +11,7 @@ mod malformed;
 mod moves;
 mod reprieves;
 mod restarts;
+mod restores;
 mod rot;
 mod rules;
 mod script;

@@ -98,10 +98,14 @@ impl Script {
 
     /// `hence ledger recover 0`.
     pub fn recover(&mut self) {
+        self.order_recovery();
+        self.await_next_epoch();
+    }
+
+    pub fn order_recovery(&mut self) {
         let epoch = self.epoch().number;
         (0..self.hosts.len() as NodeId)
             .for_each(|node| self.tell(node, Oversee::Recover { ledger: 0, epoch }));
-        self.await_next_epoch();
     }
 
     /// A new attempt at request `key`, which has seen nothing.

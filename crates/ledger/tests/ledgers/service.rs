@@ -29,7 +29,7 @@ fn a_throw_is_remembered_and_not_published() {
     assert!(matches!(script.request(1), Verdict::Earlier { outcome, .. } if outcome == thrown));
     let other = Attempt { claim: Claim { fingerprint: 2, ..attempt.claim }, ..attempt };
     assert!(matches!(script.ask(other), Verdict::KeyReused));
-    assert_eq!(script.replay().keys, []);
+    assert_eq!(script.replay().keys, [0; 0]);
 }
 
 #[test]

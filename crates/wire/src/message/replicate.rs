@@ -26,6 +26,8 @@ pub struct Replicate {
 pub enum Step {
     /// The registry holds this epoch, or a later one.
     Epoch(Epoch),
+    /// The sender's disk has this epoch, which its map neither has nor has come from.
+    Objection(Epoch),
     /// A new leader's clock, for the other ledgers to keep up with.
     Clock(Time),
 
@@ -34,6 +36,8 @@ pub enum Step {
     Heartbeat {
         epoch: u64,
         timeout: Duration,
+        /// All three members are whole.
+        all_whole: bool,
     },
     /// From the leader, one at a time. An empty one renews the reservation, and tests the disks. It may come twice.
     Batch(Batch),
@@ -244,8 +248,10 @@ pub struct Standing {
     /// Its log's last entry.
     pub last: Time,
     pub reserved: Time,
+    /// The reservation before that, which all three members had synced.
+    pub confirmed: Time,
     pub health: Health,
-    /// It leads, and all three members are whole: former members may drop their copies.
+    /// It leads, all three members are whole, and no move is under way: former members may drop their copies.
     pub all_whole: bool,
 }
 

@@ -1,0 +1,112 @@
+//! Making sure that the epoch which the registry names is the latest (rule 70).
+//!
+//! A registry goes back in time when it is restored, or when most of its machines return from old images of
+//! their disks. Going on from the epoch that it then names would fork the log. So every ledger node keeps the
+//! latest epoch on its disk, member or not (rule 71), and one that has a later one stops a recovery for good.
+//!
+//! The nodes that know better may be down or slow. But a later epoch had three members in two zones. So there
+//! was none if the nodes that are **in doubt** could not have made one between them. Those are the ones that
+//! are silent, and the members whose disks are not as they left them: see [`has_lost_something`].
+//!
+//! That is a proof, short of harm to a disk that does not show. It can always be had while two machines or one
+//! zone are lost. With more nodes silent, as when dead ones have not been removed, the word of members whose
+//! disks are all intact is taken instead: they stopped together, so none of them outlived the epoch.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use causal::{Time, rules};
+use wire::Moment;
+use wire::map::{Epoch, Member, NodeId, Role};
+use wire::message::replicate::Standing;
+
+use crate::context::Context;
+
+/// How long the silent nodes are waited for, if they could not have made an epoch.
+const SHORT_WAIT: Duration = Duration::from_secs(1);
+/// And if they could, but are all down, and the members' word is taken.
+const LONG_WAIT: Duration = Duration::from_secs(5);
+
+/// Whether a member's disk is not as the member left it: another, an emptied one, or an old copy.
+///
+/// `confirmed` is a reservation that some member knows to have been on all three disks. A leader reserves
+/// several times a second, so a copy shows unless it was made just as that member stopped.
+pub fn has_lost_something(epoch: &Epoch, was: &Member, is: &Standing, confirmed: Time) -> bool {
+    // What was reserved in earlier epochs need not have reached this one's newcomers.
+    let is_behind = confirmed > epoch.start && is.reserved < confirmed;
+    is.member.disk != was.disk || is.reserved == Time::ZERO || is_behind
+}
+
+/// What one recovery has heard from all the ledger nodes.
+#[derive(Default)]
+pub struct RollCall {
+    /// When every node was first asked.
+    began: Option<Moment>,
+    /// The nodes that have said that they know of no later epoch.
+    present: BTreeSet<NodeId>,
+    /// The last node to say that it has a later epoch, and when.
+    later: Option<(NodeId, Moment)>,
+    /// The nodes whose epochs are on another branch.
+    diverged: BTreeSet<NodeId>,
+}
+
+impl RollCall {
+    pub fn answered(&mut self, node: NodeId) {
+        self.present.insert(node);
+    }
+
+    pub fn heard_of_later(&mut self, node: NodeId, now: Moment) {
+        self.later = Some((node, now));
+    }
+
+    pub fn heard_of_another_branch(&mut self, node: NodeId) {
+        self.diverged.insert(node);
+    }
+
+    /// A node that has shown that the registry has gone back. Only an operator can then end the recovery.
+    pub fn objector(&self) -> Option<NodeId> {
+        self.diverged.first().copied().or(self.later.map(|(node, _)| node)).filter(|_| rules::holds(70))
+    }
+
+    /// Whether a node has had a later epoch within `span`. It will lead an operator's recovery from there.
+    pub fn is_outranked(&self, span: Duration, now: Moment) -> bool {
+        self.later.is_some_and(|(_, heard)| now.since(heard) < span)
+    }
+
+    pub fn has_diverged(&self, node: NodeId) -> bool {
+        self.diverged.contains(&node)
+    }
+
+    /// Begins the roll call if need be, and returns whom to ask.
+    pub fn call(&mut self, cx: &Context) -> Vec<NodeId> {
+        self.began.get_or_insert(cx.now());
+        self.silent(cx).collect()
+    }
+
+    pub fn silent(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        cx.map.with_role(Role::Ledger).map(|(node, _)| node).filter(|node| !self.present.contains(node))
+    }
+
+    /// Whether any node has answered that is not a member.
+    pub fn has_a_witness(&self, epoch: &Epoch) -> bool {
+        self.present.iter().any(|&node| epoch.members.iter().all(|member| member.node != node))
+    }
+
+    /// Whether enough nodes have had their say, given the members that [`has_lost_something`].
+    pub fn is_over(&self, epoch: &Epoch, harmed: &[NodeId], cx: &Context) -> bool {
+        let mut in_doubt: Vec<NodeId> = self.silent(cx).collect();
+        if in_doubt.is_empty() || !rules::holds(70) {
+            return true;
+        }
+        let are_down = in_doubt.iter().all(|node| cx.uplink.pulse().down.contains(node));
+        in_doubt.extend(harmed);
+        let could_be_an_epoch =
+            in_doubt.len() >= 3 && in_doubt.iter().any(|&node| cx.map.zone(node) != cx.map.zone(in_doubt[0]));
+        // Before the first epoch there are no members whose word could be taken.
+        if could_be_an_epoch && !(are_down && harmed.is_empty() && epoch.number > 0) {
+            return false;
+        }
+        let wait = if could_be_an_epoch { LONG_WAIT } else { SHORT_WAIT };
+        self.began.is_some_and(|began| cx.now() >= began + wait)
+    }
+}

@@ -1,0 +1,342 @@
+//! The registry has gone back in time, by an operator's hand or with its machines' disks (rules 70 to 72).
+
+use hence_ledger::{Disk, Tuning};
+use wire::map::{Epoch, Map, NodeId};
+use wire::message::append::Verdict;
+use wire::message::replicate::Step;
+
+use crate::cluster::{millis, seconds};
+use crate::script::Script;
+
+fn nodes(script: &Script) -> std::ops::Range<NodeId> {
+    0..script.hosts.len() as NodeId
+}
+
+fn others(script: &Script, some: &[NodeId]) -> Vec<NodeId> {
+    nodes(script).filter(|node| !some.contains(node)).collect()
+}
+
+fn start(script: &mut Script, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| script.start(node));
+}
+
+/// Stops every node, and puts an old map back.
+fn restore(script: &mut Script, snapshot: Map) {
+    nodes(script).for_each(|node| script.kill(node));
+    script.edit(|map| *map = snapshot);
+}
+
+/// Drains nodes, and waits until they have dropped their copies.
+fn drain(script: &mut Script, nodes: &[NodeId]) {
+    script.edit(|map| map.nodes.iter_mut().for_each(|(id, node)| node.draining = nodes.contains(id)));
+    script.wait(seconds(45));
+    for node in nodes {
+        assert!(files(script, *node).iter().all(|name| !name.ends_with(".log")));
+    }
+}
+
+fn files(script: &Script, node: NodeId) -> Vec<String> {
+    script.disk(node).clone().list().unwrap()
+}
+
+#[track_caller]
+fn expect_to_wait(script: &mut Script, reason: &str) {
+    let epoch = script.epoch().number;
+    script.wait(seconds(20));
+    assert!(matches!(script.request(99), Verdict::NotNow));
+    assert_eq!(script.epoch().number, epoch);
+    let waiting_for = script.waiting_for();
+    let says_why = |it: &String| it.contains(reason) && it.contains("`hence ledger recover 0`");
+    assert!(waiting_for.iter().any(says_why), "{waiting_for:?}");
+}
+
+#[test]
+fn rule_71_members_that_have_dropped_their_copies_do_not_go_on_from_nothing() {
+    let mut script = Script::new(6, Tuning::default());
+    let (snapshot, members) = (script.map(), script.members());
+    drain(&mut script, &members);
+    let stamp = script.write(1);
+    restore(&mut script, snapshot);
+    start(&mut script, &members);
+    expect_to_wait(&mut script, "restored from an old copy");
+
+    nodes(&script).for_each(|node| script.start(node));
+    expect_to_wait(&mut script, "restored from an old copy");
+    script.recover();
+    script.expect_receipt(1, stamp);
+    assert_eq!(script.replay().keys, [1]);
+}
+
+#[test]
+fn two_members_that_died_and_one_that_moved_on_do_not_fork_the_log() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(1);
+    let (snapshot, members) = (script.map(), script.members());
+    members[1..].iter().for_each(|&node| script.kill(node));
+    script.await_next_epoch();
+    drain(&mut script, &members[..1]);
+    let stamp = script.write(2);
+    restore(&mut script, snapshot);
+    start(&mut script, &members);
+    expect_to_wait(&mut script, "restored from an old copy");
+
+    nodes(&script).for_each(|node| script.start(node));
+    script.wait(seconds(1));
+    script.recover();
+    script.expect_receipt(2, stamp);
+    assert_eq!(script.replay().keys, [1, 2]);
+}
+
+/// One member dies, the ledger goes on, and then the two others lose what they had since, as does the registry.
+fn two_members_forget(wiped: bool) {
+    let mut script = Script::new(5, Tuning::default());
+    script.write(0);
+    let (snapshot, members) = (script.map(), script.members());
+    let images = members.map(|node| script.disk(node).image());
+    script.wait(millis(500));
+    script.kill(members[2]);
+    script.await_next_epoch();
+    let stamp = script.write(1);
+    restore(&mut script, snapshot);
+    for place in 0..2 {
+        script.disk(members[place]).restore(if wiped { Default::default() } else { images[place].clone() });
+    }
+    start(&mut script, &members);
+    expect_to_wait(&mut script, "may know of a later epoch");
+
+    nodes(&script).for_each(|node| script.start(node));
+    expect_to_wait(&mut script, "has an epoch that the registry lacks");
+    script.recover();
+    script.expect_receipt(1, stamp);
+    assert_eq!(script.replay().keys, [0, 1]);
+}
+
+#[test]
+fn rule_70_two_old_disks_wait_for_the_nodes_that_know_better() {
+    two_members_forget(false);
+}
+
+#[test]
+fn rule_70_two_empty_disks_wait_for_the_nodes_that_know_better() {
+    two_members_forget(true);
+}
+
+#[test]
+fn rule_70_a_member_that_was_only_frozen_does_not_go_on_with_two_old_disks() {
+    let mut script = Script::new(5, Tuning::default());
+    script.write(0);
+    let (mut snapshot, members) = (script.map(), script.members());
+    let images = members.map(|node| script.disk(node).image());
+    script.wait(millis(500));
+    let (host, everyone) = (script.host(members[2]), [&script.hosts[..], &[script.controller]].concat());
+    let rest: Vec<_> = everyone.into_iter().filter(|other| *other != host).collect();
+    script.world.partition(&[host], &rest);
+    script.await_next_epoch();
+    script.write(1);
+    for node in others(&script, &members[2..]) {
+        let host = script.host(node);
+        script.world.cut_power(host);
+    }
+    snapshot.version = script.map().version;
+    script.edit(|map| *map = snapshot);
+    rest.iter().for_each(|&other| script.world.break_connections(host, other));
+    script.world.heal();
+    (0..2).for_each(|place| script.disk(members[place]).restore(images[place].clone()));
+    start(&mut script, &members);
+    expect_to_wait(&mut script, "may know of a later epoch");
+}
+
+#[test]
+fn members_that_have_all_restarted_go_on_without_any_two_nodes_or_with_their_disks_intact() {
+    // How many nodes there are, and how many of them return, the members first. One may return empty.
+    for (count, back, is_one_wiped) in [(5, 3, false), (5, 4, true), (9, 3, false)] {
+        let mut script = Script::new(count, Tuning::default());
+        let stamp = script.write(0);
+        let members = script.members();
+        nodes(&script).for_each(|node| script.kill(node));
+        if is_one_wiped {
+            script.disk(members[0]).wipe();
+        }
+        let order = [&members[..], &others(&script, &members)].concat();
+        start(&mut script, &order[..back]);
+        script.wait(seconds(6));
+        script.expect_receipt(0, stamp);
+    }
+}
+
+/// Restores the registry from before the founding, and starts the nodes that were never members.
+fn restore_from_before_the_founding(script: &mut Script) -> Vec<NodeId> {
+    let strangers = others(script, &script.members());
+    let snapshot = Map { ledgers: vec![Epoch::default()], ..script.map() };
+    restore(script, snapshot);
+    strangers
+}
+
+#[test]
+fn rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again() {
+    let mut script = Script::new(6, Tuning::default());
+    let stamp = script.write(0);
+    script.wait(seconds(1));
+    let (members, all) = (script.members(), script.map().nodes);
+    let strangers = restore_from_before_the_founding(&mut script);
+    // The members have yet to join again.
+    script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
+    start(&mut script, &strangers);
+    script.wait(seconds(20));
+    assert_eq!(script.epoch().number, 0);
+
+    script.edit(|map| map.nodes = all);
+    start(&mut script, &members);
+    script.wait(seconds(1));
+    script.recover();
+    script.expect_receipt(0, stamp);
+}
+
+#[test]
+fn rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(0);
+    let strangers = restore_from_before_the_founding(&mut script);
+    strangers.iter().for_each(|&node| script.disk(node).wipe());
+    start(&mut script, &strangers);
+    script.wait(seconds(20));
+    assert_eq!(script.epoch().number, 0);
+    assert!(script.waiting_for().iter().any(|it| it.contains("may know of a later epoch")));
+}
+
+#[test]
+fn an_operator_loses_no_write_whose_members_had_yet_to_hear_of_the_last_epoch() {
+    let mut script = Script::new(6, Tuning::default());
+    let (snapshot, members) = (script.map(), script.members());
+    // The backups have synced the write, and have not heard that it is saved.
+    let stamp = script.write(0);
+    script.registry.borrow_mut().shelf = Some(Vec::new());
+    script.destroy(members[0]);
+    script.wait(millis(600));
+    members.iter().for_each(|&node| script.kill(node));
+    let (_, epoch) = script.registry.borrow_mut().shelf.take().unwrap().pop().expect("one is proposed");
+    let newcomer = epoch.members.iter().map(|it| it.node).find(|it| !members.contains(it)).unwrap();
+    script.destroy(newcomer);
+    script.edit(|map| map.ledgers[0] = epoch);
+    script.wait(seconds(1));
+
+    restore(&mut script, snapshot);
+    nodes(&script).for_each(|node| script.start(node));
+    expect_to_wait(&mut script, "restored from an old copy");
+    script.recover();
+    script.expect_receipt(0, stamp);
+}
+
+#[test]
+fn an_operators_recovery_waits_for_a_node_that_is_running_but_slow() {
+    let mut script = Script::new(6, Tuning::default());
+    let (snapshot, first) = (script.map(), script.members());
+    drain(&mut script, &first);
+    let (stamp, members) = (script.write(0), script.members());
+    restore(&mut script, snapshot);
+    nodes(&script).for_each(|node| script.start(node));
+    script.wait(seconds(1));
+    script
+        .hold(move |to, step| members.contains(&to) && matches!(step, Step::Seal { .. } | Step::Standing(_)));
+    script.order_recovery();
+    script.wait(seconds(10));
+    script.release();
+    script.wait(seconds(3));
+    script.expect_receipt(0, stamp);
+}
+
+/// Makes the fork that cannot be prevented: the two disks were copied at the moment that the third member died.
+/// Returns the nodes that know better, which are down, and the stamp of a write on the new branch.
+fn fork(later_epochs: usize, epochs_since: usize) -> (Script, Vec<NodeId>, causal::Stamp) {
+    let fail_over = |script: &mut Script| {
+        let backup = script.members()[2];
+        script.kill(backup);
+        script.start(backup);
+        script.await_next_epoch();
+        script.wait(millis(500));
+    };
+    let mut script = Script::new(5, Tuning::default());
+    script.write(0);
+    let (snapshot, members) = (script.map(), script.members());
+    let images = members.map(|node| script.disk(node).image());
+    script.kill(members[2]);
+    script.await_next_epoch();
+    script.write(1);
+    (0..later_epochs).for_each(|_| fail_over(&mut script));
+    script.wait(seconds(1));
+    restore(&mut script, snapshot);
+    (0..2).for_each(|place| script.disk(members[place]).restore(images[place].clone()));
+    start(&mut script, &members);
+    script.wait(seconds(6));
+    let stamp = script.write(2);
+    (0..epochs_since).for_each(|_| fail_over(&mut script));
+    let knowing = others(&script, &members);
+    (script, knowing, stamp)
+}
+
+#[test]
+fn rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files() {
+    for (later_epochs, epochs_since) in [(0, 0), (3, 0), (0, 12)] {
+        let (mut script, knowing, stamp) = fork(later_epochs, epochs_since);
+        let logs = |script: &Script, end: &str| -> Vec<String> {
+            let names = knowing.iter().flat_map(|&node| files(script, node));
+            names.filter_map(|name| Some(name.strip_suffix(end)?.to_owned())).collect()
+        };
+        let before = logs(&script, ".log");
+        assert!(!before.is_empty());
+        start(&mut script, &knowing);
+        script.wait(millis(500));
+        expect_to_wait(&mut script, "has forked");
+        assert_eq!(logs(&script, ".log"), before);
+
+        script.recover();
+        script.wait(seconds(2));
+        assert_eq!(script.waiting_for(), [""; 0]);
+        script.expect_receipt(2, stamp);
+        assert_eq!(script.replay().keys, [0, 2]);
+        assert_eq!(logs(&script, ".log.damaged"), before);
+
+        // They can be members again.
+        script.members()[1..].iter().for_each(|&node| script.destroy(node));
+        script.write(3);
+        assert_eq!(script.audit(), [""; 0]);
+    }
+}
+
+#[test]
+fn rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(0);
+    script.wait(seconds(1));
+    let (members, all) = (script.members(), script.map().nodes);
+    let strangers = restore_from_before_the_founding(&mut script);
+    script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
+    strangers.iter().for_each(|&node| script.disk(node).wipe());
+    start(&mut script, &strangers);
+    script.await_next_epoch();
+
+    script.edit(|map| map.nodes = all);
+    script.start(members[0]);
+    script.wait(millis(500));
+    expect_to_wait(&mut script, "has forked");
+}
+
+#[test]
+fn an_epoch_that_has_rotted_is_written_again_before_it_is_needed() {
+    let mut script = Script::new(6, Tuning::default());
+    script.edit(|map| map.settings.scrub_rest = seconds(1));
+    let strangers = others(&script, &script.members());
+    for &node in &strangers {
+        script.wait(millis(500));
+        script.kill(node);
+        script.start(node);
+        script.wait(millis(200));
+        script.disk(node).corrupt_one_of(|name| name == "0.epoch", 0);
+    }
+    script.wait(seconds(5));
+    restore_from_before_the_founding(&mut script);
+    script.edit(|map| map.nodes.retain(|node, _| strangers.contains(node) || *node == NodeId::MAX));
+    start(&mut script, &strangers);
+    script.wait(seconds(10));
+    assert_eq!(script.epoch().number, 0);
+}

@@ -1,0 +1,25 @@
+# Two machines that returned from old images took the cluster back in time
+
+**How it showed.** Of five machines, one went down and the ledger went on without it. Then all lost power, and its two fellow members came back from old images of
+their disks, etcd's included. Those three were most of etcd, and all of an old epoch. They went on without a word, and the writes stayed lost when the others booted.
+
+**Cause.** Three restarted members were believed if one had its disk, and nothing compared a returning node's history with the registry's.
+
+**What cannot be done.** Suppose that the images were made at the moment that the first machine stopped. The three then hold exactly what they would after a loss
+of power from which the other two never return, and in that case they must go on. No rule can tell the two apart. Waiting for more nodes at every restart
+would break the promise of progress without any two machines.
+
+**Prevented in every other case** (rule 70). A leader renews its reservation several times a second, one batch at a time, so members that stopped together differ by at most
+one reservation. Each says which was its last but one. A member that lacks that has an old disk, and counts as silent in the roll call. The ledger goes on only if the silent nodes
+could not have made an epoch between them, which holds whenever two machines or a zone are all that is lost.
+
+**Otherwise it stops** (rule 72). Each recovery that could fork the log begins a *branch*, and an epoch names the last 16. A node whose own epoch is on another
+branch takes no part, keeps its files, and tells the members, who seal the epoch. `hence status` says that the ledger has forked. `hence ledger recover` goes on with
+the registry's branch, and the other's files are set aside.
+
+**Tests.** `rule_70_two_old_disks_wait_for_the_nodes_that_know_better`, `rule_70_a_member_that_was_only_frozen_does_not_go_on_with_two_old_disks` and
+`rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files`.
+
+**Cost.** See [the restored registry](bug-restored-registry-empties-ledger.md). Epochs in the map have a new field, of at most about 700 bytes.
+
+**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that stays away for 16 branches cannot tell that it was on another.

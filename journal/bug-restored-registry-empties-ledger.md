@@ -1,0 +1,21 @@
+# A restored registry made a ledger go on from an empty or a stale log
+
+**How it showed.** etcd was restored from a snapshot whose three members had all left the ledger since. They went on by themselves, from an empty
+log or an old one, and acknowledged writes were gone. `hence verify` could pass.
+
+**Cause.** A node that dropped its copy kept its disk's id, and knew the later epoch only in memory. Three restarted members were believed without
+asking any other node.
+
+**Fix.** Rules 70 and 71.
+
+- Every ledger node writes each epoch that it learns to `N.epoch`, whether it is a member or not. The file is scrubbed.
+- A node that drops its copy takes a new disk id for that ledger.
+- Members that have all restarted ask every ledger node (`roll_call`), and a later epoch on any of them stops the recovery until an operator says.
+- `hence ledger recover` then starts from that whole epoch, ends included, so a member that had yet to hear of it keeps its last batch. It waits
+  for every node that is running, however slow.
+
+**Tests.** `restores.rs` in the ledger's tests.
+
+**Cost.** One small file is written on every ledger node for each epoch, off the path of commits; not measured. After a restart of all three members, a ledger
+waits 1 s for up to two silent nodes or a zone, and 5 s for more. It waits for an operator if a member's disk is empty or old, and the silent nodes and such members
+are at least three, in two zones. `Standing` has a new field, and `Objection` is a new step. The folder's format is as it was.
