@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use causal::Stamp;
 use lattice::{Count, Family, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
-use serde::Deserialize;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use wire::import::Import;
 
@@ -39,6 +40,30 @@ struct Fields<'a> {
     id: Name<'a>,
     #[serde(borrow)]
     value: &'a RawValue,
+}
+
+/// An object's fields as they come, with any repeats.
+struct Entries<'a>(Vec<(Name<'a>, &'a RawValue)>);
+
+impl<'a> Deserialize<'a> for Entries<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Entries(Vec::new()))
+    }
+}
+
+impl<'a> Visitor<'a> for Entries<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(entry) = map.next_entry()? {
+            self.0.push(entry);
+        }
+        Ok(self)
+    }
 }
 
 impl Schema {
@@ -116,8 +141,11 @@ impl Schema {
                 }
             }
             Kind::Map => {
-                let fields: BTreeMap<Name, &RawValue> =
-                    serde_json::from_str(value).map_err(expected("an object"))?;
+                let Entries(mut fields) = serde_json::from_str(value).map_err(expected("an object"))?;
+                fields.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+                if let Some([(field, _), _]) = fields.array_windows().find(|[(a, _), (b, _)]| a == b) {
+                    return Err(format!("an object has the key {:?} twice", field.0));
+                }
                 for (field, value) in &fields {
                     put_chunk(items, field.checked()?);
                     put_value(items, &field.0, value)?;

@@ -8,6 +8,7 @@ mod deadlines;
 mod disk;
 mod faults;
 mod garbage;
+mod importing;
 mod jobs;
 mod model;
 mod races;

@@ -25,7 +25,7 @@ const PEER: Peer = Peer::Caller(0);
 type Results = Vec<Result<Fill, Unable>>;
 
 #[derive(Default)]
-struct Outbox {
+pub struct Outbox {
     now: Rc<Cell<Moment>>,
     /// How far the clock moves each time that it is read.
     step: Duration,

@@ -1,0 +1,83 @@
+//! The import command, with the test for its controller.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use causal::Time;
+use lattice::Kind;
+use wire::import::{Import, Phase, Position};
+use wire::map::{Declaration, Map, Node, Role};
+use wire::message::admin::{Admin, Reply};
+use wire::{Address, Machine, Peer, Settings};
+
+use super::serving::Outbox;
+use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, Schema};
+
+/// An input of no lines, whose end comes when the test says.
+struct Slow(Rc<Cell<bool>>);
+
+impl Input for Slow {
+    fn rewind(&mut self, _: Schema, _: u32) -> bool {
+        true
+    }
+
+    fn next(&mut self) -> Next {
+        if self.0.get() { Next::End } else { Next::Pending }
+    }
+}
+
+fn import(id: Time, end: Option<Position>, phase: Phase) -> Import {
+    let families = [("map".into(), Declaration { kind: Kind::Map, keep: u64::MAX })].into();
+    Import { id, app: "test".into(), name: "".into(), families, ends: vec![end], phase }
+}
+
+#[test]
+fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_the_map() {
+    let controller = Address::from(([127, 0, 0, 1], 1));
+    let node = Node {
+        name: "controller".into(),
+        zone: "a".into(),
+        dir: String::new(),
+        roles: [(Role::Controller, controller)].into(),
+        url: None,
+        draining: false,
+        spare: false,
+    };
+    let mut map = control::found([0; 32], Settings::default(), 1, vec![node]);
+    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    let (has_ended, mut io) = (Rc::new(Cell::new(false)), Outbox::default());
+    let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
+    let (id, council) = (Time(1000), map.council());
+    let mut turn = |importer: &mut Importer<Slow>, import: Import| {
+        map = Map { version: map.version + 1, import: Some(import), ..map.clone() };
+        let status = Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council };
+        for reply in [status, Reply::Done(Arc::new(map.clone()))] {
+            importer.receive(
+                Peer::At(controller),
+                Admin::Answer { id: id.0, reply: Ok(reply) }.into(),
+                &mut io,
+            );
+            importer.poll(&mut io);
+        }
+    };
+    let end = Some(Position { batches: 1, hash: 1 });
+    turn(&mut importer, import(id, end, Phase::Committing));
+    turn(&mut importer, import(id, end, Phase::Done(id)));
+    has_ended.set(true);
+    importer.poll(&mut Outbox::default());
+    assert!(importer.outcome().is_none());
+
+    map = Map { version: map.version + 1, import: Some(import(Time(5000), None, Phase::Staging)), ..map };
+    let answer = Admin::Answer { id: 0, reply: Ok(Reply::Done(Arc::new(map))) };
+    importer.receive(Peer::At(controller), answer.into(), &mut io);
+    importer.poll(&mut io);
+    assert!(matches!(importer.outcome(), Some(Err(ImportError::OtherInput))), "{:?}", importer.outcome());
+}
+
+#[test]
+fn a_map_with_a_field_twice_is_refused() {
+    let schema = Schema::of(&import(Time::ZERO, None, Phase::Staging));
+    let line = br#"{"family": "map", "id": "a", "value": {"x": 1, "y": 2, "\u0078": 3}}"#;
+    assert!(Batch::parse(line, &schema).is_err_and(|bad| bad.why.contains("twice")));
+}
