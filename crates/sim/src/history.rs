@@ -199,7 +199,7 @@ impl History {
     }
 
     /// Each write with `onlySeen` must go by the tokens of some send of its request (rule 19). For a set,
-    /// references may have been traded for a snapshot that is no higher than they are.
+    /// their references may have been dropped, but it never covers more than they do.
     fn note_seen(&mut self, run: RunId, writes: &[Write]) -> BTreeMap<Family, View> {
         let mut claimed = BTreeMap::new();
         for (op, seen) in writes.iter().filter_map(|write| Some((&write.op, write.op.seen()?))) {
@@ -208,10 +208,7 @@ impl History {
             let was_sent = sends.iter().filter(|send| send.request == run.request).any(|send| {
                 let mut token = View::default();
                 send.tokens.iter().for_each(|&answer| token.join(&self.answers[answer].token));
-                if family == Family::Set {
-                    token.raise(seen.snapshot().min(token.ceiling()));
-                }
-                token == *seen
+                token == *seen || family == Family::Set && View::at(token.snapshot()) == *seen
             });
             if !was_sent || claimed.entry(family).or_insert_with(|| seen.clone()) != seen {
                 self.complaints.push(format!("{run:?} covers {seen:?}, which is not its client's token"));

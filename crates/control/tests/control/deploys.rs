@@ -137,3 +137,15 @@ fn a_deploy_may_not_make_the_map_too_large_for_etcd() {
     cluster.edit(0, Edit::Prune { app: "app".into() }).unwrap();
     cluster.edit(0, deploy("after pruning", wide)).unwrap();
 }
+
+#[test]
+fn no_change_of_settings_moves_the_age_at_which_inserts_collapse() {
+    let mut cluster = Cluster::start();
+    let age = cluster.registry.map().settings.collapse_age();
+    for seconds in [120, 35, 40, 600] {
+        let settings = Settings { history: Duration::from_secs(seconds), ..Settings::default() };
+        cluster.edit(0, Edit::Settings(settings.into())).unwrap();
+        let settings = cluster.registry.map().settings;
+        assert_eq!((settings.history.as_secs(), settings.collapse_age()), (seconds, age));
+    }
+}

@@ -5,6 +5,7 @@ mod calling;
 mod cancelling;
 mod chains;
 mod evictions;
+mod late_writes;
 mod misses;
 mod refusals;
 mod rig;

@@ -80,10 +80,10 @@ impl PendingBatch {
             return Ok(Ruling::Now(verdict));
         }
 
-        // Rule 8: stores keep one of a member's concurrent inserts once they are older than their
-        // history. A remove that saw that one by reference, and not the others, would undo them all.
-        let settings = &cx.map.settings;
-        let oldest = cx.time() - (settings.request_limit + settings.history) / 2;
+        // Rule 8: stores keep one of a member's concurrent inserts once they are older than the collapse
+        // age. A remove that saw that one by reference, and not the others, would undo them all.
+        let age = cx.map.settings.collapse_age();
+        let oldest = cx.time() - (cx.map.settings.request_limit.min(age * 3 / 4) + age) / 2;
         if rules::holds(8)
             && view.snapshot() < oldest
             && !view.references().is_empty()
@@ -92,8 +92,8 @@ impl PendingBatch {
             return Ok(Ruling::Now(Verdict::Behind(View::at(oldest))));
         }
 
-        // So would one that is confined to an old token. The executor trades the references of a token
-        // that is half the history older than its snapshot, so a newer snapshot puts this right too.
+        // So would one that is confined to an old token. The executor drops the references of a token
+        // that is half that age older than its snapshot, so a newer snapshot puts this right too.
         let is_stale = |seen: &View| seen.snapshot() < oldest && !seen.references().is_empty();
         if rules::holds(8)
             && attempt
@@ -101,7 +101,7 @@ impl PendingBatch {
                 .iter()
                 .any(|write| matches!(&write.op, Op::RemoveSeen(_, seen) if is_stale(seen)))
         {
-            return Ok(Ruling::Now(Verdict::Behind(View::at(oldest + settings.history / 2))));
+            return Ok(Ruling::Now(Verdict::Behind(View::at(oldest + age / 2))));
         }
 
         let Some(guard) = *guard else { return Ok(Ruling::Accept) };

@@ -179,6 +179,25 @@ fn rule_8_a_remove_that_saw_references_on_a_very_old_snapshot_runs_again() {
 }
 
 #[test]
+fn rule_66_a_longer_history_lets_no_older_remove_through() {
+    let mut script = Script::new(3, Tuning::default());
+    script.edit(|map| {
+        map.settings.first_history = Some(seconds(3));
+        map.settings.history = seconds(120);
+    });
+    let snapshot = script.write(0).time();
+    let view = Origin { stamp: script.write(1), view: View::at(snapshot) }.token();
+    script.wait(seconds(3));
+    let confined = Op::RemoveSeen("member".into(), Box::new(view.clone()));
+    for (key, op) in [(2, Op::Remove("member".into())), (3, confined)] {
+        let mut attempt = Attempt { view: view.clone(), ..script.attempt(key) };
+        attempt.writes[0].family = Family::new("app", "members", Kind::Set);
+        attempt.writes[0].op = op;
+        assert!(matches!(script.ask(attempt), Verdict::Behind(_)));
+    }
+}
+
+#[test]
 fn rule_9_records_stay_until_the_stores_have_them() {
     let mut script = Script::new(3, small());
     for key in 0..100 {

@@ -38,7 +38,7 @@ pub struct Replay {
     /// The weight of the records that are folded at a time.
     pub batch_bytes: usize,
     /// How far behind a record its request's snapshot may be.
-    pub history: Duration,
+    pub collapse_age: Duration,
 }
 
 impl Spill {
@@ -70,7 +70,7 @@ impl Spill {
         spans: &Spans,
         runs: &mut Vec<Vec<Slice>>,
         imports: &Imports,
-        Replay { batch_bytes, history }: Replay,
+        Replay { batch_bytes, collapse_age }: Replay,
     ) -> Result<()> {
         let Spill { place, file } = self;
         let malformed = || Fault::Malformed.at(place);
@@ -91,7 +91,7 @@ impl Spill {
             };
             let (rows, mut writer) = (Rows::uncommitted(runs, imports), engine.writer());
             let backlog = Backlog { spans: spans.clone(), records };
-            fold(rows, &[backlog], last - history, &mut |key, cell| writer.push(key, cell))?;
+            fold(rows, &[backlog], last - collapse_age, &mut |key, cell| writer.push(key, cell))?;
             runs.push(writer.finish(spans)?);
             merge_newest(engine, spans, runs)?;
         }

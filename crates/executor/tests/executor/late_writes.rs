@@ -1,0 +1,73 @@
+//! What a remove with `onlySeen` covers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use runtime::Limits;
+use wire::message::invoke::{Call, Invoke, Scope};
+use wire::message::miss::Miss;
+use wire::message::watch::Directory;
+use wire::{Machine, Peer, Settings};
+
+use crate::rig::{CALLER, CODE, Outbox, address, start};
+
+const APP: &str = "import { mutation, set } from 'hence';
+    const hidden = set('hidden');
+    export const unhide = mutation((ctx) => hidden.remove(ctx, 'post', 'eve', { onlySeen: true }));";
+
+/// That of a session which wrote 100 ms after its snapshot, and so did not see what others wrote meanwhile.
+fn token() -> View {
+    let mut token = View::at(Time::from_millis(1000));
+    token.include(Stamp::new(Time::from_millis(1100), 0));
+    token
+}
+
+fn covered(age: Duration, settings: Settings) -> View {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits::default(), io);
+    let view = View::at(token().snapshot() + age);
+    let call = Call {
+        id: 1,
+        app: "app".into(),
+        function: "unhide".into(),
+        arguments: "{}".into(),
+        scope: Scope {
+            code: CODE,
+            view,
+            seen: token(),
+            now: Time::ZERO,
+            guard: None,
+            roster: 1,
+            traced: false,
+        },
+        writes: Vec::new(),
+        depth: 1,
+        may_write: true,
+        time_left: Duration::from_secs(30),
+    };
+    executor.receive(CALLER, Invoke::Call(call).into(), io);
+    executor.poll(io);
+    let directory = Directory { settings, ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    // By then it has stopped waiting for its cache to reach the snapshot.
+    io.now = io.now + Duration::from_millis(25);
+    executor.poll(io);
+    let [(_, Invoke::Return { returned: Ok(returned), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    returned.writes[0].op.seen().unwrap().clone()
+}
+
+#[test]
+fn a_remove_never_covers_more_than_its_token_saw() {
+    assert_eq!(covered(Duration::from_secs(19), Settings::default()), token());
+    for millis in [20_050, 21_000, 86_400_000] {
+        assert_eq!(covered(Duration::from_millis(millis), Settings::default()), View::at(token().snapshot()));
+    }
+}
+
+#[test]
+fn a_longer_history_does_not_make_old_references_usable() {
+    let (first_history, history) = (Some(Duration::from_secs(6)), Duration::from_secs(120));
+    let settings = Settings { first_history, history, ..Settings::default() };
+    assert_eq!(covered(Duration::from_secs(10), settings), View::at(token().snapshot()));
+}
