@@ -3,13 +3,18 @@
  * it has forgotten the key, where any other key would be applied a second time.
  */
 export function newKey(): string {
-  const time = Date.now().toString(16).padStart(12, "0");
+  return keyDated(Date.now());
+}
+
+/** `date` is in Unix milliseconds. */
+export function keyDated(date: number): string {
+  const time = date.toString(16).padStart(12, "0");
   const noise = randomHex(10);
   const variant = "89ab"[parseInt(noise[3], 16) % 4];
   return `${time.slice(0, 8)}-${time.slice(8)}-7${noise.slice(0, 3)}-${variant}${noise.slice(4, 7)}-${noise.slice(7, 19)}`;
 }
 
-export function randomHex(bytes: number): string {
+function randomHex(bytes: number): string {
   const random = crypto.getRandomValues(new Uint8Array(bytes));
   return Array.from(random, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }

@@ -3,6 +3,8 @@
  * This keeps that header near 4 KB at worst.
  */
 const MAX_IN_FLIGHT = 16;
+/** Joined sessions may hold any number of tokens, but proxies and gateways take only so long a header. */
+const MAX_HEADER = 6000;
 
 /**
  * What one user has seen and written, as the tokens that prove it.
@@ -30,13 +32,17 @@ export class Session {
     return [...this.#tokens].join(",");
   }
 
-  /** Sends one request with the session's tokens, and keeps the token of its answer. */
-  async exchange<T extends { token: string | null }>(send: (tokens: string) => Promise<T>): Promise<T> {
+  /**
+   * Sends one request with the session's tokens, and keeps the token of its answer. If they are too many
+   * to be `all` sent, the request must do nothing but have some of them joined.
+   */
+  async exchange<T extends { token: string | null }>(send: (tokens: string, all: boolean) => Promise<T>): Promise<T> {
     if (this.#inFlight < MAX_IN_FLIGHT) this.#inFlight++;
     else await new Promise<void>((turn) => this.#waiting.push(turn));
     try {
-      const sent = [...this.#tokens];
-      const answer = await send(sent.join(","));
+      let length = 0;
+      const sent = [...this.#tokens].filter((token, i) => (length += token.length + 1) <= MAX_HEADER || i < 2);
+      const answer = await send(sent.join(","), sent.length === this.#tokens.size);
       if (answer.token) {
         for (const token of sent) this.#tokens.delete(token);
         this.#tokens.add(answer.token);

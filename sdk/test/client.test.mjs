@@ -95,14 +95,54 @@ test("giving up says that the outcome is unknown, and with which key to find it 
   await assert.rejects(client([one], { giveUpAfterMs: 200 }).call("f", {}, { idempotencyKey: "mine" }), { applied: "unknown", idempotencyKey: "mine" });
 });
 
-test("a wrong clock changes the key only if it cannot have been applied", async (t) => {
-  const fresh = await gateway(t, (response, count) => (count === 1 ? problem(response, 410, "key_expired") : ok(response, "t")));
-  assert.equal(await client([fresh]).call("f"), 7);
-  assert.equal(keys(fresh).size, 2);
+test("a wrong clock never changes a call's key, and later keys are dated by the cluster's", async (t) => {
+  for (const [status, code, error] of [[410, "key_expired", 9e6], [400, "key_from_future", -9e6]]) {
+    const now = Date.now() + error;
+    const fresh = await gateway(t, (response, count) => (count === 1 ? response.writeHead(status).end(JSON.stringify({ code, now })) : ok(response, "t")));
+    const hence = client([fresh]);
+    await assert.rejects(hence.call("f"), { code, applied: "unknown" });
+    assert.equal(await hence.call("f"), 7);
+    const date = parseInt(fresh.seen[1]["idempotency-key"].replace("-", "").slice(0, 12), 16);
+    assert.ok(fresh.seen.length === 2 && now <= date && date <= Date.now() + error);
+  }
 
   const tried = await gateway(t, (response, count) => (count === 1 ? response.destroy() : problem(response, 410, "key_expired")));
   await assert.rejects(client([tried]).call("f"), { code: "key_expired", applied: "unknown" });
   assert.equal(keys(tried).size, 1);
+});
+
+test("a refusal says that nothing was applied only of a key that was never sent before", async (t) => {
+  const hence = client([await gateway(t, (response) => problem(response, 401, "unauthorized"))]);
+  await assert.rejects(hence.call("f"), { applied: "no" });
+  await assert.rejects(hence.call("f", {}, { idempotencyKey: "mine" }), { applied: "unknown" });
+});
+
+test("an empty key is never sent", async (t) => {
+  const one = await gateway(t, (response) => ok(response, "t"));
+  for (const idempotencyKey of ["", " "]) await assert.rejects(client([one]).call("f", {}, { idempotencyKey }), TypeError);
+  assert.equal(one.seen.length, 0);
+});
+
+test("a given key is not sent again after the device has slept", async (t) => {
+  const asleepUntil = Date.now() + 7_200_000;
+  const one = await gateway(t, (response, count) => {
+    t.mock.method(Date, "now", () => asleepUntil);
+    count === 1 ? response.destroy() : ok(response, "t");
+  });
+  await assert.rejects(client([one]).call("f", {}, { idempotencyKey: "mine" }), { applied: "unknown" });
+});
+
+test("more tokens than fit a header are joined first, and the call sees them all", async () => {
+  const tokens = Array.from({ length: 2000 }, (_, i) => `token ${i}`.padEnd(39, "-"));
+  const covers = new Map(tokens.map((token) => [token, [token]]));
+  const fetch = async (url, { headers }) => {
+    const sent = headers.get("Hence-Session"), token = `t${covers.size}`;
+    if (sent.length > 8000) return new Response("", { status: 431 });
+    covers.set(token, [...new Set(sent.split(",").flatMap((one) => covers.get(one)))]);
+    return new Response(url.pathname.endsWith("/session") ? "null" : `${covers.get(token).length}`, { headers: { "Hence-Session": token } });
+  };
+  const hence = client([{ url: "http://gateway" }], { fetch, session: new Session(tokens.join()) });
+  assert.deepEqual(await Promise.all([hence.call("f"), hence.call("f")]), [2000, 2000]);
 });
 
 test("a signal stops a call", async (t) => {

@@ -116,6 +116,7 @@ impl Committer {
             writes: vec![Write::import(import.id)],
             outcome: Outcome::Returned(Json::from("null")),
             barrier: true,
+            only_asks: false,
         });
         io.send(Peer::At(leader), Append::Submit { id: import.id.0, ledger: 0, attempt }.into());
         self.due = io.now() + SUBMIT_AGAIN;

@@ -56,6 +56,8 @@ enum Probe {
 
 pub struct Leases {
     council: u64,
+    /// The version of the map that a gateway needs in order to judge calls.
+    pub map_version: u64,
     /// Since when most of the council has been known to know of it.
     council_known: Option<Moment>,
     /// A little longer than a gateway takes it to be, as its clock may run slower than this one.
@@ -87,6 +89,7 @@ impl Leases {
     pub fn new(map: &Map, io: &mut dyn Io) -> Leases {
         Leases {
             council: map.council(),
+            map_version: map.version,
             council_known: None,
             lease: if causal::rules::holds(16) { map.settings.lease * 5 / 4 } else { map.settings.lease / 4 },
             started: io.now(),
@@ -157,7 +160,13 @@ impl Leases {
         let holder = self.holders.entry(holder).or_insert(Holder { peer, floor: granted, expires: now });
         *holder = Holder { peer, floor: holder.floor.max(floor), expires: now + self.lease };
         self.may_have_cleared = true;
-        Some(Control::Grant { council, asked, floor: granted, cleared: self.clear(now) })
+        Some(Control::Grant {
+            council,
+            map_version: self.map_version,
+            asked,
+            floor: granted,
+            cleared: self.clear(now),
+        })
     }
 
     /// Notes that a holder waits for a time to be cleared.
@@ -287,6 +296,7 @@ impl Leases {
                 writes: Vec::new(),
                 outcome: Outcome::Returned(Json::from("null")),
                 barrier: false,
+                only_asks: false,
             });
             if let Some(leader) = map.leader(ledger) {
                 io.send(Peer::At(leader), Append::Submit { id: *id, ledger, attempt }.into());

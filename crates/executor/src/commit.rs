@@ -33,7 +33,7 @@ pub type Detours = Table<Address, (Address, Moment)>;
 impl Executor {
     pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get(&id) else { return };
-        let RootKind::Request { key: Some(key) } = &job.root.kind else {
+        let RootKind::Request { key: Some(key), retired } = &job.root.kind else {
             return self.refuse(id, Refusal::Unavailable, io);
         };
         if rules::holds(8) {
@@ -51,6 +51,7 @@ impl Executor {
             guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
             view: job.scope.view.clone(),
             barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
+            only_asks: retired.is_some(),
             writes,
             outcome,
         });
@@ -79,10 +80,12 @@ impl Executor {
         let ledger = claim::ledger(attempt, directory.ledgers.len());
         let members = &directory.ledgers[usize::from(ledger)];
         let Some(&first) = members.first() else { return };
-        let same_leader = leader.replace(first) == Some(first);
+        let last_leader = leader.replace(first);
+        let same_leader = last_leader == Some(first);
         if same_leader && now < *again {
             return;
         }
+        job.has_resent |= last_leader.is_some();
         let mut after_the_silent = members.iter().skip_while(|&&member| Some(member) != *sent_to).skip(1);
         let attempt = attempt.clone();
         self.detours.retain(|_, (_, until)| now < *until);
@@ -131,6 +134,9 @@ impl Executor {
             let time = io.now().since(*sent).saturating_sub(commit_time);
             job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
+        // Rule 87: a copy that was sent earlier may be saved yet, or have been.
+        let has_resent = job.has_resent;
+        let unless_resent = |refusal| if has_resent { Refusal::Unavailable } else { refusal };
         let (outcome, token, barrier) = match verdict {
             Verdict::Saved(stamp) => {
                 let attempt = attempt.clone();
@@ -146,15 +152,16 @@ impl Executor {
             }
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
-            Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
-            Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
+            Verdict::KeyReused => return self.refuse(id, unless_resent(Refusal::KeyReused), io),
+            Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
+            Verdict::StorageFull => return self.refuse(id, unless_resent(Refusal::StorageFull), io),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
-                return self.refuse(id, Refusal::KeyExpired, io);
+                return self.refuse(id, unless_resent(Refusal::KeyExpired), io);
             }
             // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
             Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
-            Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
-            Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
+            Verdict::DateUnchecked => return self.refuse(id, unless_resent(Refusal::DateUnchecked), io),
+            Verdict::KeyFromFuture => return self.refuse(id, unless_resent(Refusal::KeyFromFuture), io),
         };
         let Some(mut job) = self.remove_job(id) else { return };
         assert!(

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Signer, Time};
+use causal::{Signer, Time, View};
 use lattice::{Json, Text};
-use wire::map::Map;
+use wire::map::{App, Map};
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
 use wire::{Moment, Table};
 
@@ -39,7 +39,7 @@ pub struct Call<Part> {
 }
 
 impl<Part> Call<Part> {
-    pub(crate) fn map<Other>(&self, mut convert: impl FnMut(&Part) -> Other) -> Call<Other> {
+    pub(crate) fn map<'a, Other>(&'a self, mut convert: impl FnMut(&'a Part) -> Other) -> Call<Other> {
         Call {
             app: convert(&self.app),
             function: convert(&self.function),
@@ -52,6 +52,15 @@ impl<Part> Call<Part> {
             timeout: self.timeout,
             waiting_since: self.waiting_since,
         }
+    }
+}
+
+impl Call<&str> {
+    /// The size of all its parts.
+    pub(crate) fn bytes(&self) -> usize {
+        let mut bytes = 0;
+        self.map(|part| bytes += part.len());
+        bytes
     }
 }
 
@@ -79,6 +88,19 @@ impl Directory {
         Directory { signer: Signer::new(&map.secret), keys: keys.collect(), map }
     }
 
+    /// The app that a call is for, and its name, if the call has a key of that app.
+    pub fn authorize(&self, call: &Call<&str>) -> Result<(&Text, &App), Problem> {
+        let name =
+            self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
+        let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
+        if name == call.app { Ok((name, app)) } else { Err(Problem::Forbidden) }
+    }
+
+    /// The join of a call's tokens.
+    pub fn token(&self, call: &Call<&str>) -> Result<View, Problem> {
+        self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)
+    }
+
     /// The request that a call stands for. `nonce` makes a key for a mutation that comes without one.
     pub fn check(
         &self,
@@ -86,27 +108,31 @@ impl Directory {
         date: Time,
         nonce: impl FnOnce() -> u128,
     ) -> Result<Request, Problem> {
-        let name =
-            self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
-        let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
-        if name != call.app {
-            return Err(Problem::Forbidden);
+        let (name, app) = self.authorize(call)?;
+        // A retry gets its outcome even if its function has gone since.
+        let retired = app.retired.mutations.get(call.function).filter(|_| call.key.is_some());
+        let is_mutation = match app.manifest.functions.get(call.function) {
+            Some(function) => function.mutation,
+            None => retired.map(|_| true).ok_or(Problem::NoSuchFunction)?,
+        };
+        if call.key.is_some_and(|key| key.trim_ascii().is_empty()) {
+            return Err(Problem::BadRequest("Idempotency-Key is empty: give it a value, or leave it out"));
         }
-        let function = app.manifest.functions.get(call.function).ok_or(Problem::NoSuchFunction)?;
         let arguments = check_arguments(call.arguments)?;
-        let token = self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)?;
+        let token = self.token(call)?;
         let request = Request {
             id: 0,
             app: name.clone(),
             code: app.code,
             function: call.function.into(),
             arguments,
-            seen: if function.mutation { token.clone() } else { causal::View::default() },
+            seen: if is_mutation { token.clone() } else { View::default() },
             token,
-            key: function.mutation.then(|| match call.key {
+            key: is_mutation.then(|| match call.key {
                 Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),
+            retired: retired.cloned(),
             date,
             roster: 0,
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),

@@ -25,6 +25,15 @@ const RENEWALS_A_LEASE: u32 = 10;
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
 const SLACK: u32 = 16;
 
+/// What a [`Control::Grant`] says.
+pub struct Grant {
+    pub council: u64,
+    pub map_version: u64,
+    pub asked: Moment,
+    pub floor: Time,
+    pub cleared: Time,
+}
+
 #[derive(Default)]
 struct Granted {
     /// When the last renewal was sent.
@@ -36,6 +45,7 @@ struct Granted {
 #[derive(Default)]
 pub struct Leases {
     council: u64,
+    map_version: u64,
     length: Duration,
     renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
@@ -55,6 +65,7 @@ impl Leases {
         self.length = map.settings.lease - map.settings.lease / SLACK;
         self.renewal = map.shortest_renewal().max(map.settings.lease / RENEWALS_A_LEASE);
         self.next_renewal = Moment(0);
+        self.map_version = map.version;
         let controllers = || map.with_role(Role::Controller).map(|(_, address)| address);
         if self.council != map.council()
             || !controllers().all(|address| self.controllers.contains_key(&address))
@@ -64,15 +75,8 @@ impl Leases {
         }
     }
 
-    pub fn grant(
-        &mut self,
-        from: Address,
-        council: u64,
-        asked: Moment,
-        floor: Time,
-        cleared: Time,
-        now: Moment,
-    ) {
+    pub fn grant(&mut self, from: Address, grant: Grant, now: Moment) {
+        let Grant { council, map_version, asked, floor, cleared } = grant;
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
@@ -81,7 +85,10 @@ impl Leases {
         }
         // A grant may have been long on its way, and the controller's count began before it left.
         let start = if causal::rules::holds(16) { asked } else { now };
-        granted.until = granted.until.max(start + self.length);
+        // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
+        if now < granted.until || map_version <= self.map_version {
+            granted.until = granted.until.max(start + self.length);
+        }
         granted.cleared = granted.cleared.max(cleared);
         self.until = self.by_majority(|granted| granted.until);
         self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));

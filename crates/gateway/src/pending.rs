@@ -20,8 +20,6 @@ pub struct Job {
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     pub arrived: Moment,
-    /// Since when it may have been waiting to be read.
-    pub waiting_since: Moment,
     /// When the client's first attempt came, if this gateway has refused the call before.
     pub first_attempt: Option<Moment>,
     pub deadline: Moment,
@@ -49,6 +47,8 @@ pub struct Pending {
     /// How many of its hedges have proved needless.
     pub needless_hedges: u32,
     pub attempts: u32,
+    /// Whether an attempt other than the one that it counts on may have reached a ledger, or may yet.
+    pub has_stray_attempt: bool,
     /// How many executors have died with it.
     pub losses: u32,
     /// How many executors have frozen while they had it, before the one that it is on.
@@ -71,6 +71,7 @@ impl Pending {
             hedged: None,
             needless_hedges: 0,
             attempts: 0,
+            has_stray_attempt: false,
             losses: 0,
             freezes: 0,
             failures: 0,
@@ -134,6 +135,7 @@ impl Pending {
         self.hedged = self.on.map(|on| Hedged { on, sent: self.sent });
         if let Some(before) = self.on.replace(to) {
             executors.release(before);
+            self.has_stray_attempt = true;
         }
         (self.attempts, self.sent) = (self.attempts + 1, now);
         let (id, time_left) = (self.id(ticket), self.job.deadline.since(now));

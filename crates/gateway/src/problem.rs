@@ -1,5 +1,6 @@
 use std::borrow::Cow;
 
+use causal::Time;
 use wire::flow::{Overloaded, Resource};
 
 /// Every way in which a call can end without its function's outcome.
@@ -8,7 +9,8 @@ pub enum Problem {
     BadRequest(&'static str),
     BadJson(String),
     BadToken,
-    KeyFromFuture,
+    /// With the cluster's date, by which the client can date its next keys. It is zero if unknown.
+    KeyFromFuture(Time),
     Unauthorized,
     Forbidden,
     NoSuchPath,
@@ -17,7 +19,8 @@ pub enum Problem {
     WrongMethod,
     TooSlow,
     KeyReused,
-    KeyExpired,
+    /// The same.
+    KeyExpired(Time),
     BodyTooLarge,
     HeadTooLarge,
     Overloaded(Overloaded),
@@ -52,6 +55,20 @@ impl Problem {
         matches!(self.status(), 408 | 429 | 500..)
     }
 
+    /// Whether a newer map might not give this answer.
+    pub(crate) fn rests_on_map(&self) -> bool {
+        use Problem::*;
+        matches!(self, Unauthorized | Forbidden | NoSuchApp | NoSuchFunction | Stopped)
+    }
+
+    /// The cluster's date, if the problem is with that of a key.
+    pub(crate) fn date(&self) -> Option<Time> {
+        match *self {
+            Problem::KeyFromFuture(date) | Problem::KeyExpired(date) if date > Time::ZERO => Some(date),
+            _ => None,
+        }
+    }
+
     /// The HTTP status, the `code` and the `detail`.
     pub fn describe(&self) -> (u16, &'static str, Cow<'_, str>) {
         let (status, code, detail) = self.row();
@@ -68,7 +85,7 @@ impl Problem {
             BadRequest(why) => (400, "bad_request", why),
             BadJson(why) => (400, "bad_json", why),
             BadToken => (400, "bad_token", "Hence-Session holds a token that this cluster did not issue"),
-            KeyFromFuture => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
+            KeyFromFuture(_) => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
             Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`"),
             Forbidden => (403, "forbidden", "this key is not for that app"),
             NoSuchPath => (404, "not_found", "calls go to POST /v1/apps/{app}/call/{function}"),
@@ -77,7 +94,7 @@ impl Problem {
             WrongMethod => (405, "method_not_allowed", "calls are sent with POST"),
             TooSlow => (408, "request_timeout", "the request took too long to arrive"),
             KeyReused => (409, "key_reused", "this idempotency key was first used with other arguments"),
-            KeyExpired => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),
+            KeyExpired(_) => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),
             BodyTooLarge => (413, "body_too_large", "a body may be 4 MiB at most"),
             HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),
             Overloaded(cause) => (429, "overloaded", shortage(cause.resource)),

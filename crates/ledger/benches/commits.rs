@@ -155,7 +155,15 @@ struct Load {
 
 fn submit(id: u64, claim: Claim, writes: Vec<Write>, leader: Address, io: &mut dyn Io) {
     let outcome = Outcome::Returned("null".into());
-    let attempt = Attempt { claim, guard: None, view: View::default(), writes, outcome, barrier: false };
+    let attempt = Attempt {
+        claim,
+        guard: None,
+        view: View::default(),
+        writes,
+        outcome,
+        barrier: false,
+        only_asks: false,
+    };
     io.send(Peer::At(leader), Append::Submit { id, ledger: 0, attempt: Arc::new(attempt) }.into());
 }
 

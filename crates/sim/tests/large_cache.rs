@@ -148,6 +148,7 @@ impl Cluster {
                 writes: numbers.iter().map(write).chain(uncached).collect(),
                 outcome: Outcome::Returned("null".into()),
                 barrier: false,
+                only_asks: false,
             });
             self.world.send(
                 self.executor,

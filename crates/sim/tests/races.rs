@@ -107,6 +107,7 @@ impl Cluster {
             writes: writes.into_iter().map(write).collect(),
             outcome: Outcome::Returned("null".into()),
             barrier: false,
+            only_asks: false,
         });
         self.world.send(self.executor, self.leader, Append::Submit { id: 0, ledger: 0, attempt });
         self.answer(|message| match message {

@@ -1,14 +1,19 @@
 //! What an executor refuses for want of room is retryable, and never an outcome.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use causal::Time;
 use hence_executor::Executor;
 use runtime::Limits;
-use wire::Machine;
 use wire::flow::Resource;
-use wire::message::invoke::{Invoke, Refusal};
+use wire::message::append::{Append, Verdict};
+use wire::message::invoke::{IdempotencyKey, Invoke, Refusal, Request};
+use wire::message::miss::Miss;
+use wire::message::watch::Directory;
+use wire::{Machine, Peer};
 
-use crate::rig::{Outbox, connect_cache, request, start};
+use crate::rig::{CALLER, Outbox, address, connect_cache, query, request, start};
 
 const APP: &str = "import { query } from 'hence';
     export const spin = query(() => { for (;;); });
@@ -69,4 +74,29 @@ fn requests_that_would_wait_long_for_the_thread_go_back_to_their_gateways() {
     };
     assert_eq!(refusals_among(0..50), 0);
     assert!(refusals_among(50..1050) > 300);
+}
+
+#[test]
+fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
+    for (copies, expected) in [(1, Refusal::KeyFromFuture), (2, Refusal::Unavailable)] {
+        let io = &mut Outbox::default();
+        let app = "import { mutation } from 'hence'; export const pay = mutation(() => 1);";
+        let mut executor = start(app, Limits::default(), io);
+        let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO });
+        executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
+        executor.poll(io);
+        // The second copy goes to a new leader, while the first lies in the old one's socket.
+        for leader in 0..copies {
+            let directory = Directory { ledgers: vec![vec![address(20 + leader)]], ..Directory::default() };
+            executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+            (0..5).for_each(|_| _ = executor.poll(io));
+        }
+        assert_eq!(io.appends.len(), usize::from(copies));
+        let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
+        let verdict = Append::Verdict { id, verdict: Verdict::KeyFromFuture, commit_time: Duration::ZERO };
+        executor.receive(Peer::At(address(19 + copies)), verdict.into(), io);
+        assert!(
+            matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Err(refusal), .. })) if refusal == expected)
+        );
+    }
 }

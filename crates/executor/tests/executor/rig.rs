@@ -9,6 +9,7 @@ use causal::{Time, View};
 use hence_executor::{Config, Executor, Log};
 use runtime::Limits;
 use wire::map::CodeId;
+use wire::message::append::Append;
 use wire::message::invoke::{Bundle, Invoke, Request, Roster};
 use wire::message::miss::Miss;
 use wire::message::watch::Directory;
@@ -32,6 +33,8 @@ pub struct Outbox {
     pub sent: Vec<(Peer, Invoke)>,
     /// What was sent to the cache server.
     pub misses: Vec<(Peer, Miss)>,
+    /// What was sent to ledgers.
+    pub appends: Vec<Append>,
 }
 
 impl Io for Outbox {
@@ -48,6 +51,7 @@ impl Io for Outbox {
         match message {
             Message::Invoke(message) => self.sent.push((to, message)),
             Message::Miss(message) => self.misses.push((to, message)),
+            Message::Append(message) => self.appends.push(message),
             _ => {}
         }
     }
@@ -105,7 +109,11 @@ pub fn connect_cache(executor: &mut Executor, io: &mut Outbox) {
 
 /// Hands the executor a request for a query.
 pub fn request(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
-    let request = Request {
+    executor.receive(CALLER, Invoke::Request(query(id, function)).into(), io);
+}
+
+pub fn query(id: u64, function: &str) -> Request {
+    Request {
         id,
         app: "app".into(),
         code: CODE,
@@ -114,10 +122,10 @@ pub fn request(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox
         token: View::at(FRONTIER),
         seen: View::default(),
         key: None,
+        retired: None,
         date: Time::ZERO,
         roster: 1,
         time_left: Duration::from_secs(30),
         traced: false,
-    };
-    executor.receive(CALLER, Invoke::Request(request).into(), io);
+    }
 }

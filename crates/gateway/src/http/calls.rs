@@ -46,7 +46,8 @@ pub enum Handled {
 impl Calls<'_> {
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
-        let target = request.path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once("/call/"));
+        let in_apps = request.path.strip_prefix("/v1/apps/");
+        let target = in_apps.and_then(|rest| rest.split_once("/call/"));
         let problem = match (request.method, request.path, target) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
@@ -66,6 +67,11 @@ impl Calls<'_> {
                 }
                 Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
             },
+            ("POST", ..) if let Some(app) = in_apps.and_then(|rest| rest.strip_suffix("/session")) => {
+                let (app, session) = (&*unescape(app), request.session.as_deref());
+                let call = Call { app, bearer: request.bearer, session, ..Call::default() };
+                return Handled::Started(self.outbox.join_tokens(self.slot, call));
+            }
             ("OPTIONS", ..) => return Handled::Answered(Reply::preflight()),
             (_, _, Some(_)) => Problem::WrongMethod,
             ("GET" | "HEAD", "/health", _) => return Handled::Started(self.outbox.check_health(self.slot)),

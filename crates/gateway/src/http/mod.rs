@@ -107,6 +107,10 @@ impl Server {
             for (ticket, request) in batch.requests() {
                 match request {
                     Request::Call(call) => self.gateway.call(ticket, call, io),
+                    Request::JoinTokens(call) => {
+                        let joined = Answer::Call(self.gateway.join_tokens(call, io.now()));
+                        self.answers[worker_of(ticket)].push((ticket, joined));
+                    }
                     Request::Abandon => self.gateway.abandon(ticket, io.now()),
                     Request::Health => {
                         let health = Answer::Health(self.gateway.health(io.now()));

@@ -26,15 +26,25 @@ pub struct Batch {
 
 pub enum Request<Text> {
     Call(Call<Text>),
+    JoinTokens(Call<Text>),
     Health,
     /// The client of the call that has this ticket has given up.
     Abandon,
 }
 
 impl Batch {
+    fn write(&mut self, call: Call<&str>) -> Call<Range<usize>> {
+        call.map(|part| {
+            self.text.push_str(part);
+            self.text.len() - part.len()..self.text.len()
+        })
+    }
+
     pub fn requests(&self) -> impl Iterator<Item = (Ticket, Request<&str>)> {
-        self.requests.iter().map(|(ticket, request)| match request {
-            Request::Call(call) => (*ticket, Request::Call(call.map(|range| &self.text[range.clone()]))),
+        let read = |call: &Call<Range<usize>>| call.map(|range| &self.text[range.clone()]);
+        self.requests.iter().map(move |(ticket, request)| match request {
+            Request::Call(call) => (*ticket, Request::Call(read(call))),
+            Request::JoinTokens(call) => (*ticket, Request::JoinTokens(read(call))),
             Request::Health => (*ticket, Request::Health),
             Request::Abandon => (*ticket, Request::Abandon),
         })
@@ -68,12 +78,14 @@ impl Outbox {
 
     /// Adds a call from the connection in `slot`, and returns the ticket that its answer will have.
     pub fn call(&mut self, slot: usize, call: Call<&str>) -> Ticket {
-        let text = &mut self.batch.text;
-        let call = call.map(|part| {
-            text.push_str(part);
-            text.len() - part.len()..text.len()
-        });
+        let call = self.batch.write(call);
         self.ask(slot, Request::Call(call))
+    }
+
+    /// Does the same for a request to join tokens.
+    pub fn join_tokens(&mut self, slot: usize, call: Call<&str>) -> Ticket {
+        let call = self.batch.write(call);
+        self.ask(slot, Request::JoinTokens(call))
     }
 
     /// Does the same for a health check.

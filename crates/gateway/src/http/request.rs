@@ -55,7 +55,8 @@ impl<'a> Request<'a> {
             let tokens = text(value).unwrap_or_default();
             self.session = Some(self.session.take().map_or(tokens.clone(), |earlier| earlier + "," + tokens));
         } else if is("idempotency-key") {
-            self.key = text(value);
+            // An empty one is a mistake, and must not pass for none.
+            self.key = Some(text(value).unwrap_or_default());
         } else if is("hence-affinity") {
             self.affinity = text(value);
         } else if is("hence-timeout") {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use causal::Time;
 use wire::message::invoke::Outcome;
 
 use super::request::Manner;
@@ -47,7 +48,9 @@ impl<'a> Reply<'a> {
         };
         let (status, body) = match &served.outcome {
             Outcome::Returned(result) => (200, Cow::Borrowed(&**result)),
-            Outcome::Threw(message) => (422, problem_json(422, "function_error", message, false).into()),
+            Outcome::Threw(message) => {
+                (422, problem_json(422, "function_error", message, false, None).into())
+            }
         };
         Reply { status, body, fixed_headers: &[], served: Some(served), load }
     }
@@ -60,7 +63,7 @@ impl<'a> Reply<'a> {
             429 | 503 => &[("Retry-After", "1")],
             _ => &[],
         };
-        let body = problem_json(status, code, &detail, problem.is_retryable()).into();
+        let body = problem_json(status, code, &detail, problem.is_retryable(), problem.date()).into();
         Reply { status, body, fixed_headers, ..Reply::default() }
     }
 
@@ -117,9 +120,10 @@ impl<'a> Reply<'a> {
     }
 }
 
-fn problem_json(status: u16, code: &str, detail: &str, retryable: bool) -> String {
+fn problem_json(status: u16, code: &str, detail: &str, retryable: bool, date: Option<Time>) -> String {
     let detail = serde_json::Value::from(detail);
-    format!(r#"{{"status":{status},"code":"{code}","detail":{detail},"retryable":{retryable}}}"#)
+    let now = date.map_or(String::new(), |date| format!(r#","now":{}"#, date.since(Time::ZERO).as_millis()));
+    format!(r#"{{"status":{status},"code":"{code}","detail":{detail},"retryable":{retryable}{now}}}"#)
 }
 
 fn reason(status: u16) -> &'static str {

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use hence_gateway::Call;
 use wire::Peer;
 use wire::message::control::Control;
 
@@ -86,4 +87,38 @@ fn a_late_grant_is_no_lease() {
     rig.run(2000);
     rig.offer(1, 100);
     assert!(rig.seen(0).is_empty());
+}
+
+#[test]
+fn a_gateway_without_a_lease_refuses_nothing_for_good_on_the_word_of_its_map() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.world.isolate(&[rig.world.host_of(rig.gateway)]);
+    rig.run(1100);
+    let echo = call("echo", None);
+    for call in [Call { bearer: "new", ..echo }, Call { app: "new", ..echo }, call("new", None)] {
+        let ticket = rig.send(call);
+        rig.run(1600);
+        assert_eq!(rig.calls[ticket].status, Some(503));
+    }
+}
+
+#[test]
+fn a_call_that_has_waited_for_a_lease_is_judged_by_the_new_map_even_if_that_comes_last() {
+    for map_is_late_by in [0, 500] {
+        let mut rig = Rig::new(1, Duration::ZERO);
+        let host = rig.world.host_of(rig.gateway);
+        rig.world.pause(host);
+        rig.world.run_for(5000 * MILLISECOND);
+        rig.set(&[0, 1, 2], |controller| {
+            controller.map.apps.get_mut("app").unwrap().keys.clear();
+            controller.map.version += 1;
+            controller.withholds_map = true;
+        });
+        rig.world.resume(host);
+        let revoked = rig.send(call("echo", None));
+        rig.run(map_is_late_by);
+        rig.set(&[0, 1, 2], |controller| controller.withholds_map = false);
+        rig.run(1000);
+        assert_eq!((rig.calls[revoked].status, rig.seen(0).len()), (Some(401), 0));
+    }
 }

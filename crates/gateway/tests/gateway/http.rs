@@ -254,3 +254,10 @@ fn browsers_may_call_and_read_the_token() {
     let answer = client.ask(post("app/call/echo", "Origin: http://a\r\n", ""));
     assert!(answer.header("Access-Control-Expose-Headers").unwrap().contains("Hence-Session"));
 }
+
+#[test]
+fn an_empty_idempotency_key_is_refused() {
+    for key in ["", " "] {
+        assert_eq!(client().ask(post("app/call/key", &format!("Idempotency-Key:{key}\r\n"), "")).status, 400);
+    }
+}

@@ -347,3 +347,26 @@ fn a_flood_of_misdated_keys_holds_up_no_other_call_and_few_are_kept() {
     assert!(good.into_iter().all(|tickets| rig.slowest(tickets) < 10 * MILLISECOND));
     assert!(misdated.iter().all(|&ticket| rig.calls[ticket].status == Some(503)));
 }
+
+#[test]
+fn no_status_says_that_nothing_was_applied_while_another_attempt_is_out() {
+    for (refusal, status) in [
+        (Refusal::KeyFromFuture, 400),
+        (Refusal::KeyReused, 409),
+        (Refusal::KeyExpired, 410),
+        (Refusal::StorageFull, 507),
+    ] {
+        let mut rig = Rig::new(2, Duration::ZERO);
+        let mutation = Call { key: Some("k"), ..call("key", Some("user")) };
+        rig.send(mutation);
+        rig.run(10);
+        let (first, other) = if rig.seen(0).is_empty() { (1, 0) } else { (0, 1) };
+        rig.world.pause(rig.world.host_of(rig.executors[first]));
+        rig.world.drive(rig.executors[other], |executor: &mut Executor, _| executor.refusal = Some(refusal));
+        let hedged = rig.send(mutation);
+        rig.run(1000);
+        let sent_once = rig.send(mutation);
+        rig.run(10);
+        assert_eq!([hedged, sent_once].map(|ticket| rig.calls[ticket].status), [Some(503), Some(status)]);
+    }
+}

@@ -62,6 +62,7 @@ pub fn map(controllers: &[Address]) -> Map {
 /// Grants whatever the test has set, and sends the map and rosters with every heartbeat.
 pub struct Controller {
     pub map: Map,
+    pub withholds_map: bool,
     pub rosters: BTreeMap<&'static str, Vec<Address>>,
     pub floor: Time,
     pub cleared: Time,
@@ -74,6 +75,7 @@ impl Controller {
         let rosters = [("app", executors.to_vec())].into();
         Controller {
             map,
+            withholds_map: false,
             rosters,
             floor: Time::ZERO,
             cleared: Time::ZERO,
@@ -87,7 +89,9 @@ impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
-                io.send(from, Control::Map(Arc::new(self.map.clone())).into());
+                if !self.withholds_map {
+                    io.send(from, Control::Map(Arc::new(self.map.clone())).into());
+                }
                 let pulse = Pulse { wall: io.wall(), asked: heartbeat.sent, ..Pulse::default() };
                 io.send(from, Control::Pulse(pulse).into());
                 for (&app, executors) in &self.rosters {
@@ -102,7 +106,11 @@ impl Machine for Controller {
             Message::Control(Control::Renew { council, asked, .. }) => {
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
-                io.send(from, Control::Grant { council, asked, floor, cleared: self.cleared }.into());
+                let map_version = self.map.version;
+                io.send(
+                    from,
+                    Control::Grant { council, map_version, asked, floor, cleared: self.cleared }.into(),
+                );
             }
             Message::Control(Control::AwaitClearing { time, .. }) => self.awaited = Some((from, time)),
             Message::Control(Control::Demand(demand)) => self.demands.push(demand),

@@ -1,11 +1,13 @@
 //! The command line as a client, through a gateway like any other.
 
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use causal::Time;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
-use wire::map::Role;
+use wire::map::{App, Manifest, Role};
 use wire::message::admin::Status;
 
 use crate::cluster::{Cluster, app_named, write_file};
@@ -43,55 +45,94 @@ impl Call {
     pub fn send(self, cluster: &Cluster) -> Result<String> {
         let Call { app, function, arguments, idempotency_key, gateway, authority } = self;
         let status = cluster.status()?;
-        let functions = &app_named(&status.map, &app)?.manifest.functions;
+        let App { manifest: Manifest { functions, .. }, retired, .. } = app_named(&status.map, &app)?;
+        let may_be_retry = idempotency_key.is_some();
         let names = functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
         ensure!(
-            functions.contains_key(function.as_str()),
+            functions.contains_key(function.as_str())
+                || may_be_retry && retired.mutations.contains_key(function.as_str()),
             "{app} has no function {function}; call one of {names}"
         );
         let key = super::keys::usual(cluster, &status.map, &app)?;
-        let idempotency_key = idempotency_key.unwrap_or_else(crate::random_hex::<16>);
+        ensure!(
+            idempotency_key.as_ref().is_none_or(|key| !key.trim().is_empty()),
+            "the idempotency key is empty"
+        );
+        // A load balancer may have made attempts of its own, so only a gateway can say that a key was never used.
+        let mut may_change_key = !may_be_retry && gateway.is_none();
+        // A key that has no date would count as new once its receipt has gone.
+        let give_up = if may_be_retry { GIVE_UP.min(status.map.settings.receipt_life / 2) } else { GIVE_UP };
+        let mut idempotency_key = idempotency_key.unwrap_or_else(|| uuid_v7(net::wall()));
         let session = cluster.dir.join("session");
         let (http, gateways) = match gateway {
             Some(url) => (http(authority)?, vec![url.trim_end_matches('/').to_owned()]),
             None => (http(authority.or_else(|| cluster.credentials().authority()))?, gateways(&status)?),
         };
 
-        let (spinner, began) = (spinner(format!("Calling {function}")), Instant::now());
+        let (spinner, began) = (spinner(format!("Calling {function}")), net::now());
         let mut gateways = gateways.iter().cycle();
+        let mut is_in_doubt = false;
         loop {
             let gateway = gateways.next().expect("there is at least one");
+            let tokens = std::fs::read_to_string(&session).unwrap_or_default();
             let sent = (http.post(format!("{gateway}/v1/apps/{app}/call/{function}")))
                 .header("Authorization", format!("Bearer {key}"))
                 .header("Idempotency-Key", &idempotency_key)
-                .header("Hence-Session", std::fs::read_to_string(&session).unwrap_or_default())
+                .header("Hence-Session", &tokens)
                 .send(&arguments)
                 .and_then(|mut answer| Ok((answer.body_mut().read_to_string()?, answer)));
             let problem = match sent {
                 Ok((body, answer)) => {
                     if let Some(token) = answer.headers().get("Hence-Session") {
                         // A read-only folder makes each call a session of its own.
-                        let _ = write_file(&session, token.to_str()?);
+                        let _ = replace_tokens(&session, &tokens, token.to_str()?);
                     }
                     if answer.status() == 200 {
                         return Ok(body);
                     }
                     let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
                     let detail = problem["detail"].as_str().unwrap_or(&body).to_owned();
-                    ensure!(answer.status() == 429 || answer.status().is_server_error(), detail);
-                    detail
+                    // This machine's clock is wrong.
+                    if let Some(now) = problem["now"].as_u64().filter(|_| may_change_key && !is_in_doubt) {
+                        idempotency_key = uuid_v7(Time::from_millis(now));
+                        may_change_key = false;
+                        continue;
+                    }
+                    match answer.status().as_u16() {
+                        408 | 429 | 500.. => detail,
+                        status if status == 422 || !is_in_doubt => bail!(detail),
+                        _ => bail!(unknown(&detail, &idempotency_key)),
+                    }
                 }
                 Err(error) => format!("{gateway}: {error}"),
             };
-            if began.elapsed() > GIVE_UP {
-                bail!(
-                    "the outcome is unknown ({problem}); call again with --idempotency-key {idempotency_key}"
-                );
-            }
+            is_in_doubt = true;
             spinner.set_message(format!("Calling {function} again: {problem}"));
             std::thread::sleep(Duration::from_millis(200));
+            ensure!(net::now().since(began) <= give_up, unknown(&problem, &idempotency_key));
         }
     }
+}
+
+fn unknown(problem: &str, idempotency_key: &str) -> String {
+    format!("the outcome is unknown ({problem}); call again with --idempotency-key {idempotency_key}")
+}
+
+/// A key with a date, by which a retry that comes too late is refused, and not applied again.
+fn uuid_v7(date: Time) -> String {
+    let (millis, noise) = (date.since(Time::ZERO).as_millis(), crate::random_hex::<9>());
+    let time = format!("{:08x}-{:04x}", millis >> 16, millis & 0xffff);
+    format!("{time}-7{}-8{}-{}", &noise[..3], &noise[3..6], &noise[6..])
+}
+
+/// Puts an answer's token in place of those that its request `sent`. Other calls' tokens stay (rule 13).
+fn replace_tokens(session: &Path, sent: &str, token: &str) -> Result<()> {
+    let lock = File::create(session.with_extension("lock"))?;
+    lock.lock()?;
+    let held = std::fs::read_to_string(session).unwrap_or_default();
+    let is_kept =
+        |held: &&str| !held.is_empty() && *held != token && !sent.split(',').any(|sent| sent == *held);
+    write_file(session, &Vec::from_iter(held.split(',').filter(is_kept).chain([token])).join(","))
 }
 
 /// The URLs of those that are up.

@@ -53,6 +53,25 @@ fn a_mutation_that_is_dropped_comes_back_only_with_the_guard_that_it_had() {
 }
 
 #[test]
+fn a_retry_gets_its_outcome_after_its_function_has_gone() {
+    let pay = |name, options| format!("export const {name} = mutation({options}, (ctx) => ctx.uuid());");
+    let mut app = App::start(&pay("pay", "{}"));
+    let paid = app.client.send("pay", "one", json!({})).ok();
+    app.deploy(&pay("payOnce", "{ guard: 'account', barrier: true }"));
+    assert_eq!(app.client.send("pay", "one", json!({})).ok(), paid);
+    assert_eq!(app.client.send("pay", "one", json!({"other": 1})).status, 409);
+    assert_eq!(app.client.send("pay", "two", json!({})).status, 404);
+
+    let paid_once = app.client.send("payOnce", "three", json!({"account": "a"})).ok();
+    app.cluster.run("rollback app");
+    assert_eq!(app.client.send("payOnce", "three", json!({"account": "a"})).ok(), paid_once);
+    let printed = app.cluster.run(r#"call app payOnce {"account":"a"} --idempotency-key three"#);
+    assert_eq!(printed, paid_once.to_string());
+    // Asking for an outcome saves none.
+    assert!(app.client.send("pay", "two", json!({})).ok().is_string());
+}
+
+#[test]
 fn a_family_changes_its_kind_only_if_the_command_names_it() {
     let as_set = "const hidden = set('hidden');
         export const hide = mutation((ctx) => hidden.add(ctx, 'post', 'ada'));

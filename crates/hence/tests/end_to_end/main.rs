@@ -5,6 +5,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod bad_input;
+mod balancer;
 mod benchmark;
 mod builds;
 mod calls;

@@ -1,7 +1,7 @@
 //! Tokens, idempotency keys, guards and barriers.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, SystemTime};
 
 use serde_json::json;
@@ -70,6 +70,56 @@ fn a_throw_is_an_outcome_and_keys_belong_to_their_app() {
         contract.send("write", "once", json!({"steps": [["register.get", "open"]]})).ok(),
         json!(["undefined"])
     );
+}
+
+#[test]
+fn the_command_keeps_the_tokens_of_calls_that_ended_meanwhile_and_its_keys_have_dates() {
+    let (cluster, _) = Cluster::serving();
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let call = format!("call contract nothing --gateway http://{}", gateway.local_addr().unwrap());
+    let take_call = || {
+        let socket = gateway.accept().unwrap().0;
+        let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+        (Vec::from_iter(lines.take_while(|line| !line.is_empty())), socket)
+    };
+    let answer = |mut socket: &TcpStream, token: &str| {
+        write!(socket, "HTTP/1.1 200 OK\r\nHence-Session: {token}\r\nContent-Length: 1\r\n\r\n1").unwrap();
+    };
+    std::thread::scope(|scope| {
+        let commands = [(); 2].map(|()| scope.spawn(|| cluster.run(&call)));
+        let calls = [(); 2].map(|()| take_call());
+        calls.iter().zip(["a", "b"]).for_each(|((_, socket), token)| answer(socket, token));
+        commands.into_iter().for_each(|command| drop(command.join().unwrap()));
+
+        let command = scope.spawn(|| cluster.run(&call));
+        let (head, socket) = take_call();
+        answer(&socket, "c");
+        command.join().unwrap();
+        let header = |name| head.iter().find_map(|line| line.strip_prefix(name)).unwrap();
+        assert!(matches!(header("hence-session: "), "a,b" | "b,a"), "{head:?}");
+        assert!(matches!(header("idempotency-key: ").as_bytes(), key if key.len() == 36 && key[14] == b'7'));
+    });
+}
+
+#[test]
+fn a_gateway_joins_tokens_without_a_call() {
+    let (_cluster, mut client) = Cluster::serving_with("--storage 3 --tick-ms 100");
+    let write = |_| {
+        let mut other = client.stranger();
+        other.write(json!([["counter.add", "a", 1]]));
+        other.token
+    };
+    let tokens = together(8, write).join(",");
+    let join = |key: &str| {
+        let request = client.http.post(format!("{}/v1/apps/contract/session", client.gateways[0]));
+        let request =
+            request.header("Authorization", format!("Bearer {key}")).header("Hence-Session", &tokens);
+        request.send_empty().ok().filter(|answer| answer.status() != 503)
+    };
+    assert_eq!(eventually("an answer", || join("wrong")).status(), 401);
+    let joined = eventually("an answer", || join(&client.key));
+    client.token = joined.headers()["Hence-Session"].to_str().unwrap().into();
+    assert_eq!(client.read(json!([["counter.get", "a"]])), json!([8]));
 }
 
 #[test]

@@ -73,6 +73,9 @@ impl PendingBatch {
         if expiry::may_be_forgotten(claim.issued, &horizon, cx) {
             return Ok(Ruling::Now(Verdict::KeyExpired));
         }
+        if attempt.only_asks {
+            return Ok(Ruling::Now(Verdict::NoReceipt));
+        }
         if let Issued::Dated(date) = claim.issued
             && expiry::is_misdated(date, cx)
             && let Some(verdict) = misdated.objection(claim.key, date, cx)
@@ -129,12 +132,13 @@ impl PendingBatch {
             writes: Vec::new(),
             outcome: Outcome::Returned("null".into()),
             barrier: false,
+            only_asks: false,
         };
         self.accept(attempt, stamp);
     }
 
     pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) {
-        let Attempt { claim, guard, view, writes, outcome, barrier } = attempt;
+        let Attempt { claim, guard, view, writes, outcome, barrier, .. } = attempt;
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
         let record = Arc::new(Record { origin: Origin { stamp, view }, writes });

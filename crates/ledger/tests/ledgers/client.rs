@@ -29,6 +29,7 @@ pub fn attempt(key: u64, mark: u64, guard: Option<u128>, view: View) -> Attempt 
         writes: vec![Write { family, op, ids: [key.to_string().into()].into() }],
         outcome: Outcome::Returned(mark.as_str().into()),
         barrier: false,
+        only_asks: false,
     }
 }
 

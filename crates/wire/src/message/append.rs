@@ -38,6 +38,8 @@ pub struct Attempt {
     pub writes: Vec<Write>,
     pub outcome: Outcome,
     pub barrier: bool,
+    /// Nothing was run, and nothing is to be saved. It only asks for an earlier attempt's outcome.
+    pub only_asks: bool,
 }
 
 /// Which request an attempt belongs to.
@@ -80,6 +82,8 @@ pub enum Verdict {
     /// The key has no receipt, but may have had one. If the key has no date, that is said of this attempt alone.
     KeyExpired,
     KeyFromFuture,
+    /// The attempt only asks, and there has been no earlier one.
+    NoReceipt,
     /// The key's date looks wrong, but the wall clocks may just have jumped. Send it again after a heartbeat.
     DateUnchecked,
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::span::Span;
 use crate::Address;
 use crate::flow::{Overloaded, Wait};
-use crate::map::{CodeId, Manifest};
+use crate::map::{CodeId, Manifest, RetiredMutation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Invoke {
@@ -62,6 +62,8 @@ pub struct Request {
     pub seen: View,
     /// A mutation has one, and a query has none.
     pub key: Option<IdempotencyKey>,
+    /// The code no longer exports this mutation. Nothing is run, and the answer is the key's receipt.
+    pub retired: Option<RetiredMutation>,
     /// What most machines' wall clocks said when the call arrived. Zero if the gateway has not heard.
     pub date: Time,
     /// The version of the gateway's roster.
@@ -143,6 +145,8 @@ pub enum Refusal {
     KeyFromFuture,
     /// The key's date cannot be judged until the wall clocks have been read again. It is to wait at its gateway.
     DateUnchecked,
+    /// The request is for a retired mutation, and its key has no outcome.
+    NoReceipt,
     /// The cluster has no room for the request's writes.
     StorageFull,
     /// There is no room for the request now. It is to wait at its gateway.
@@ -150,6 +154,14 @@ pub enum Refusal {
     /// This executor is leaving, or cannot reach what the request needs. Another may take it.
     Unavailable,
     TimedOut,
+}
+
+impl Refusal {
+    /// Whether it says that the attempt has applied nothing, and never will.
+    pub fn is_final(self) -> bool {
+        use Refusal::*;
+        matches!(self, KeyReused | KeyExpired | KeyFromFuture | DateUnchecked | StorageFull)
+    }
 }
 
 /// A `ctx.call` on another executor. It saves nothing, so it can be run again anywhere.

@@ -1,0 +1,109 @@
+//! `deploy/haproxy.cfg`, as it is shipped, in a real HAProxy.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command};
+use std::sync::mpsc;
+use std::time::SystemTime;
+
+use serde_json::json;
+
+use crate::harness::{Client, Cluster, Ports, eventually, uuid_v7};
+
+/// It is killed when this is dropped.
+struct Balancer {
+    process: Child,
+    address: String,
+    _ports: Ports,
+}
+
+impl Balancer {
+    /// Sends all calls to one address.
+    fn before(gateway: &str) -> Balancer {
+        let ports = Ports::claim();
+        let address = format!("127.0.0.1:{}", ports.first);
+        let process = Command::new("haproxy")
+            .args(["-db", "-f", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/haproxy.cfg")])
+            .envs([("HENCE_BIND", address.as_str()), ("HENCE_MAXCONN", "100")])
+            .envs(["HENCE_1", "HENCE_2", "HENCE_3"].map(|name| (name, gateway.trim_start_matches("http://"))))
+            .env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin")
+            .spawn()
+            .expect("haproxy is missing: run scripts/install-tools");
+        eventually("HAProxy listens", || TcpStream::connect(&address).ok());
+        Balancer { process, address, _ports: ports }
+    }
+
+    fn client(&self, app: &str, key: &str) -> Client {
+        Client::new(vec![format!("http://{}", self.address)], app, key.into())
+    }
+}
+
+impl Drop for Balancer {
+    fn drop(&mut self) {
+        drop(self.process.kill().and_then(|()| self.process.wait()));
+    }
+}
+
+#[test]
+fn a_strangers_malformed_header_ends_no_call_but_its_own_and_an_empty_key_is_refused() {
+    let (_cluster, direct) = Cluster::serving();
+    let balancer = Balancer::before(&direct.gateways[0]);
+    let mut client = balancer.client("contract", &direct.key);
+    client.call("nothing", json!({})).ok();
+    assert_eq!(client.send("gamble", "", json!({"id": "a"})).status, 400);
+
+    // The gateway sees each stranger's request on a connection that has no other call, so it can answer it.
+    for _ in 0..20 {
+        let status_line = eventually("the gateway is healthy", || {
+            let mut stranger = BufReader::new(TcpStream::connect(&balancer.address).unwrap());
+            stranger
+                .get_mut()
+                .write_all(b"POST /x HTTP/1.1\r\nHost: x\r\nOdd: \x01\r\nContent-Length: 0\r\n\r\n")
+                .unwrap();
+            let line = stranger.lines().next().expect("the gateway's connection broke").unwrap();
+            (!line.contains(" 503 ")).then_some(line)
+        });
+        assert!(status_line.contains(" 400 "), "{status_line}");
+    }
+}
+
+#[test]
+fn a_retry_keeps_its_dated_key_and_cannot_say_that_nothing_was_applied() {
+    // This gateway applies the first attempt with each key but fails to say so, and refuses the second.
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (seen, keys)) = (gateway.local_addr().unwrap().to_string(), mpsc::channel());
+    std::thread::spawn(move || {
+        let mut last_key = String::new();
+        for mut socket in gateway.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let key = head.iter().find_map(|line| line.strip_prefix("idempotency-key: "));
+            let status = match key {
+                None => 200,
+                Some("once") => 401,
+                Some(key) if std::mem::replace(&mut last_key, key.into()) == key => 401,
+                Some(_) => 503,
+            };
+            key.into_iter().for_each(|key| drop(seen.send(key.to_owned())));
+            let body = json!({"code": "", "detail": "", "retryable": status == 503}).to_string();
+            let headers = format!("Content-Type: application/problem+json\r\nContent-Length: {}", body.len());
+            drop(write!(socket, "HTTP/1.1 {status} \r\nConnection: close\r\n{headers}\r\n\r\n{body}"));
+            drop(socket.read(&mut [0]));
+        }
+    });
+    let balancer = Balancer::before(&address);
+    let mut client = balancer.client("app", "key");
+
+    let before = uuid_v7(SystemTime::now());
+    let (status, key) = eventually("the gateway is healthy", || {
+        let status = client.post("pay", None, b"").unwrap().status;
+        keys.try_recv().ok().map(|key| (status, key))
+    });
+    assert_eq!((status, keys.try_recv().unwrap()), (503, key.clone()));
+    let after = uuid_v7(SystemTime::now());
+    let dates = &before[..15]..=&after[..15];
+    assert!(key.len() == 36 && dates.contains(&&key[..15]), "{key} is no UUIDv7 of the present time");
+    eventually("a refusal is passed on", || {
+        (client.post("pay", Some("once"), b"").unwrap().status == 401).then_some(())
+    });
+}
