@@ -134,9 +134,6 @@ impl Executor {
             let time = io.now().since(*sent).saturating_sub(commit_time);
             job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
-        // Rule 87: a copy that was sent earlier may be saved yet, or have been.
-        let has_resent = job.has_resent;
-        let unless_resent = |refusal| if has_resent { Refusal::Unavailable } else { refusal };
         let (outcome, token, barrier) = match verdict {
             Verdict::Saved(stamp) => {
                 let attempt = attempt.clone();
@@ -152,16 +149,16 @@ impl Executor {
             }
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
-            Verdict::KeyReused => return self.refuse(id, unless_resent(Refusal::KeyReused), io),
+            Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
-            Verdict::StorageFull => return self.refuse(id, unless_resent(Refusal::StorageFull), io),
+            Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
-                return self.refuse(id, unless_resent(Refusal::KeyExpired), io);
+                return self.refuse(id, Refusal::KeyExpired, io);
             }
             // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
             Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
-            Verdict::DateUnchecked => return self.refuse(id, unless_resent(Refusal::DateUnchecked), io),
-            Verdict::KeyFromFuture => return self.refuse(id, unless_resent(Refusal::KeyFromFuture), io),
+            Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
+            Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
         let Some(mut job) = self.remove_job(id) else { return };
         assert!(

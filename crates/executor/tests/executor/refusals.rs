@@ -89,7 +89,10 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
         for leader in 0..copies {
             let directory = Directory { ledgers: vec![vec![address(20 + leader)]], ..Directory::default() };
             executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
-            (0..5).for_each(|_| _ = executor.poll(io));
+            for _ in 0..5 {
+                executor.poll(io);
+                io.now = io.now + Duration::from_millis(10);
+            }
         }
         assert_eq!(io.appends.len(), usize::from(copies));
         let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("nothing was submitted") };

@@ -160,7 +160,7 @@ impl Refusal {
     /// Whether it says that the attempt has applied nothing, and never will.
     pub fn is_final(self) -> bool {
         use Refusal::*;
-        matches!(self, KeyReused | KeyExpired | KeyFromFuture | DateUnchecked | StorageFull)
+        matches!(self, KeyReused | KeyExpired | KeyFromFuture | DateUnchecked | StorageFull | Overloaded(_))
     }
 }
 
