@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
-use crate::{Driver, Tenant, Tls, now};
+use crate::{Driver, Membership, Tenant, now};
 
 /// A blocking conversation with one node, for commands and tests.
 pub struct Client {
@@ -18,8 +18,12 @@ struct Inbox(VecDeque<Option<Message>>);
 
 impl Client {
     /// It connects with the first `send`, and again with the first after a loss.
-    pub fn new(address: Address, tls: Option<Tls>) -> io::Result<Client> {
-        Ok(Client { driver: Driver::new(None, tls)?, peer: Peer::At(address), inbox: Inbox(VecDeque::new()) })
+    pub fn new(address: Address, membership: impl Into<Membership>) -> io::Result<Client> {
+        Ok(Client {
+            driver: Driver::new(None, membership)?,
+            peer: Peer::At(address),
+            inbox: Inbox(VecDeque::new()),
+        })
     }
 
     /// What cannot leave at once leaves during `receive`, which also reports any failure.

@@ -15,7 +15,7 @@
 //! wake-up serve several requests. `pinning` keeps a thread that is woken from waiting for a core.
 //!
 //! A connection is lost when it is closed or reset, when what it carries is not acknowledged for a
-//! few seconds, or when it carries nonsense or comes from another build.
+//! few seconds, or when it carries nonsense or comes from another build or cluster.
 //! A *frozen* peer's kernel goes on acknowledging, so a
 //! machine that waits for an answer needs a timeout of its own.
 
@@ -30,9 +30,10 @@ mod endpoint;
 mod links;
 mod listener;
 mod local;
-mod other_builds;
+mod membership;
 mod pinning;
 mod poller;
+mod refusals;
 mod stream;
 pub mod tls;
 mod waker;
@@ -43,9 +44,10 @@ pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Tenant};
 pub use endpoint::Endpoint;
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit, reserve_descriptors};
-pub use other_builds::is_other_build;
+pub use membership::Membership;
 pub use pinning::{pin_busy_threads, use_short_slices};
 pub use poller::{Event, Poller};
+pub use refusals::bad_greeting;
 pub use socket2::Socket;
 pub use stream::{Scratch, Stream};
 pub use tls::Tls;

@@ -6,7 +6,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use wire::{Address, Moment};
 
 use crate::poller::READ;
-use crate::{Poller, Tls, local, now};
+use crate::{Membership, Poller, local, now};
 
 /// TCP doubles its wait after each retransmission, so after a long partition an old connection
 /// would stay silent for as long again. Giving up early lets a new one take its place.
@@ -36,9 +36,9 @@ impl Listener {
 
     /// For other processes of this machine, which dial `address` but never reach the network. Bind it before
     /// the port itself, or an early caller will settle for TCP.
-    pub fn bind_local(address: Address, tls: Option<&Tls>) -> io::Result<Listener> {
+    pub fn bind_local(address: Address, membership: &Membership) -> io::Result<Listener> {
         let socket = local::unix_socket()?;
-        socket.bind(&local::socket_name(address, tls)?)?;
+        socket.bind(&local::socket_name(address, membership)?)?;
         socket.listen(i32::from(u16::MAX))?;
         Ok(Listener { socket, address, watched: None, resting_until: Moment::NEVER })
     }

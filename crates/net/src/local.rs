@@ -8,11 +8,11 @@ use std::io::{self, ErrorKind};
 use socket2::{Domain, SockAddr, Socket, Type};
 use wire::Address;
 
-use crate::{Poller, Stream, Tls};
+use crate::{Membership, Poller, Stream};
 
-/// Returns the name of the socket that stands for an address. Clusters with credentials have names of their own.
-pub(crate) fn socket_name(address: Address, tls: Option<&Tls>) -> io::Result<SockAddr> {
-    SockAddr::unix(format!("\0hence/{:016x}/{address}", tls.map_or(0, Tls::cluster)))
+/// Returns the name of the socket that stands for an address. Each cluster has names of its own.
+pub(crate) fn socket_name(address: Address, membership: &Membership) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0hence/{:016x}/{address}", membership.cluster.name))
 }
 
 pub(crate) fn unix_socket() -> io::Result<Socket> {
@@ -20,9 +20,14 @@ pub(crate) fn unix_socket() -> io::Result<Socket> {
 }
 
 /// Connects at once, or fails: nobody of ours listens there.
-pub(crate) fn dial(address: Address, tls: Option<&Tls>, poller: &Poller, token: u64) -> io::Result<Stream> {
+pub(crate) fn dial(
+    address: Address,
+    membership: &Membership,
+    poller: &Poller,
+    token: u64,
+) -> io::Result<Stream> {
     let socket = unix_socket()?;
-    socket.connect(&socket_name(address, tls)?)?;
+    socket.connect(&socket_name(address, membership)?)?;
     stream(socket, poller, token)
 }
 

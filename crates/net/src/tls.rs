@@ -84,14 +84,12 @@ impl Authority {
 pub struct Tls {
     client: Arc<ClientConfig>,
     server: Acceptor,
-    cluster: u64,
 }
 
 impl Tls {
     pub fn new(credentials: &Credentials) -> Result<Tls, BadCredentials> {
         let mut roots = RootCertStore::empty();
         let authority = CertificateDer::from_pem_slice(credentials.authority.as_bytes())?;
-        let cluster = xxhash_rust::xxh3::xxh3_64(&authority);
         roots.add(authority)?;
         let (roots, provider) = (Arc::new(roots), provider());
         let (chain, key) = parse(&credentials.certificate, &credentials.key)?;
@@ -107,12 +105,7 @@ impl Tls {
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Tls { client: Arc::new(client), server: Acceptor(Arc::new(server)), cluster })
-    }
-
-    /// Returns a number that tells this cluster from others. It is no secret.
-    pub(crate) fn cluster(&self) -> u64 {
-        self.cluster
+        Ok(Tls { client: Arc::new(client), server: Acceptor(Arc::new(server)) })
     }
 
     pub(crate) fn dial(&self) -> Connection {

@@ -1,12 +1,14 @@
 //! The promises of `wire::Peer` and `wire::Io`, on real sockets.
 
 use std::io::{ErrorKind, Read, Write};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use hence_net::tls::Authority;
-use hence_net::{Client, Driver, Ended, Listener, Tenant, Tls, Waker};
+use hence_net::{Client, Driver, Ended, Listener, Membership, Tenant, Tls, Waker};
+use wire::codec::{BadGreeting, ClusterId};
 use wire::map::CodeId;
 use wire::message::invoke::{Bundle, Invoke};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
@@ -33,10 +35,10 @@ impl Machine for Echo {
     }
 }
 
-fn echo(tls: Option<Tls>) -> (Address, Waker, JoinHandle<Result<(), Ended>>) {
+fn echo(membership: impl Into<Membership>) -> (Address, Waker, JoinHandle<Result<(), Ended>>) {
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.address();
-    let mut driver = Driver::new(Some(listener), tls).unwrap();
+    let mut driver = Driver::new(Some(listener), membership).unwrap();
     (address, driver.waker(), std::thread::spawn(move || driver.run(&mut Echo)))
 }
 
@@ -86,7 +88,7 @@ fn a_stranger_is_neither_heard_nor_believed() {
 fn nonsense_costs_only_its_own_connection() {
     let (address, ..) = echo(None);
     let mut client = Client::new(address, None).unwrap();
-    let greeted = |rest: &[u8]| [&wire::codec::greeting(), rest].concat();
+    let greeted = |rest: &[u8]| [&wire::codec::greeting(ClusterId::default()), rest].concat();
     for nonsense in [b"GET / HTTP/1.1\r\n".to_vec(), greeted(&[255; 4]), greeted(&[1, 0, 0, 0, 120])] {
         let mut socket = std::net::TcpStream::connect(address).unwrap();
         socket.write_all(&nonsense).unwrap();
@@ -98,17 +100,38 @@ fn nonsense_costs_only_its_own_connection() {
 #[test]
 fn another_build_is_told_whom_it_has_dialled_and_is_not_heard() {
     let (address, ..) = echo(None);
-    let mut other_messages = wire::codec::greeting();
+    let mut other_messages = wire::codec::greeting(ClusterId::default());
     *other_messages.last_mut().unwrap() ^= 1;
     for mut sent in [other_messages, b"hence\x01".to_vec()] {
         wire::codec::encode(&Invoke::Pong.into(), &mut sent);
         let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), Vec::new());
         socket.write_all(&sent).unwrap();
         let _ = socket.read_to_end(&mut answer);
-        assert_eq!(answer, wire::codec::greeting());
+        assert_eq!(answer, wire::codec::greeting(ClusterId::default()));
     }
     // It would have halted on a pong.
     round_trips(&mut Client::new(address, None).unwrap(), &[1]);
+}
+
+#[test]
+fn another_cluster_is_not_heard_even_with_the_same_certificate() {
+    for tls in [None, member(&Authority::generate().unwrap())] {
+        let of = |name, founding| Membership {
+            cluster: ClusterId { name, founding: NonZeroU64::new(founding) },
+            tls: tls.clone(),
+        };
+        let (address, ..) = echo(of(1, 1));
+        let refusal = |membership| {
+            let mut client = Client::new(address, membership).unwrap();
+            client.send(Invoke::Pong);
+            client.receive(PATIENCE).unwrap_err()
+        };
+        assert!(matches!(hence_net::bad_greeting(&refusal(of(2, 1))), Some(BadGreeting::OtherCluster)));
+        assert!(matches!(hence_net::bad_greeting(&refusal(of(1, 2))), Some(BadGreeting::OtherFounding)));
+        // It would have halted on a pong.
+        round_trips(&mut Client::new(address, of(1, 1)).unwrap(), &[1]);
+        round_trips(&mut Client::new(address, of(1, 0)).unwrap(), &[1]);
+    }
 }
 
 #[test]
@@ -180,7 +203,7 @@ fn converse(way: Way, messages: Vec<Message>) -> Caller {
         match way {
             Way::SameThread | Way::SameProcess => endpoint.link_within_process(address),
             Way::SameMachine => {
-                endpoint.link_within_machine(Listener::bind_local(address, None).unwrap()).unwrap()
+                endpoint.link_within_machine(Listener::bind_local(address, &None.into()).unwrap()).unwrap()
             }
             Way::Tcp => {}
         }

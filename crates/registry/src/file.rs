@@ -85,7 +85,10 @@ fn code_name(id: CodeId) -> String {
 
 impl Backend for Folder {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
-        let map = self.load::<Map>(MAP)?.filter(|map| map.version > version);
+        let map = match self.load::<Map>(MAP)? {
+            None if version > 0 => return Err(crate::lost_map()),
+            stored => stored.filter(|map| map.version > version),
+        };
         if map.is_some() {
             // Its writer may not have synced the rename yet, and nobody may act on a map that a
             // power failure could take back.

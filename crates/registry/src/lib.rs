@@ -24,6 +24,7 @@ use wire::Moment;
 use wire::map::{CodeId, Map};
 use wire::message::invoke::Bundle;
 
+pub use etcd::members::{Member, Members};
 pub use etcd::{EtcdConfig, Tls};
 pub use memory::Memory;
 pub use threaded::Threaded;
@@ -42,9 +43,15 @@ pub fn open(location: &Location) -> io::Result<Box<dyn Backend>> {
     })
 }
 
+/// The error for one who has had a map from a registry that now has none, or another cluster's.
+pub fn lost_map() -> io::Error {
+    io::Error::other("it has lost the cluster's map: restore it from a snapshot")
+}
+
 /// Linearizable and durable. A write that returns an error may still have happened.
 pub trait Backend: Send + Sync {
-    /// The map, if there is one and its version is above `version`.
+    /// The map, if there is one and its version is above `version`. If there is none and `version` is not zero, it
+    /// has been [lost](lost_map).
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>>;
 
     /// Stores `map` if the stored version is `expected`, where zero means that there is no map, and

@@ -101,7 +101,7 @@ async fn metadata(cluster: &Cluster, id: &str) -> Result<usize> {
     let (status, place) = (cluster.status().await?, Place::of(id));
     let replica =
         status.map.range_of(place).and_then(|range| status.map.address(range.replicas[0], Role::Store));
-    let mut store = net::Client::new(replica.context("the key has no store")?, None)?;
+    let mut store = cluster.connect(replica.context("the key has no store")?)?;
     // A store may be a little behind the controller.
     let (span, snapshot) = (Span { first: place, last: place }, status.frontier - Duration::from_secs(1));
     store.send(Survey::Begin { id: 0, spans: vec![span], snapshot, purpose: Purpose::Copy });

@@ -81,10 +81,23 @@ impl Cluster {
         Ok(printed.trim().to_owned())
     }
 
+    /// Dials a node as a member of the cluster, as the program's own commands do.
+    pub fn connect(&self, address: Address) -> Result<net::Client> {
+        let read = |name: &str| std::fs::read_to_string(self.folder.path().join(name));
+        let description: serde_json::Value = serde_json::from_str(&read("cluster.json")?)?;
+        let name = description["name"].as_str().context("a cluster has a name")?;
+        let tls = net::Tls::new(&net::tls::Credentials {
+            authority: read("credentials/authority.pem")?,
+            certificate: read("credentials/member.pem")?,
+            key: read("credentials/member.key")?,
+        })?;
+        Ok(net::Client::new(address, net::Membership::local(name, self.folder.path(), Some(tls))?)?)
+    }
+
     /// Straight from a controller: `hence status` is too dear to run many times a second.
     pub async fn status(&self) -> Result<Status> {
         let ask = Admin::Ask { id: 0, command: Box::new(admin::Command::Status) };
-        let mut controller = net::Client::new(self.controller, None)?;
+        let mut controller = self.connect(self.controller)?;
         controller.send(ask);
         match tokio::task::spawn_blocking(move || controller.receive(Duration::from_secs(20))).await?? {
             Message::Admin(Admin::Answer { reply: Ok(Reply::Status(status)), .. }) => Ok(status),

@@ -3,12 +3,13 @@
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use wire::codec::BadGreeting;
 use wire::map::Map;
 use wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status};
 use wire::{Address, Message};
 
-use super::{Cluster, controllers_in};
+use super::{Cluster, LOST_MAP, controllers_in};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// How long the first answer waits for others, in case its controller's map is behind.
@@ -64,6 +65,11 @@ impl Cluster {
             bail!("no controller answers; start the cluster with `hence up`");
         } else if answered.is_empty() {
             let map = self.registry()?.read().context("neither a controller nor etcd answers; start them")?;
+            match &map {
+                Some(map) => self.recognize(map)?,
+                None if self.has_been_founded() => bail!(LOST_MAP),
+                None => {}
+            }
             let listed = map.as_ref().map(controllers_in).unwrap_or_default();
             if listed != known {
                 answered = self.ask_all(&listed)?;
@@ -75,7 +81,9 @@ impl Cluster {
             std::cmp::Reverse((status.map.version, !status.is_provisional, heard(status)))
         });
         let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
-        self.remember_controllers(&newest.map);
+        self.remember(&newest.map);
+        answered.retain(|(_, status)| self.recognize(&status.map).is_ok());
+        ensure!(!answered.is_empty(), LOST_MAP);
         Ok(answered)
     }
 
@@ -86,7 +94,10 @@ impl Cluster {
             let (sender, refusal, mut client) = (sender.clone(), refusal.clone(), self.connect(controller)?);
             std::thread::spawn(move || match ask(&mut client, Command::Status, STATUS_PATIENCE) {
                 Ok(Reply::Status(status)) => _ = sender.send((client, status)),
-                Err(error) if error.downcast_ref().is_some_and(net::is_other_build) => {
+                Err(error)
+                    if let Some(BadGreeting::OtherBuild(_)) =
+                        error.downcast_ref().and_then(net::bad_greeting) =>
+                {
                     _ = refusal.set(format!("cannot talk to the controller at {controller}: {error}"));
                 }
                 _ => {}

@@ -15,7 +15,7 @@ impl Cluster {
         make: impl FnOnce(net::Waker) -> M,
         outcome: impl FnMut(&mut M) -> Option<T>,
     ) -> Result<T> {
-        let mut driver = net::Driver::new(None, self.tls.clone())?;
+        let mut driver = net::Driver::new(None, self.membership())?;
         let machine = make(driver.waker());
         let mut errand = Errand { machine, outcome, done: None, waker: driver.waker() };
         driver.run(&mut errand)?;

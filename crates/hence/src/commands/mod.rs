@@ -4,6 +4,7 @@ mod apps;
 mod bench;
 mod call;
 mod develop;
+mod etcd;
 mod import;
 mod keys;
 mod ledger;
@@ -70,7 +71,7 @@ enum Command {
     Ledger(ledger::Ledger),
 
     Init(machines::Init),
-    Etcd(machines::Etcd),
+    Etcd(etcd::Etcd),
     Join(machines::Join),
     Executor(crate::node::Executor),
 }

@@ -35,17 +35,17 @@ impl Drop for Foreground {
     }
 }
 
-struct Fleet {
-    cluster: Cluster,
-    etcd_port: u16,
+pub struct Fleet {
+    pub cluster: Cluster,
+    pub etcd_port: u16,
 }
 
-fn host(machine: usize) -> String {
+pub fn host(machine: usize) -> String {
     format!("127.0.2.{}", machine + 1)
 }
 
 impl Fleet {
-    fn init(scheme: &str, members: usize) -> Fleet {
+    pub fn init(scheme: &str, members: usize) -> Fleet {
         let cluster = Cluster::unstarted();
         let etcd_port = cluster.ports.first + 90;
         let members: Vec<_> = (0..members).map(|machine| format!("{}:{etcd_port}", host(machine))).collect();
@@ -53,7 +53,7 @@ impl Fleet {
         Fleet { cluster, etcd_port }
     }
 
-    fn start(&self, words: &str, machine: usize) -> Foreground {
+    pub fn start(&self, words: &str, machine: usize) -> Foreground {
         let program = words.split(' ').next().unwrap();
         let words = format!("{words} --address {} --data {program}-{machine}", host(machine));
         Foreground::start(
@@ -62,12 +62,12 @@ impl Fleet {
         )
     }
 
-    fn join(&self, machine: usize, roles: &str) -> Foreground {
+    pub fn join(&self, machine: usize, roles: &str) -> Foreground {
         let port = self.cluster.ports.first;
         self.start(&format!("join --https --zone z{} --port {port} --roles {roles}", machine % 3), machine)
     }
 
-    fn wait_until_serving(&self, nodes: usize) {
+    pub fn wait_until_serving(&self, nodes: usize) {
         eventually("the cluster serves", || {
             let output = self.cluster.command("status --json").output().unwrap();
             let status: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
@@ -77,7 +77,7 @@ impl Fleet {
         });
     }
 
-    fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         let authority = std::fs::read(self.cluster.dir().join("credentials/authority.pem")).unwrap();
         let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&authority).unwrap()]);
         let http = Client::http().tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
@@ -85,7 +85,7 @@ impl Fleet {
     }
 }
 
-const EVERYTHING: &str = "controller,storage,gateway,executor";
+pub const EVERYTHING: &str = "controller,storage,gateway,executor";
 
 #[test]
 fn machines_join_in_any_order_and_outlive_the_loss_of_two() {

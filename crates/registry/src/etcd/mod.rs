@@ -4,6 +4,7 @@
 //! `code/ID/N`: a bundle in chunks that fit etcd's limit on a request. `code/ID` holds their
 //! number and is written last, so a bundle is there whole or not at all.
 
+pub mod members;
 mod space;
 
 use std::collections::BTreeSet;
@@ -192,8 +193,10 @@ fn post(http: &ureq::Agent, url: &str, body: &str, patience: Duration) -> io::Re
 
 impl Backend for Etcd {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
-        if self.get_number("version", MAP_PATIENCE)? <= Some(version) {
-            return Ok(None);
+        match self.get_number("version", MAP_PATIENCE)? {
+            None if version > 0 => return Err(crate::lost_map()),
+            stored if stored <= Some(version) => return Ok(None),
+            _ => {}
         }
         self.get("map", MAP_PATIENCE)?.map(|bytes| document::decode(&bytes)).transpose()
     }

@@ -102,6 +102,10 @@ pub enum Reply {
         lines: Vec<LogLine>,
         next: u64,
     },
+    /// From a member of etcd whose disk is empty, to another: the name under which it would found the registry.
+    EmptyDisk {
+        name: String,
+    },
 }
 
 /// Why a command was not carried out, and what to do about it.

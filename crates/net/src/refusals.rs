@@ -1,4 +1,4 @@
-//! The peers that were lately refused because their messages differ from this build's.
+//! The peers that were lately refused for their greeting: those of another build, or of another founding.
 //!
 //! To a machine such a peer is just a lost connection. An operator must hear of the difference, or
 //! would take a node with a sound disk for one that is gone.
@@ -15,23 +15,23 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 /// An operator needs only a few examples, and a stranger must not fill the heartbeats.
 const MAX_PEERS: usize = 8;
 
-/// Tells whether a connection failed because its other end runs another build.
-pub fn is_other_build(error: &io::Error) -> bool {
-    matches!(error.get_ref().and_then(|error| error.downcast_ref()), Some(BadGreeting::OtherBuild(_)))
+/// Returns what was wrong with the other end's greeting, if that is why a connection failed.
+pub fn bad_greeting(error: &io::Error) -> Option<&BadGreeting> {
+    error.get_ref()?.downcast_ref()
 }
 
 /// When each peer was last refused, by its address.
 #[derive(Default)]
-pub struct OtherBuilds(BTreeMap<String, Moment>);
+pub struct Refusals(BTreeMap<String, Moment>);
 
-impl OtherBuilds {
+impl Refusals {
     /// Notes a refusal, and logs it unless it is one of a run.
-    pub fn note(&mut self, peer: String, why: &io::Error, now: Moment) {
+    pub fn note(&mut self, peer: String, why: &io::Error, advice: &str, now: Moment) {
         self.forget_old(now);
         if let Some(last) = self.0.get_mut(&peer) {
             *last = now;
         } else if self.0.len() < MAX_PEERS {
-            tracing::warn!("refusing {peer}: {why}; run the same build on every node");
+            tracing::warn!("refusing {peer}: {why}; {advice}");
             self.0.insert(peer, now);
         }
     }

@@ -1,0 +1,275 @@
+//! Runs a member of etcd, and never lets an empty disk vote in the place of a lost one (rule 75).
+//!
+//! Left to itself, etcd takes an empty folder for a founder's unless it reaches a member that knows better. It then
+//! votes under the old member's id, though it has forgotten what that one acknowledged. Two such members and one that
+//! is behind are a majority, which takes the map back in time.
+//!
+//! So with an empty folder etcd is not started until one of two things is known:
+//!
+//! - **Every member's disk is empty.** Each waiting process draws a name, and tells it to the others on its port for
+//!   peers. One that has all the names founds the registry with that list. The rest find their own names in its list,
+//!   and so know that they are founders too. No later process can draw the same name.
+//! - **A majority of the others has replaced it**, by a member with a new id, which has acknowledged nothing.
+
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use registry::{Member, Members};
+use wire::message::admin::{self, Admin, Reply};
+use wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use super::machines::resolve;
+use crate::cluster::{Cluster, ask};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const NO_ETCD: &str = "cannot run etcd; install it (on Debian, etcd-server)";
+
+/// Runs this machine's member of the registry in the foreground. It needs `etcd` on the PATH
+#[derive(clap::Args)]
+pub struct Etcd {
+    /// This machine as `hence init --registry` named it. Members talk to each other on the next port
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: String,
+    /// The folder for its data
+    #[arg(long)]
+    data: PathBuf,
+    /// More arguments for etcd
+    #[arg(last = true)]
+    more: Vec<String>,
+}
+
+impl Etcd {
+    pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let etcd = cluster
+            .description
+            .etcd
+            .as_ref()
+            .context("this cluster's registry is embedded; see `hence init`")?;
+        let scheme = if etcd.tls { "https" } else { "http" };
+        let planned =
+            etcd.members.iter().map(|(host, port)| Planned { host: host.clone(), port: *port, scheme });
+        let planned = Vec::from_iter(planned);
+        let is_this =
+            |it: &&Planned| self.address == it.host || self.address == format!("{}:{}", it.host, it.port);
+        let own = planned.iter().find(is_this).with_context(|| {
+            format!("{} is not one of the hosts that `hence init --registry` named", self.address)
+        })?;
+        let (Planned { host, port, .. }, listen) = (own, resolve(&own.host)?);
+
+        let identity = if self.has_log()? {
+            let members = planned.iter().map(|it| Member { name: it.name(), peer_url: it.peer_url() });
+            as_existing(own, &Vec::from_iter(members))
+        } else {
+            // The others will count on this process, so first see that it can go on.
+            Command::new("etcd").arg("--version").stdout(Stdio::null()).status().context(NO_ETCD)?;
+            crate::cluster::make_private(&self.data)?;
+            let members = Members::new(&cluster.etcd_config(etcd))?;
+            let founder_name = format!("{}-{}", own.name(), crate::random_hex::<8>());
+            Newcomer { cluster, members, planned: &planned, own, founder_name }.enter()?
+        };
+        let mut command = Command::new("etcd");
+        command.arg("--data-dir").arg(&self.data).args(identity).args([
+            format!("--listen-client-urls={scheme}://{listen}:{port}"),
+            format!("--advertise-client-urls={scheme}://{host}:{port}"),
+            format!("--listen-peer-urls={scheme}://{listen}:{}", port + 1),
+            format!("--initial-advertise-peer-urls={}", own.peer_url()),
+        ]);
+        // A member that returns from a partition must not unseat the leader, and old maps are of no use.
+        command.args(["--pre-vote", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]);
+        // A zone may take etcd's leader and a ledger's together. The election should be over by the time
+        // that the ledger needs it, and one too many costs little, as no request waits for etcd.
+        command.args(["--heartbeat-interval=50", "--election-timeout=300"]);
+        // Otherwise it warns, at every request, that it ignores the name in our certificate.
+        command.args(["--logger=zap", "--log-level=error"]);
+        if etcd.tls {
+            let registry::Tls { ca, certificate, key } = cluster.credentials().paths();
+            for side in ["", "peer-"] {
+                command
+                    .arg(format!("--{side}client-cert-auth"))
+                    .arg(format!("--{side}trusted-ca-file"))
+                    .arg(&ca);
+                command
+                    .arg(format!("--{side}cert-file"))
+                    .arg(&certificate)
+                    .arg(format!("--{side}key-file"))
+                    .arg(&key);
+            }
+            // The certificate proves membership. The address that a peer dials from adds nothing.
+            command.arg("--experimental-peer-skip-client-san-verification");
+        }
+        Err(command.args(self.more).exec()).context(NO_ETCD)
+    }
+
+    /// Whether etcd will find a write-ahead log, which is what it goes by itself.
+    fn has_log(&self) -> Result<bool> {
+        let mut words = self.more.iter().flat_map(|word| word.splitn(2, '='));
+        let chosen = words.find(|word| word.trim_start_matches('-') == "wal-dir").and_then(|_| words.next());
+        let chosen =
+            chosen.map(PathBuf::from).or_else(|| std::env::var_os("ETCD_WAL_DIR").map(PathBuf::from));
+        let folder = chosen.unwrap_or_else(|| self.data.join("member/wal"));
+        match std::fs::read_dir(&folder) {
+            Ok(files) => {
+                Ok(files.flatten().any(|file| file.path().extension().is_some_and(|it| it == "wal")))
+            }
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", folder.display())),
+        }
+    }
+}
+
+/// A member as `hence init` named it.
+struct Planned {
+    host: String,
+    port: u16,
+    scheme: &'static str,
+}
+
+impl Planned {
+    fn name(&self) -> String {
+        format!("{}-{}", self.host, self.port)
+    }
+
+    fn peer_url(&self) -> String {
+        format!("{}://{}:{}", self.scheme, self.host, self.port + 1)
+    }
+
+    fn peer_address(&self) -> Result<Address> {
+        Ok(Address::new(resolve(&self.host)?, self.port + 1))
+    }
+}
+
+/// This process, while its disk is empty.
+struct Newcomer<'a> {
+    cluster: &'a Cluster,
+    members: Members,
+    planned: &'a [Planned],
+    own: &'a Planned,
+    /// Its usual name, and a random number.
+    founder_name: String,
+}
+
+impl Newcomer<'_> {
+    /// Waits for as long as it takes, and returns the arguments that say which member etcd is.
+    fn enter(&self) -> Result<Vec<String>> {
+        // Holding the port also shows that the member which is to be replaced is not running.
+        let listener = crate::node::bind(self.own.peer_address()?, net::Listener::bind)?;
+        let mut driver = net::Driver::new(Some(listener), self.cluster.membership())?;
+        let mut answerer = EmptyDisk(self.founder_name.clone());
+        std::thread::spawn(move || driver.run(&mut answerer));
+
+        let mut said = String::new();
+        loop {
+            let absent = match self.founders() {
+                Ok(founders) => return Ok(self.as_founder(founders)),
+                Err(absent) => absent.join(", "),
+            };
+            let error = match self.members.replace(&self.own.peer_url()) {
+                Ok(members) => return Ok(self.as_replacement(members)),
+                Err(error) => error.to_string(),
+            };
+            let waiting = if error.contains("unhealthy cluster") {
+                "etcd adds no member until all that it lists have been up for five seconds: start any other that is \
+                 down, on an empty disk if need be, or take it out with `etcdctl member remove`"
+                    .into()
+            } else {
+                format!(
+                    "waiting for most of etcd's members to let it in or, if the registry is new, for {absent} to \
+                     start on an empty disk too"
+                )
+            };
+            if waiting != said {
+                eprintln!("This member's disk is empty; {waiting}");
+                said = waiting;
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    /// Returns the founders if this process is one, or else the members that have not said that their disks are empty.
+    fn founders(&self) -> Result<Vec<Member>, Vec<String>> {
+        let (mut founders, mut absent) = (Vec::new(), Vec::new());
+        for member in self.planned {
+            if let Some(name) = self.founder_name_of(member) {
+                founders.push(Member { name, peer_url: member.peer_url() });
+            } else if let Some(list) =
+                self.members.known_to(&member.peer_url()).ok().filter(|it| self.founds(it))
+            {
+                return Ok(list);
+            } else {
+                absent.push(format!("{}:{}", member.host, member.port));
+            }
+        }
+        if absent.is_empty() { Ok(founders) } else { Err(absent) }
+    }
+
+    fn founder_name_of(&self, member: &Planned) -> Option<String> {
+        if member.name() == self.own.name() {
+            return Some(self.founder_name.clone());
+        }
+        let mut client = self.cluster.connect(member.peer_address().ok()?).ok()?;
+        match ask(&mut client, admin::Command::Status, ANSWER_TIMEOUT) {
+            Ok(Reply::EmptyDisk { name }) => Some(name),
+            _ => None,
+        }
+    }
+
+    /// Whether a running member's list is still that of the founders, and has this process among them.
+    fn founds(&self, list: &[Member]) -> bool {
+        let is_listed = |member: &Planned| list.iter().any(|it| it.name.starts_with(&(member.name() + "-")));
+        list.len() == self.planned.len()
+            && self.planned.iter().all(is_listed)
+            && list.iter().any(|it| it.name == self.founder_name)
+    }
+
+    fn as_founder(&self, mut founders: Vec<Member>) -> Vec<String> {
+        founders.sort_by(|one, other| one.name.cmp(&other.name));
+        let list = initial_cluster(&founders);
+        // etcd makes its ids from the token, so the members of another founding can never be taken for these.
+        let token = blake3::hash(list.as_bytes());
+        let name = format!("--name={}", self.founder_name);
+        vec![name, list, "--initial-cluster-state=new".into(), format!("--initial-cluster-token={token}")]
+    }
+
+    fn as_replacement(&self, mut members: Vec<Member>) -> Vec<String> {
+        for (index, member) in members.iter_mut().enumerate() {
+            let is_own = member.peer_url == self.own.peer_url();
+            member.name = if is_own { self.own.name() } else { format!("other-{index}") };
+        }
+        as_existing(self.own, &members)
+    }
+}
+
+/// The arguments with which etcd never founds anything.
+fn as_existing(own: &Planned, members: &[Member]) -> Vec<String> {
+    vec![
+        format!("--name={}", own.name()),
+        initial_cluster(members),
+        "--initial-cluster-state=existing".into(),
+    ]
+}
+
+fn initial_cluster(members: &[Member]) -> String {
+    let members = Vec::from_iter(members.iter().map(|member| format!("{}={}", member.name, member.peer_url)));
+    format!("--initial-cluster={}", members.join(","))
+}
+
+/// Answers the other members that wait.
+struct EmptyDisk(String);
+
+impl Machine for EmptyDisk {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        if let Message::Admin(Admin::Ask { id, .. }) = message {
+            io.send(from, Admin::Answer { id, reply: Ok(Reply::EmptyDisk { name: self.0.clone() }) }.into());
+        }
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        Moment::NEVER
+    }
+}

@@ -1,0 +1,51 @@
+//! etcd's own membership, for a member that starts on an empty disk.
+
+use std::io;
+
+use serde_json::{Value, json};
+
+use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE};
+
+/// A member of etcd, as another lists it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Member {
+    /// Empty if it was added and has yet to start.
+    pub name: String,
+    /// Where the other members reach it.
+    pub peer_url: String,
+}
+
+/// A client for etcd's list of members.
+pub struct Members(Etcd);
+
+impl Members {
+    pub fn new(config: &EtcdConfig) -> io::Result<Members> {
+        Etcd::new(config).map(Members)
+    }
+
+    /// Returns the list as one member has it. Its port for peers answers even before there is a quorum.
+    pub fn known_to(&self, peer_url: &str) -> io::Result<Vec<Member>> {
+        let request = self.0.http.get(format!("{peer_url}/members"));
+        let request = request.config().timeout_global(Some(MAP_PATIENCE)).build();
+        let text = request.call().and_then(|mut response| response.body_mut().read_to_string());
+        Ok(listed(&serde_json::from_str(&text.map_err(io::Error::other)?)?))
+    }
+
+    /// Removes the member at this URL, if there is one, and adds one there that has never voted. Each step takes a
+    /// majority of the others. Returns the new list.
+    pub fn replace(&self, peer_url: &str) -> io::Result<Vec<Member>> {
+        let list = self.0.call("cluster/member/list", &json!({}), MAP_PATIENCE)?;
+        let mut members = list["members"].as_array().into_iter().flatten();
+        if let Some(old) = members.find(|member| member["peerURLs"][0] == peer_url) {
+            self.0.call("cluster/member/remove", &json!({ "ID": old["ID"] }), CODE_PATIENCE)?;
+        }
+        let added = self.0.call("cluster/member/add", &json!({ "peerURLs": [peer_url] }), CODE_PATIENCE)?;
+        Ok(listed(&added["members"]))
+    }
+}
+
+fn listed(members: &Value) -> Vec<Member> {
+    let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+    let member = |it: &Value| Member { name: text(&it["name"]), peer_url: text(&it["peerURLs"][0]) };
+    members.as_array().into_iter().flatten().map(member).collect()
+}

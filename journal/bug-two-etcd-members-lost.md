@@ -1,0 +1,14 @@
+# Two lost members of etcd could not be replaced
+
+**How it showed.** etcd adds no member while another is down, so both had to be removed. The first new one then ended with "member count is
+unequal", and the registry was left one failure from losing its majority.
+
+**Cause.** `hence etcd` always named all five members in `--initial-cluster`.
+
+**Fix.** A member with an empty disk [has itself replaced](bug-blank-etcd-members-vote.md), and takes the list from etcd's answer. That needs no
+operator and no flag, so `deploy/machine` does it too. Removing and adding by hand first does no harm.
+
+**Tests.** `registry::two_members_that_an_operator_has_removed_come_back_one_by_one`, and the end of `two_empty_disks_and_a_stale_one_are_no_majority`.
+
+**Cost.** None measured. The second member waits five seconds for the first, as etcd demands. A replacement still needs the old machine's name or
+address, which the certificate lists.
