@@ -34,6 +34,7 @@ mod membership;
 mod pinning;
 mod poller;
 mod refusals;
+mod strangers;
 mod stream;
 pub mod tls;
 mod waker;

@@ -6,6 +6,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use wire::{Address, Moment};
 
 use crate::poller::READ;
+use crate::strangers::RareWarning;
 use crate::{Membership, Poller, local, now};
 
 /// TCP doubles its wait after each retransmission, so after a long partition an old connection
@@ -21,6 +22,7 @@ pub struct Listener {
     address: Address,
     watched: Option<(Poller, u64)>,
     resting_until: Moment,
+    failures: RareWarning,
 }
 
 impl Listener {
@@ -40,7 +42,13 @@ impl Listener {
         let socket = local::unix_socket()?;
         socket.bind(&local::socket_name(address, membership)?)?;
         socket.listen(i32::from(u16::MAX))?;
-        Ok(Listener { socket, address, watched: None, resting_until: Moment::NEVER })
+        Ok(Listener {
+            socket,
+            address,
+            watched: None,
+            resting_until: Moment::NEVER,
+            failures: RareWarning::default(),
+        })
     }
 
     fn listen(socket: Socket, address: Address) -> io::Result<Listener> {
@@ -48,7 +56,13 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(i32::from(u16::MAX))?;
         let address = socket.local_addr()?.as_socket().unwrap_or(address);
-        Ok(Listener { socket, address, watched: None, resting_until: Moment::NEVER })
+        Ok(Listener {
+            socket,
+            address,
+            watched: None,
+            resting_until: Moment::NEVER,
+            failures: RareWarning::default(),
+        })
     }
 
     pub fn address(&self) -> Address {
@@ -68,7 +82,8 @@ impl Listener {
                 if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::ConnectionAborted) => {}
             Err(error) => {
                 // The listener stays ready for as long as this lasts, and would spin the loop.
-                tracing::warn!("cannot accept a connection on {}: {error}", self.address);
+                self.failures
+                    .warn(now(), format_args!("cannot accept a connection on {}: {error}", self.address));
                 self.set_interest(0, now() + REST_WHEN_OUT_OF_FILES);
             }
         }

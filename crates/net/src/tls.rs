@@ -108,12 +108,14 @@ impl Tls {
         Ok(Tls { client: Arc::new(client), server: Acceptor(Arc::new(server)) })
     }
 
-    pub(crate) fn dial(&self) -> Connection {
+    /// Returns the dialling end of a new connection.
+    pub fn dial(&self) -> Connection {
         let name = ServerName::try_from(MEMBER).expect("a valid name");
         ClientConnection::new(self.client.clone(), name).expect("a valid configuration").into()
     }
 
-    pub(crate) fn accept(&self) -> Connection {
+    /// Returns the accepting end of a new connection.
+    pub fn accept(&self) -> Connection {
         self.server.accept()
     }
 }
