@@ -31,12 +31,23 @@ impl Credentials {
             (MEMBER, member.certificate),
             (MEMBER_KEY, member.key),
         ];
-        files.iter().try_for_each(|(name, text)| write_file(&self.folder.join(name), text))
+        // They appear all at once, as a folder with some of them could be neither used nor completed.
+        let draft = tempfile::tempdir_in(self.folder.parent().expect("it is in a cluster's folder"))?;
+        files.iter().try_for_each(|(name, text)| write_file(&draft.path().join(name), text))?;
+        if self.exist() {
+            std::fs::remove_dir_all(&self.folder)?;
+        }
+        std::fs::rename(draft.path(), &self.folder)
+            .with_context(|| format!("cannot make {}", self.folder.display()))
     }
 
-    /// `None` for a cluster that stays on loopback and has no credentials.
+    pub fn exist(&self) -> bool {
+        self.folder.exists()
+    }
+
+    /// `None` for a local cluster that an earlier build made without any, until `hence up` has run.
     pub fn tls(&self) -> Result<Option<net::Tls>> {
-        if !self.folder.exists() {
+        if !self.exist() {
             return Ok(None);
         }
         let (authority, certificate, key) =

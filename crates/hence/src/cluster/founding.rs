@@ -13,7 +13,7 @@ use wire::map::Map;
 
 use super::{Cluster, read_json, write_json};
 
-const NOTE: &str = "founding.json";
+pub(super) const NOTE: &str = "founding.json";
 pub const LOST_MAP: &str = "the registry has lost this cluster's map; restore etcd from a snapshot";
 
 /// The start of a map's [fingerprint](Founding::fingerprint), which is enough to tell foundings apart.

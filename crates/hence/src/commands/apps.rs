@@ -97,18 +97,22 @@ pub struct Rollback {
 
 impl Rollback {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let from = app_named(&cluster.status()?.map, &self.app)?.code;
+        let before = cluster.status()?.map;
+        let app = app_named(&before, &self.app)?;
+        let (from, to) = (app.code, app.earlier.last().map(|deploy| deploy.code));
         let map = cluster.edit(Edit::Rollback {
             app: self.app.as_str().into(),
             from,
             allow_loss: self.consent.families(),
         })?;
-        print(format!(
-            "{} went back from {} to {}",
+        let now = app_named(&map, &self.app)?.code;
+        ensure!(
+            Some(now) == to,
+            "another command changed {} meanwhile, and it now runs {}",
             self.app,
-            short(from),
-            short(app_named(&map, &self.app)?.code)
-        ));
+            short(now)
+        );
+        print(format!("{} went back from {} to {}", self.app, short(from), short(now)));
         Ok(())
     }
 }

@@ -11,7 +11,9 @@ use wire::message::admin::{Command, LogLine, Reply};
 
 use crate::cluster::{Cluster, app_named, ask};
 use crate::local::Local;
-use crate::terminal::print;
+use crate::terminal::{print, wait};
+
+const AGENTS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Shows what an app's functions have lately printed and thrown
 #[derive(clap::Args)]
@@ -47,7 +49,13 @@ impl Logs {
                 tail.more(cluster).iter().for_each(print);
             }
         }
-        Ok(())
+        // What agents that were slow to answer have is still part of the result.
+        wait("Asking the agents", AGENTS_TIMEOUT, || {
+            if tail.unanswered.is_some() {
+                last(&tail.more(cluster), self.lines).iter().for_each(print);
+            }
+            Ok(tail.unanswered.clone())
+        })
     }
 }
 
@@ -60,16 +68,20 @@ pub struct Tail {
     app: String,
     /// By the agent's address and pid, since one that restarts counts from zero again.
     read: BTreeMap<(Address, Option<u32>), u64>,
+    /// Why the last call may have left lines out.
+    unanswered: Option<String>,
 }
 
 impl Tail {
     pub fn new(app: &str) -> Tail {
-        Tail { app: app.into(), read: BTreeMap::new() }
+        Tail { app: app.into(), read: BTreeMap::new(), unanswered: None }
     }
 
     /// The lines that are new since the last call, from the agents that answer.
     pub fn more(&mut self, cluster: &Cluster) -> Vec<String> {
-        let Ok(status) = cluster.status() else { return Vec::new() };
+        let status = cluster.status();
+        self.unanswered = status.as_ref().err().map(|error| error.to_string());
+        let Ok(status) = status else { return Vec::new() };
         let mut all: Vec<LogLine> = Vec::new();
         for agent in status.roles.iter().filter(|role| role.role == Role::Agent && role.up) {
             let Some(address) = status.map.address(agent.node, Role::Agent) else { continue };
@@ -81,6 +93,8 @@ impl Tail {
             if let Ok(Reply::Logs { lines, next }) = reply {
                 all.extend(lines);
                 *read = next;
+            } else {
+                self.unanswered = Some(format!("the agent at {address} does not answer"));
             }
         }
         all.sort_by_key(|line| line.at);

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use wire::message::admin::Edit;
 
 use crate::cluster::{Cluster, node_named};
@@ -80,6 +80,10 @@ fn add(dir: &Path, count: u16) -> Result<()> {
     local.startable(&added)?;
     cluster.save()?;
     super::up::start_nodes(&local, &added)?;
+    wait("Joining", Duration::from_secs(60), || {
+        let map = cluster.status()?.map;
+        Ok(added.iter().find_map(|node| node_named(&map, &node.name()).err()).map(|error| error.to_string()))
+    })?;
     added.iter().for_each(|node| print(node.name()));
     Ok(())
 }
@@ -87,8 +91,14 @@ fn add(dir: &Path, count: u16) -> Result<()> {
 fn drain(cluster: &Cluster, names: &[String]) -> Result<()> {
     let map = cluster.status()?.map;
     let leaving = names.iter().map(|name| node_named(&map, name)).collect::<Result<Vec<_>>>()?;
-    for &node in &leaving {
-        cluster.edit(Edit::Drain { node, draining: true })?;
+    for (done, &node) in leaving.iter().enumerate() {
+        cluster.edit(Edit::Drain { node, draining: true }).map_err(|error| match &names[..done] {
+            [] => error,
+            draining => anyhow!(
+                "{error:#}. These go on draining, until `hence storage fill`: {}",
+                draining.join(", ")
+            ),
+        })?;
     }
     wait("Draining", Duration::MAX, || {
         let status = cluster.status()?;

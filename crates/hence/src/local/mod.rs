@@ -8,12 +8,13 @@ mod plan;
 mod presence;
 
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 pub use plan::{Kind, Plan, Planned};
 pub use presence::{Condition, Presence, Slot};
@@ -34,10 +35,12 @@ pub struct Started(Vec<(String, PathBuf, Child)>);
 
 /// Commands that change which processes run take turns, each holding this.
 pub fn take_turn(dir: &Path) -> Result<File> {
-    let folder = File::open(dir)
-        .with_context(|| format!("there is no cluster in {}; name its folder with --dir", dir.display()))?;
-    folder.lock()?;
-    Ok(folder)
+    // Not the folder itself, which other users may be able to open, and so to lock.
+    let file = File::options().append(true).create(true).mode(0o600).open(dir.join("turn.lock"));
+    let file = file
+        .with_context(|| format!("cannot use a cluster in {}; name its folder with --dir", dir.display()))?;
+    file.lock()?;
+    Ok(file)
 }
 
 impl<'a> Local<'a> {
@@ -115,6 +118,10 @@ impl<'a> Local<'a> {
         wait("Stopping", PATIENCE, || {
             let everyone = self.presence.everyone();
             everyone.iter().copied().for_each(kill);
+            ensure!(
+                !(everyone.is_empty() && self.presence.has_unseen_holder()),
+                "its processes cannot be seen from here, as from outside their container; run this where they are"
+            );
             Ok((!everyone.is_empty()).then(|| format!("{} processes are left", everyone.len())))
         })
     }

@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -35,7 +36,7 @@ pub enum Condition {
 impl Presence {
     pub fn open(cluster: &Path) -> Result<Presence> {
         let path = cluster.join("processes.lock");
-        let file = File::options().read(true).append(true).create(true).open(&path);
+        let file = File::options().read(true).append(true).create(true).mode(0o600).open(&path);
         Ok(Presence(file.with_context(|| format!("cannot open {}", path.display()))?))
     }
 
@@ -72,6 +73,12 @@ impl Presence {
         }
         found.sort_unstable();
         found.into_iter().map(|(_, pid)| pid).collect()
+    }
+
+    /// Whether a process in another pid namespace, which cannot be signalled, has a slot.
+    pub fn has_unseen_holder(&self) -> bool {
+        let lock = self.control(libc::F_GETLK, 0, i64::MAX);
+        lock.is_ok_and(|lock| lock.l_type != libc::F_UNLCK as libc::c_short && lock.l_pid == 0)
     }
 
     /// Some locked byte of these, and the pid that holds it.

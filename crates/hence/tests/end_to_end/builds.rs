@@ -20,8 +20,17 @@ fn controllers(cluster: &Cluster) -> Vec<SocketAddr> {
     addresses
 }
 
-fn greet_as_another_build(mut socket: TcpStream) {
-    _ = socket.write_all(OTHER_GREETING);
+fn tls_of(cluster: &Cluster) -> net::Tls {
+    let read = |name| std::fs::read_to_string(cluster.dir().join("credentials").join(name)).unwrap();
+    let [authority, certificate, key] = ["authority.pem", "member.pem", "member.key"].map(read);
+    net::Tls::new(&net::tls::Credentials { authority, certificate, key }).unwrap()
+}
+
+fn greet_as_another_build(mut socket: TcpStream, tls: &net::Tls, is_caller: bool) {
+    let mut session = if is_caller { tls.dial() } else { tls.accept() };
+    _ = session.writer().write_all(OTHER_GREETING);
+    _ = session.complete_io(&mut socket);
+    _ = session.write_tls(&mut socket);
     _ = socket.read_to_end(&mut Vec::new());
 }
 
@@ -37,7 +46,10 @@ fn status_blames_another_build_and_advises_nothing_that_loses_data() {
     eventually("advice to recover", || cluster.run("status").contains("ledger recover").then_some(()));
 
     // The third member turns out to be alive, and to have been upgraded.
-    let dial = || controllers.iter().for_each(|it| greet_as_another_build(TcpStream::connect(it).unwrap()));
+    let tls = tls_of(&cluster);
+    let dial = || {
+        controllers.iter().for_each(|it| greet_as_another_build(TcpStream::connect(it).unwrap(), &tls, true))
+    };
     let status = eventually("word of another build", || {
         dial();
         Some(cluster.run("status")).filter(|status| status.contains("another build"))
@@ -56,7 +68,9 @@ fn a_command_says_that_the_cluster_runs_another_build() {
     cluster.run("down");
     for address in controllers {
         let listener = eventually("a free port", || TcpListener::bind(address).ok());
-        std::thread::spawn(move || listener.incoming().flatten().take(2).for_each(greet_as_another_build));
+        let tls = tls_of(&cluster);
+        let greet = move |socket| greet_as_another_build(socket, &tls, false);
+        std::thread::spawn(move || listener.incoming().flatten().take(2).for_each(greet));
     }
     assert!(cluster.run("status").contains("another build"));
     assert!(cluster.refuses("verify").contains("another build"));
