@@ -31,6 +31,8 @@ pub enum Op {
     Import(Time),
     /// An operator gives up every key in these spans, which are in order. They are as if never written.
     Discard(Box<[Span]>),
+    /// The same, but only what was written up to this earlier time is given up. Ledgers have the later records.
+    DiscardThrough(Time, Box<[Span]>),
 }
 
 impl Op {
@@ -89,7 +91,7 @@ impl Op {
             | Op::ReviseSeen(json, _)
             | Op::AssignField(_, Some(json)) => json.len(),
             Op::Append { entry, .. } => entry.len(),
-            Op::Discard(spans) => size_of_val(&**spans),
+            Op::Discard(spans) | Op::DiscardThrough(_, spans) => size_of_val(&**spans),
             _ => 0,
         };
         let seen = self.seen().map_or(0, |seen| 8 + 8 * seen.references().len());
@@ -114,6 +116,11 @@ impl Write {
     /// The one write of a record that gives up all the keys in some spans.
     pub fn discard(spans: Box<[Span]>) -> Write {
         Write { family: Family(0), op: Op::Discard(spans), ids: SmallVec::new() }
+    }
+
+    /// The one write of a record that gives up what was written to some spans until `through`.
+    pub fn discard_through(through: Time, spans: Box<[Span]>) -> Write {
+        Write { family: Family(0), op: Op::DiscardThrough(through, spans), ids: SmallVec::new() }
     }
 
     /// Roughly its size in bytes.
@@ -168,10 +175,12 @@ impl Record {
         }
     }
 
-    /// The spans that this record gives up, if it is such a record.
-    pub fn discarded(&self) -> Option<&[Span]> {
+    /// The spans that this record gives up, and the time up to which it does, if it is such a record.
+    pub fn discarded(&self) -> Option<(&[Span], Time)> {
+        let time = self.stamp().time();
         match &self.writes[..] {
-            [Write { op: Op::Discard(spans), .. }] => Some(spans),
+            [Write { op: Op::Discard(spans), .. }] => Some((spans, time)),
+            [Write { op: Op::DiscardThrough(through, spans), .. }] => Some((spans, time.min(*through))),
             _ => None,
         }
     }

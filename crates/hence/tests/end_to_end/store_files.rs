@@ -10,6 +10,8 @@ use crate::harness::{Client, Cluster, eventually};
 
 /// Short, so that folds and trims come within seconds.
 const BRISK: &str = "--storage 3 --request-limit-s 2 --history-s 3";
+/// Short, so that trimmed records soon leave the disk.
+const PURGING: &str = "--purge-after-s 20";
 
 /// Each file under `folder` that holds `text`, and where.
 fn find(folder: &Path, text: &str) -> Vec<(PathBuf, usize)> {
@@ -60,6 +62,22 @@ fn with_victim_and(options: &str) -> (Cluster, Client, Vec<PathBuf>) {
     (cluster, client, folders)
 }
 
+/// Waits until no ledger's log has `text`, so that no store can replay it. That needs [`PURGING`].
+fn wait_until_trimmed(folders: &[PathBuf], text: &str) {
+    let is_in_a_log = |folder: &PathBuf| {
+        let found = find(&folder.with_file_name("ledger"), text);
+        found.iter().any(|(path, _)| path.extension().is_some_and(|it| it == "log"))
+    };
+    eventually("it is trimmed", || (!folders.iter().any(is_in_a_log)).then_some(()));
+}
+
+/// Like [`with_victim`], but only the stores have it.
+fn with_trimmed_victim() -> (Cluster, Client, Vec<PathBuf>) {
+    let (cluster, client, folders) = with_victim_and(PURGING);
+    wait_until_trimmed(&folders, "value of victim");
+    (cluster, client, folders)
+}
+
 #[test]
 fn rows_that_no_store_could_read_for_a_while_come_back_with_the_writes_since() {
     let (cluster, mut client, folders) = with_victim();
@@ -79,7 +97,7 @@ fn rows_that_no_store_could_read_for_a_while_come_back_with_the_writes_since() {
 
 #[test]
 fn an_operator_sees_what_is_lost_gives_it_up_and_goes_on() {
-    let (cluster, mut client, folders) = with_victim();
+    let (cluster, mut client, folders) = with_trimmed_victim();
     assert!(cluster.run("storage recover").contains("nothing was given up"));
     let read = json!([["register.get", "victim"], ["register.get", "sound"]]);
     let before = client.read(read.clone());
@@ -111,10 +129,23 @@ fn an_operator_sees_what_is_lost_gives_it_up_and_goes_on() {
 }
 
 #[test]
+fn writes_since_the_damage_outlast_giving_up_their_id() {
+    let (cluster, mut client, _) = with_victim();
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    client.write(json!([["register.put", "victim", "new"], ["counter.add", "victim", 7]]));
+    cluster.run("storage recover");
+    assert_eq!(
+        client.read(json!([["register.get", "victim"], ["counter.get", "victim"]])),
+        json!(["new", 7])
+    );
+    cluster.wait_until_whole();
+}
+
+#[test]
 fn what_only_a_down_store_can_read_is_given_up_if_asked_and_leaves_memos_and_that_store() {
     // A ledger needs three nodes to go on.
     let options = BRISK.replace("--storage 3", "--storage 4");
-    let (cluster, _) = Cluster::serving_with(&format!("{options} --scrub-rest-s 1"));
+    let (cluster, _) = Cluster::serving_with(&format!("{options} --scrub-rest-s 1 {PURGING}"));
     let source = "import { memo, mutation, query, register } from 'hence';
         const notes = register<string>('notes');
         const length = memo<string, number>(async (ctx, id) => ((await notes.get(ctx, id)) ?? '').length);
@@ -127,6 +158,7 @@ fn what_only_a_down_store_can_read_is_given_up_if_asked_and_leaves_memos_and_tha
         stores.retain(|(_, folder)| !find(folder, "a long note").is_empty());
         (stores.len() == 3).then_some(stores)
     });
+    wait_until_trimmed(&store_folders(&cluster), "a long note");
     let measure = || client.stranger().call("measure", json!({"id": "note"})).ok();
     (0..10).for_each(|_| assert_eq!(measure(), 1500));
 
@@ -174,7 +206,7 @@ fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
 
 #[test]
 fn the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked() {
-    let (cluster, mut client, _) = with_victim();
+    let (cluster, mut client, _) = with_trimmed_victim();
     lose_victim(&cluster, |folder| {
         for (path, _) in find(folder, "value of victim") {
             // All but the second copy of the footer.
@@ -190,13 +222,7 @@ fn the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked() {
 
 #[test]
 fn rows_whose_manifests_are_lost_are_not_given_up_unasked() {
-    let (cluster, _, folders) = with_victim_and("--purge-after-s 20");
-    // Until the ledgers have trimmed it, a store would only replay it.
-    let is_in_a_log = |folder: &PathBuf| {
-        let found = find(&folder.with_file_name("ledger"), "value of victim");
-        found.iter().any(|(path, _)| path.extension().is_some_and(|it| it == "log"))
-    };
-    eventually("it is trimmed", || (!folders.iter().any(is_in_a_log)).then_some(()));
+    let (cluster, ..) = with_trimmed_victim();
     lose_victim(&cluster, |folder| fs::remove_file(folder.join("rows-1/manifest")).unwrap());
     let refusal = cluster.refuses("storage recover");
     assert!(refusal.contains("--without-missing-files"), "{refusal}");

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use causal::Time;
 use lattice::{Place, Span};
 use wire::map::{NodeId, Role};
 use wire::message::admin::Status;
@@ -81,6 +82,21 @@ impl Lost {
     /// The part of all places that they are.
     pub fn fraction(&self) -> f64 {
         self.spans.iter().map(Span::fraction).sum()
+    }
+
+    /// Whether these places can be read again, by a `status` from after a record at `time` gave them up.
+    pub fn is_over(&self, status: &Status, time: Time) -> bool {
+        let reports =
+            status.roles.iter().filter(|role| role.up).filter_map(|role| match &role.report.detail {
+                Detail::Store(ranges) => Some(ranges),
+                _ => None,
+            });
+        let whole = reports.flatten().filter(|range| range.durable >= Some(time)).map(|range| range.span);
+        // A range with other damage is not whole, and its replicas then say only that these are not missing.
+        let lost = Lost::of(status).spans;
+        let damaged = status.map.ranges.iter().map(|range| range.span).filter(|&span| lost.overlaps(span));
+        self.spans.intersection(&lost).is_empty()
+            && self.spans.difference(&whole.chain(damaged).collect()).is_empty()
     }
 
     /// Keeps only what `later` has too.

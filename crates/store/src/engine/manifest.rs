@@ -38,6 +38,13 @@ struct Manifest {
     imports: Imports,
 }
 
+/// It follows the manifest, unless an earlier build of the same format wrote that.
+#[derive(Default, Serialize, Deserialize)]
+struct Appendix {
+    /// For each entry of `set_aside`.
+    given_up: Vec<Option<Time>>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct ListedSetAside {
     spans: Spans,
@@ -96,8 +103,9 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         staging: version.staging.as_ref().map(staging),
         imports: version.imports.clone(),
     };
+    let appendix = Appendix { given_up: version.set_aside.iter().map(|kept| kept.given_up).collect() };
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest), 0, shared.sector);
+    put_twice(&mut bytes, &(FORMAT, manifest, appendix), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -127,7 +135,13 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     if take_either::<Format>(bytes.clone()).is_some_and(|(format, _)| format != FORMAT) {
         return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
     }
-    let ((_, manifest), is_sound) = take_either::<(Format, Manifest)>(bytes).ok_or(failure)?;
+    let without_appendix = || {
+        let ((format, manifest), is_sound) = take_either(bytes.clone())?;
+        Some(((format, manifest, Appendix::default()), is_sound))
+    };
+    let ((_, manifest, appendix), is_sound) = take_either::<(Format, Manifest, Appendix)>(bytes.clone())
+        .or_else(without_appendix)
+        .ok_or(failure)?;
     if !is_sound {
         tracing::warn!("one copy of the store's manifest is damaged, so the other is used");
     }
@@ -155,9 +169,10 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         imports: manifest.imports,
         ..Version::default()
     };
-    for ListedSetAside { spans, base, runs, files } in manifest.set_aside {
+    for (index, ListedSetAside { spans, base, runs, files }) in manifest.set_aside.into_iter().enumerate() {
+        let given_up = appendix.given_up.get(index).copied().flatten();
         let files = files.into_iter().map(|number| opener.claim(number)).collect();
-        version.set_aside.push(SetAside { spans, base, runs, files });
+        version.set_aside.push(SetAside { spans, base, given_up, runs, files });
     }
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
@@ -173,7 +188,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         let spans: Spans = lost.iter().map(|(_, span)| *span).collect();
         // Without a table's footer it is not known which files are its blobs, so all are kept.
         let files = numbers.iter().map(|&number| opener.claim(number)).collect();
-        let mut kept = SetAside { spans: spans.clone(), base: None, runs, files };
+        let mut kept = SetAside { spans: spans.clone(), base: None, given_up: None, runs, files };
         if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
             kept.base = Some(*base);
             kept.remove(&whole.complement());

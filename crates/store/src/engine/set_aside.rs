@@ -39,6 +39,8 @@ pub struct SetAside {
     pub spans: Spans,
     /// The rows are the fold of every record up to this. It is `None` if the spans were not whole.
     pub base: Option<Time>,
+    /// The time of the record that gave up all until `base`, if that is why there are no rows.
+    pub given_up: Option<Time>,
     /// Newest first. Only what lies in `spans` counts.
     pub(super) runs: Vec<ClosedRun>,
     pub(super) files: Vec<Arc<Claim>>,
@@ -55,7 +57,7 @@ impl SetAside {
             run.slices.iter().filter(is_needed).map(|it| (TableAddress::of(&it.table), it.span)).collect()
         };
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
-        SetAside { spans, base, runs, files: files.into_values().collect() }
+        SetAside { spans, base, given_up: None, runs, files: files.into_values().collect() }
     }
 
     /// Lets go of `spans`, and of the tables that only they needed.

@@ -262,6 +262,14 @@ impl Version {
         self.cut(spans);
     }
 
+    /// Drops all that it has in `spans`, for a record at `time` that gives up what was written until `through`. In the
+    /// part that is `held`, it sets aside no rows as those of that moment. They are brought up to date like any others.
+    pub fn give_up(&mut self, spans: &Spans, held: &Spans, through: Time, time: Time) {
+        self.remove(spans);
+        let empty = SetAside::new(spans.intersection(held), Some(through), &[]);
+        self.set_aside.push(SetAside { given_up: Some(time), ..empty });
+    }
+
     pub(super) fn cut(&mut self, spans: &Spans) {
         let mut now = Time::ZERO;
         if let Some(checkpoint) = &mut self.checkpoint {

@@ -65,8 +65,8 @@ impl Machine for Ledger {
                 self.records.extend(self.extra_writes.pop().map(|write| {
                     let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
                     let record = Record { origin, writes: vec![write] };
-                    let discarded = record.discarded().unwrap_or_default();
-                    self.model.discards.extend(discarded.iter().map(|&span| (self.closed, span)));
+                    let (discarded, through) = record.discarded().unwrap_or_default();
+                    self.model.discards.extend(discarded.iter().map(|&span| (self.closed, through, span)));
                     Arc::new(record)
                 }));
             }

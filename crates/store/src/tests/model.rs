@@ -16,8 +16,8 @@ pub struct Model {
     ids: usize,
     ops: BTreeMap<Key, Vec<(Op, Origin)>>,
     stamps: Vec<Stamp>,
-    /// The spans that were given up, each with the time of that.
-    pub discards: Vec<(Time, Span)>,
+    /// The spans that were given up, each after the time of that and the time up to which it was.
+    pub discards: Vec<(Time, Time, Span)>,
 }
 
 /// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
@@ -114,8 +114,9 @@ impl Model {
         if let Value::Feed(feed) = &mut value {
             feed.widen(u32::MAX);
         }
-        let applies = |(time, span): &&(Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
-        let emptied = self.discards.iter().rfind(applies).map_or(Time::ZERO, |(time, _)| *time);
+        let applies =
+            |(time, _, span): &&(Time, Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
+        let emptied = self.discards.iter().rfind(applies).map_or(Time::ZERO, |(_, through, _)| *through);
         let ops = self.ops.get(key).into_iter().flatten().skip_while(|(_, it)| it.stamp.time() <= emptied);
         ops.take_while(|(_, origin)| origin.stamp.time() <= snapshot)
             .for_each(|(op, origin)| value.apply(op, origin));
