@@ -1,0 +1,142 @@
+//! Faults in QuickJS that `engine/faults.c` and `engine/edits.rs` mend. Each answer is the one that V8 gives.
+
+mod support;
+
+use support::evaluate;
+
+/// What the closures that `code` pushes give afterwards.
+fn captured(code: &str) -> String {
+    evaluate(&format!("const all = []; {code}; return all.map((it) => it())"))
+}
+
+#[test]
+fn a_block_that_a_throw_ends_has_its_own_variables() {
+    for block in [
+        "{ const x = n; all.push(() => x); throw 1 }",
+        "{ let x; all.push(get); function get() { return x } x = n; await Promise.reject(1) }",
+        "for (const x of [n]) { all.push(() => x); throw 1 }",
+        "for (let x = n; ; ) { all.push(() => x); throw 1 }",
+        "try { throw n } catch (x) { all.push(() => x); throw 1 }",
+        "switch (1) { case 1: let x = n; all.push(() => x); throw 1 }",
+        "try { let x = n; all.push(() => x); return } finally { continue }",
+    ] {
+        assert_eq!(
+            captured(&format!("for (let n = 0; n < 3; n++) try {{ {block} }} catch {{}}")),
+            "[0,1,2]",
+            "{block}"
+        );
+    }
+}
+
+#[test]
+fn a_turn_of_a_loop_that_continues_has_its_own_variables() {
+    for code in [
+        "for (let i = 0; i < 3; i++) { all.push(() => i); continue }",
+        "for (let i = 0; ; i++) { if (i > 2) break; all.push(() => i); continue }",
+        "for (let i = -1; i < 2; ) { i++; all.push(() => i); continue }",
+        "for (let i = -1; ; ) { if (i++ > 1) break; all.push(() => i); continue }",
+        "outer: for (let i = 0; i < 3; i++) { all.push(() => i); for (const _ of [1]) continue outer }",
+        "for (let i = 0; i < 3; i++) try { continue } finally { all.push(() => i) }",
+    ] {
+        assert_eq!(captured(code), "[0,1,2]", "{code}");
+    }
+}
+
+#[test]
+fn long_strings_are_loosely_equal_however_they_were_made() {
+    let code = "const long = 'x'.repeat(600), rope = 'a' + long, flat = ['a', long].join('');
+                return [rope == flat, flat == rope, rope != flat, new String(flat) == rope, rope == flat + 'b']";
+    assert_eq!(evaluate(code), "[true,true,false,true,false]");
+}
+
+#[test]
+fn a_shortened_array_with_holes_keeps_nothing_beyond_its_length() {
+    let code = "const left = [];
+                for (let count = 1; count < 200; count++) for (const length of [0, 5]) {
+                  const array = Object.assign([], { name: 1 });
+                  for (let i = count; i > 0; i--) array[i * 7 - 3] = i;
+                  array.length = length;
+                  left.push(Object.keys(array).join());
+                }
+                return [...new Set(left)]";
+    assert_eq!(evaluate(code), r#"["name","4,name"]"#);
+}
+
+#[test]
+fn big_integers_compare_with_numbers_of_any_size_and_sign() {
+    let code = "const numbers = [0, 1, 22, 5e9, 2 ** 63, 2 ** 70].flatMap((it) => [it, -it]);
+                const agree = (a, b) => BigInt(a) < b === a < b && BigInt(a) >= b === a >= b && b > BigInt(a) === b > a;
+                return numbers.flatMap((a) => [...numbers, 0.5, -0.5, -1.5].filter((b) => !agree(a, b)).map((b) => [a, b]))";
+    assert_eq!(evaluate(code), "[]");
+}
+
+#[test]
+fn a_long_chain_of_iterators_runs_out_of_stack() {
+    for link in
+        ["it.filter(() => true)", "it.map((x) => x)", "it.take(1)", "it.drop(0)", "Iterator.concat(it)"]
+    {
+        let code =
+            format!("let it = [1].values(); for (let i = 0; i < 1e5; i++) it = {link}; return it.next()");
+        assert!(evaluate(&code).contains("stack"), "{link}");
+    }
+}
+
+#[test]
+fn a_long_chain_of_bound_functions_runs_out_of_stack() {
+    for usage in ["Object.setPrototypeOf(it, null); ({}) instanceof it", "Reflect.construct(Array, [], it)"] {
+        let code = format!(
+            "let it = function () {{}};
+             for (let i = 0; i < 1e5; i++) {{ Object.setPrototypeOf(it, null); delete it.name; it = Function.prototype.bind.call(it) }}
+             {usage}"
+        );
+        assert!(evaluate(&code).contains("stack"), "{usage}");
+    }
+}
+
+#[test]
+fn a_long_chain_of_weak_keys_is_freed() {
+    let code = "const map = new WeakMap(); let first = Symbol(), last = first;
+                for (let i = 0; i < 1e5; i++) map.set(last, last = Symbol());
+                last = first = null; return 1";
+    assert_eq!(evaluate(code), "1");
+}
+
+#[test]
+fn for_await_waits_for_its_iterator_to_close_after_a_throw() {
+    let code = "const log = [];
+                async function* slow() { try { yield null } finally { for (let i = 0; i < 9; i++) await 0; log.push('closed'); throw 2 } }
+                try { for await (const _ of slow()) throw 1 } catch (error) { log.push(error) }
+                try { for await (const { a } of slow()); } catch (error) { log.push(error.name) }
+                const failing = { [Symbol.asyncIterator]: () => failing, next: () => Promise.reject(3), return: () => log.push('no') };
+                try { for await (const _ of failing); } catch (error) { log.push(error) }
+                try { for await (const _ of [1]) for await (const _ of [1]) throw 4 } catch (error) { log.push(error) }
+                function* plain() { try { yield Promise.reject(5) } finally { log.push('closed') } }
+                try { for await (const _ of plain()); } catch (error) { log.push(error) }
+                return log";
+    assert_eq!(evaluate(code), r#"["closed",1,"closed","TypeError",3,4,"closed",5]"#);
+}
+
+#[test]
+fn a_string_spreads_into_an_object() {
+    assert_eq!(evaluate("return { ...'ab', ...1, ...null }"), r#"{"0":"a","1":"b"}"#);
+}
+
+#[test]
+fn a_computed_key_is_settled_before_its_value() {
+    assert_eq!(evaluate("const path = ['a']; return { [path]: path.push('b') }"), r#"{"a":2}"#);
+}
+
+#[test]
+fn a_proxy_may_define_an_arrays_length() {
+    let code = "const array = new Proxy([1, 2], { defineProperty: Reflect.defineProperty });
+                array.pop(); array.push(3, 4);
+                Object.defineProperty(array, 'length', { value: 2, writable: true });
+                return array";
+    assert_eq!(evaluate(code), "[1,3]");
+}
+
+#[test]
+fn a_date_has_one_year() {
+    let code = "return ['2020-01-31 10:00:00-0500', '2020-01-31 10:00:00.5-05', '2020/1/32', '2020-01-00'].map((it) => new Date(it))";
+    assert_eq!(evaluate(code), r#"["2020-01-31T15:00:00.000Z","2020-01-31T15:00:00.500Z",null,null]"#);
+}
