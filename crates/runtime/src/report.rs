@@ -123,6 +123,7 @@ impl Engine {
             Unencodable::Nothing => (ErrorKind::Type, "must be JSON, and not undefined or a function".into()),
             Unencodable::TooLarge => (ErrorKind::Range, format!("is larger than {}", size(most_bytes))),
             Unencodable::TooDeep => (ErrorKind::Range, "is nested too deeply".into()),
+            Unencodable::Opaque(kind) => (ErrorKind::Type, format!("must be JSON, and cannot hold {kind}")),
         };
         self.vm.throw_new(kind, format!("{what} {problem}"))
     }

@@ -69,7 +69,7 @@ impl Engine {
     fn op(&self, call: CallId, method: Method, [first, second]: [Ref; 2]) -> Attempt<Op> {
         let name = |what| self.name(what, first).map(Text::from);
         let json = |value| {
-            let json = self.codec.encode(&self.vm, value, MAX_WRITE_BYTES);
+            let json = self.codec.encode_strictly(&self.vm, value, MAX_WRITE_BYTES);
             json.map_err(|why| self.unencodable("a value", why, MAX_WRITE_BYTES))
         };
         let number = || {

@@ -24,6 +24,8 @@ pub enum Unencodable {
     Nothing,
     TooLarge,
     TooDeep,
+    /// It holds this kind of object, whose contents JSON would lose.
+    Opaque(&'static str),
     Thrown(Thrown),
 }
 
@@ -36,9 +38,19 @@ impl From<Thrown> for Unencodable {
 impl Codec {
     /// Returns what `JSON.stringify(value)` would.
     pub fn encode(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
+        self.walk(vm, value, max_bytes, false)
+    }
+
+    /// The same, but it refuses what that would silently make `{}` of, such as a `Map` or a promise.
+    pub fn encode_strictly(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
+        self.walk(vm, value, max_bytes, true)
+    }
+
+    fn walk(&self, vm: &Vm, value: Ref, max_bytes: usize, is_strict: bool) -> Result<Json, Unencodable> {
         let held: usize = self.suspended.borrow().iter().map(Vec::capacity).sum();
         let max_bytes = if held > MAX_NESTED_BYTES { 0 } else { max_bytes };
-        let mut walk = Walk { vm, codec: self, out: self.buffer.take(), max_bytes, are_literals_data: None };
+        let mut walk =
+            Walk { vm, codec: self, out: self.buffer.take(), max_bytes, is_strict, are_literals_data: None };
         walk.out.clear();
         let json =
             walk.member(Key::NONE, value, &Path::TOP, Place::Top).and_then(|()| walk.reserve(0)).map(|()| {
@@ -84,6 +96,7 @@ struct Walk<'a> {
     codec: &'a Codec,
     out: Vec<u8>,
     max_bytes: usize,
+    is_strict: bool,
     /// `None` if JavaScript has run since this was found out.
     are_literals_data: Option<bool>,
 }
@@ -203,6 +216,8 @@ impl<'a> Walk<'a> {
         } else if self.vm.is_raw_json(object) {
             self.out.extend(self.vm.display(self.vm.property(object, "rawJSON")?.get())?.bytes());
             return Ok(());
+        } else if let Some(kind) = self.vm.opaque_kind(object).filter(|_| self.is_strict) {
+            return Err(Unencodable::Opaque(kind));
         } else if let Some(length) = self.ask(|vm| vm.array_length(object))? {
             self.elements(length, &path)?
         } else {

@@ -1,0 +1,13 @@
+# A `Map`, a `Set` or a promise was stored as `{}`
+
+**How it showed.** A `Map`, a `Set` or a read that was not awaited, anywhere in a value, was stored as `{}`, with a 200.
+
+**The cause.** Values are encoded as by `JSON.stringify`, which lists an object's own properties, and these have none.
+
+**The fix.** Every write, and `ctx.call` for its argument, throws a `TypeError` that names the kind, at any depth and through proxies.
+So it does for errors, regular expressions, buffers and iterators. An object with a `toJSON` is still stored as that says. The results
+of functions and memos are still exactly what `JSON.stringify` makes.
+
+**Test.** `what_json_would_empty_is_not_stored`, in `runtime/tests/values.rs`.
+
+**Cost.** An app that stored such a value now gets a 422. Plain objects and arrays take no new step.
