@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use registry::{Registry, Request};
-use wire::map::{CodeId, Map};
-use wire::message::admin::{Admin, Declined, Edit, Reply};
+use wire::map::{CodeId, Map, NodeId, Role};
+use wire::message::admin::{Admin, Declined, Edit, Reply, Ticket};
 use wire::{Io, Moment, Peer};
 
 use crate::edits;
 
 const MOST_PENDING: usize = 256;
+/// How many edits the map remembers. One that is tried again after more than these is refused.
+const REMEMBERED: usize = 64;
 pub const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -31,11 +33,41 @@ struct Pending {
     from: Peer,
     id: u64,
     edit: Edit,
+    /// It had not been carried out by the version `after`, which rises as this controller learns so.
+    ticket: Option<Ticket>,
     /// For a deploy, its code.
     code: Option<CodeId>,
     is_stored: bool,
     stage: Stage,
     deadline: Moment,
+}
+
+impl Pending {
+    /// Rule 84. Whether it has been carried out already, by this controller or another.
+    fn is_done(&mut self, map: &Map) -> Result<bool, Declined> {
+        let Some(ticket) = &mut self.ticket else { return Ok(false) };
+        if matches!(self.stage, Stage::Spreading(_))
+            || map.recent_edits.done.iter().any(|&(id, _)| id == ticket.id)
+        {
+            return Ok(true);
+        }
+        if map.recent_edits.forgotten > ticket.after {
+            let reason =
+                "the change may not have been made, and many others have been since: look, then try again";
+            return Err(Declined::Invalid(reason.into()));
+        }
+        ticket.after = ticket.after.max(map.version);
+        Ok(false)
+    }
+
+    /// Has the map remember it, even if it changed nothing: a copy that came later might.
+    fn note_in(&self, draft: &mut Map) {
+        let recent = &mut draft.recent_edits;
+        recent.done.extend(self.ticket.map(|ticket| (ticket.id, draft.version + 1)));
+        if recent.done.len() > REMEMBERED {
+            (_, recent.forgotten) = recent.done.remove(0);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -53,9 +85,21 @@ impl Desk {
     }
 
     /// Queues an edit. `code` is that of a deploy.
-    pub fn accept(&mut self, from: Peer, id: u64, edit: Edit, code: Option<CodeId>, now: Moment) {
-        let (stage, deadline) = (Stage::Unread, now + PATIENCE);
-        self.pending.push(Pending { from, id, edit, code, is_stored: false, stage, deadline });
+    pub fn accept(
+        &mut self,
+        from: Peer,
+        id: u64,
+        edit: Edit,
+        ticket: Option<Ticket>,
+        code: Option<CodeId>,
+        now: Moment,
+    ) {
+        // Rule 84. It may have lain in a socket for long. A moment that is yet to come is another clock's.
+        let sent = ticket.map_or(now, |ticket| ticket.sent_after);
+        let (stage, deadline) = (Stage::Unread, if sent <= now { sent + PATIENCE } else { now });
+        // A whole fleet may join at once, and a process that is waiting to join has had no later say.
+        let ticket = ticket.filter(|_| !matches!(edit, Edit::Join(_)));
+        self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
     }
 
     /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
@@ -119,20 +163,34 @@ impl Desk {
         &mut self,
         map: &Map,
         council_may_change: bool,
+        is_up: &dyn Fn(NodeId, Role) -> bool,
         registry: &mut dyn Registry,
         io: &mut dyn Io,
     ) -> Option<Map> {
         let mut chosen = None;
         self.pending.retain_mut(|pending| {
+            match pending.is_done(map) {
+                Ok(false) => {}
+                Ok(true) if matches!(pending.stage, Stage::Spreading(_)) => {}
+                Ok(true) => pending.stage = Stage::Spreading(map.version),
+                Err(declined) => {
+                    answer(pending.from, pending.id, Err(declined), io);
+                    return false;
+                }
+            }
             // After a pause, its caller may have gone on to later commands that this would undo.
             if pending.stage != Stage::Ready || chosen.is_some() || io.now() >= pending.deadline {
                 return true;
             }
             let mut draft = map.clone();
-            if let Err(reason) = edits::apply(&pending.edit, &mut draft) {
-                answer(pending.from, pending.id, Err(Declined::Invalid(reason)), io);
+            let applied = edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid);
+            if let Err(declined) =
+                applied.and_then(|()| edits::check_the_living(&pending.edit, map, &draft, is_up))
+            {
+                answer(pending.from, pending.id, Err(declined), io);
                 return false;
             }
+            pending.note_in(&mut draft);
             if let (Edit::Deploy { bundle, .. }, Some(code), false) =
                 (&pending.edit, pending.code, pending.is_stored)
             {
@@ -140,7 +198,7 @@ impl Desk {
                 registry.submit(Request::PutCode(code, bundle.clone()), io.now());
             } else if draft == *map {
                 pending.stage = Stage::Spreading(map.version);
-            } else if council_may_change || draft.council() == map.council() {
+            } else if council_may_change || draft.has_controllers_of(map) {
                 (pending.stage, chosen) = (Stage::Swapping, Some(draft));
             }
             true

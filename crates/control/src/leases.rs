@@ -19,6 +19,9 @@
 //! the majorities of two councils in a row always meet. A second change waits until most members
 //! have known of the first for a whole lease, when nothing can be granted under the council before.
 //! Each change is followed by a new probe, which covers what earlier councils cleared.
+//!
+//! A member is one process at a time. If it turns up at another address with its own folder, it has merely
+//! restarted. Without that the old process may be running still, so it leaves the council and joins again.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -112,9 +115,13 @@ impl Leases {
     pub fn follow_council(&mut self, map: &Map, io: &mut dyn Io) -> bool {
         let changed = std::mem::replace(&mut self.council, map.council()) != self.council;
         if changed {
-            (self.council_known, self.probe) = (None, Probe::Sending { id: io.random(), due: io.now() });
+            self.probe = Probe::Sending { id: io.random(), due: io.now() };
         }
         changed
+    }
+
+    pub fn doubt_that_most_know_the_council(&mut self) {
+        self.council_known = None;
     }
 
     pub fn most_know_the_council(&mut self, now: Moment) {

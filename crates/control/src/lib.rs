@@ -24,4 +24,4 @@ mod placement;
 
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
-pub use edits::{code_id, found, join};
+pub use edits::{SETTINGS_CHANGED, code_id, found, join};

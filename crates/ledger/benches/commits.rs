@@ -349,7 +349,19 @@ fn main() -> io::Result<()> {
     let describe = |id: u32, role, listener: &net::Listener| {
         let (name, zone, roles) =
             (format!("node{id}"), format!("zone{}", id % 3), [(role, listener.address())].into());
-        (id, Node { name, zone, dir: String::new(), roles, url: None, draining: false, spare: false })
+        (
+            id,
+            Node {
+                name,
+                zone,
+                dir: String::new(),
+                roles,
+                url: None,
+                draining: false,
+                spare: false,
+                tenure: 0,
+            },
+        )
     };
     let controller = listen()?;
     let mut nodes = BTreeMap::from([describe(NODES, Role::Controller, &controller)]);
@@ -362,7 +374,7 @@ fn main() -> io::Result<()> {
         let disk = MeteredDisk { disk, meter, slow_every: options.slow_every };
         let mut tuning = Tuning::default();
         tuning.pace = options.pace_us.map_or(tuning.pace, Duration::from_micros);
-        let identity = Identity { node, pid: 0, controllers: vec![controller.address()] };
+        let identity = Identity { node, tenure: 0, pid: 0, controllers: vec![controller.address()] };
         spawn("ledger", listener, LedgerNode::new(identity, disk, tuning))?;
     }
 
@@ -376,6 +388,7 @@ fn main() -> io::Result<()> {
         ranges,
         apps,
         import: None,
+        recent_edits: Default::default(),
     };
     let shared = Arc::new(Mutex::new(Shared {
         map,

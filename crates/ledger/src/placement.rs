@@ -184,7 +184,19 @@ mod tests {
         let node = |(id, &(zone, machine)): (NodeId, &(&str, u8))| {
             let roles = [(Role::Ledger, ([127, 0, 0, machine], id as u16).into())].into();
             let (name, zone) = (id.to_string(), zone.to_owned());
-            (id, Node { name, zone, dir: String::new(), roles, url: None, draining: false, spare: false })
+            (
+                id,
+                Node {
+                    name,
+                    zone,
+                    dir: String::new(),
+                    roles,
+                    url: None,
+                    draining: false,
+                    spare: false,
+                    tenure: 0,
+                },
+            )
         };
         Map {
             version: 1,
@@ -195,6 +207,7 @@ mod tests {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
             import: None,
+            recent_edits: Default::default(),
         }
     }
 

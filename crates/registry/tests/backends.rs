@@ -14,7 +14,17 @@ use wire::message::invoke::Bundle;
 
 fn first_map() -> Map {
     let (settings, nodes, ledgers, ranges, apps) = Default::default();
-    Map { version: 1, secret: [0; 32], settings, nodes, ledgers, ranges, apps, import: None }
+    Map {
+        version: 1,
+        secret: [0; 32],
+        settings,
+        nodes,
+        ledgers,
+        ranges,
+        apps,
+        import: None,
+        recent_edits: Default::default(),
+    }
 }
 
 /// Counts one for `writer` in the map's secret.

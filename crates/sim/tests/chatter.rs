@@ -93,6 +93,7 @@ impl Fleet {
                 url: None,
                 draining: false,
                 spare: false,
+                tenure: 0,
             });
             hosts.push(host);
         }
@@ -123,7 +124,7 @@ impl Fleet {
         let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
         for ((&node, entry), &host) in map.nodes.iter().zip(&self.hosts) {
             for (role, &at) in &entry.roles {
-                let me = Identity { node, pid: node, controllers: controllers.clone() };
+                let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
                 match role {
                     Role::Controller => world.start(host, at, Controller::new(me, registry.client())),
                     Role::Ledger => {

@@ -44,7 +44,7 @@ fn start_roles(world: &mut World, map: &Map, hosts: &[Host], regions: &Regions) 
     let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
     for ((&node, entry), &host) in map.nodes.iter().zip(hosts) {
         for (role, &at) in &entry.roles {
-            let me = Identity { node, pid: node, controllers: controllers.clone() };
+            let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
             match role {
                 Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
                 Role::Ledger => {
@@ -79,6 +79,7 @@ impl Cluster {
                 url: None,
                 draining: false,
                 spare: false,
+                tenure: 0,
             });
             hosts.push(host);
         }

@@ -49,7 +49,7 @@ impl Cluster {
             let (name, zone) = (format!("{role:?}{number}"), format!("zone{}", number % 3));
             let host = world.add_host(&name);
             let (roles, dir) = ([(role, host.address(1))].into(), String::new());
-            nodes.push(Node { name, zone, dir, roles, url: None, draining: false, spare: false });
+            nodes.push(Node { name, zone, dir, roles, url: None, draining: false, spare: false, tenure: 0 });
             hosts.push(host);
         }
         let settings = Settings { shards, cache_bytes: Some(16 << 20), ..Settings::default() };
@@ -58,7 +58,7 @@ impl Cluster {
         let registry = registry::Memory::new(map.clone());
         let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
         for ((&node, entry), &host) in map.nodes.iter().zip(&hosts) {
-            let me = Identity { node, pid: node, controllers: controllers.clone() };
+            let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
             let (role, &at) = entry.roles.iter().next().unwrap();
             match role {
                 Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),

@@ -237,6 +237,7 @@ impl Fleet {
                 url: None,
                 draining: false,
                 spare: false,
+                tenure: 0,
             });
             tiers.insert(host.address(0).ip(), tier);
             hosts.push(host);
@@ -257,7 +258,7 @@ impl Fleet {
         for (index, ((&node, entry), &host)) in map.nodes.iter().zip(hosts).enumerate() {
             let regions = Regions::default();
             for (role, &at) in &entry.roles {
-                let me = Identity { node, pid: node, controllers: controllers.clone() };
+                let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
                 match role {
                     Role::Controller => world.start(host, at, Controller::new(me, self.registry.client())),
                     Role::Ledger => {

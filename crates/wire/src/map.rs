@@ -42,6 +42,9 @@ pub struct Map {
     pub apps: BTreeMap<Text, App>,
     #[serde(default)]
     pub import: Option<Import>,
+    /// The last few edits that came with a [`Ticket`](crate::message::admin::Ticket).
+    #[serde(default)]
+    pub recent_edits: RecentEdits,
 }
 
 impl Map {
@@ -111,10 +114,20 @@ impl Map {
             + self.ranges.iter().filter(|range| range.involves(node)).count()
     }
 
-    /// Names the set of controllers, a majority of which a lease or a barrier needs.
+    /// Names the set of controllers and their addresses. A lease or a barrier needs a majority under one name.
     pub fn council(&self) -> u64 {
-        let members: Vec<NodeId> = self.with_role(Role::Controller).map(|(node, _)| node).collect();
-        Place::of(&format!("{members:?}")).0
+        Place::of(&format!("{:?}", Vec::from_iter(self.with_role(Role::Controller)))).0
+    }
+
+    /// Whether both maps have the same nodes as controllers, wherever those are.
+    pub fn has_controllers_of(&self, other: &Map) -> bool {
+        let id = |(node, _)| node;
+        self.with_role(Role::Controller).map(id).eq(other.with_role(Role::Controller).map(id))
+    }
+
+    /// Whether a node has gone to other addresses since a process joined as it, with that [`Node::tenure`].
+    pub fn has_replaced(&self, node: NodeId, tenure: u64) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.tenure > tenure)
     }
 
     /// The code of every app's current deploy, and of those that it can roll back to.
@@ -159,6 +172,18 @@ pub struct Node {
     pub draining: bool,
     /// The controllers may set and clear `draining`, as disk use and load call for.
     pub spare: bool,
+    /// Rises each time that its name goes to other addresses, to about the version of the map. Zero until then.
+    #[serde(default)]
+    pub tenure: u64,
+}
+
+/// Which edits have been carried out, so that none is carried out again after a later one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecentEdits {
+    /// Each one's id and the version that it made, the oldest first.
+    pub done: Vec<(u64, u64)>,
+    /// All that made a later version than this are there.
+    pub forgotten: u64,
 }
 
 /// Who keeps a ledger for a stretch of its life.

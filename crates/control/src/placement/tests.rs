@@ -48,6 +48,7 @@ impl Model {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
             import: None,
+            recent_edits: Default::default(),
         };
         let (dead, copies, disks, speeds) = Default::default();
         let now = Time::from_millis(1_000_000);
@@ -67,9 +68,10 @@ impl Model {
     fn add(&mut self, id: NodeId, zone: u32, spare: bool) {
         let roles = [(Role::Store, on_machine(id, id))].into();
         let (name, zone) = (id.to_string(), zone.to_string());
-        self.map
-            .nodes
-            .insert(id, Node { name, zone, dir: String::new(), roles, url: None, draining: spare, spare });
+        self.map.nodes.insert(
+            id,
+            Node { name, zone, dir: String::new(), roles, url: None, draining: spare, spare, tenure: 0 },
+        );
     }
 
     fn put(&mut self, node: NodeId, machine: u32) {

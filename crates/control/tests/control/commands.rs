@@ -2,10 +2,10 @@ use causal::Time;
 use follow::Uplink;
 use hence_control::code_id;
 use wire::map::{AppKey, Function, Manifest, Node, Role};
-use wire::message::admin::{Command, Declined, Edit, Reply};
+use wire::message::admin::{Command, Declined, Edit, Reply, Ticket};
 use wire::message::control::{Amendment, Control};
 use wire::message::invoke::{Bundle, Invoke};
-use wire::{Message, Peer};
+use wire::{Message, Peer, Settings};
 
 use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
@@ -178,4 +178,47 @@ fn a_new_cluster_uses_spares_only_for_stores_that_do_not_come() {
         assert!(!map.ranges.is_empty());
         assert_eq!(map.nodes.values().filter(|node| node.spare && !node.draining).count(), 2 - late_stores);
     }
+}
+
+fn ticket(cluster: &mut Cluster, controller: usize, id: u64) -> Ticket {
+    let status = cluster.status(controller);
+    Ticket { id, after: status.map.version, sent_after: status.taken }
+}
+
+#[test]
+fn an_edit_that_comes_late_or_again_does_not_undo_a_later_one() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+    let send = |cluster: &mut Cluster, edit: &Edit, ticket| {
+        cluster.command(cluster.controller(0), Command::EditOnce(edit.clone(), ticket)).map(drop)
+    };
+    let key = AppKey { label: "k".into(), hash: [1; 32], made: Time::ZERO };
+    let add = Edit::AddKey { app: "app".into(), key };
+    let keys = |cluster: &Cluster| cluster.registry.map().apps["app"].keys.len();
+
+    let first = ticket(&mut cluster, 0, 1);
+    send(&mut cluster, &add, first).unwrap();
+    assert_eq!(keys(&cluster), 1);
+    cluster.edit(1, Edit::RevokeKey { app: "app".into(), label: "k".into() }).unwrap();
+    assert_eq!((send(&mut cluster, &add, first), keys(&cluster)), (Ok(()), 0), "a copy");
+
+    let late = ticket(&mut cluster, 0, 2);
+    cluster.world.run_for(ms(9000));
+    assert!(send(&mut cluster, &add, late).is_err() && keys(&cluster) == 0, "one that was long on its way");
+
+    for id in 3..100 {
+        let other = ticket(&mut cluster, 0, id);
+        send(&mut cluster, &Edit::Prune { app: "app".into() }, other).unwrap();
+    }
+    let again = Ticket { after: first.after, ..ticket(&mut cluster, 0, first.id) };
+    assert!(send(&mut cluster, &add, again).is_err() && keys(&cluster) == 0, "a try after it was forgotten");
+}
+
+#[test]
+fn an_edit_of_the_settings_does_not_undo_one_that_it_has_not_seen() {
+    let mut cluster = Cluster::start();
+    let to = |to: Settings| Edit::Settings { from: Box::default(), to: to.into() };
+    cluster.edit(0, to(Settings { shards: 2, ..Settings::default() })).unwrap();
+    let refusal = cluster.edit(1, to(Settings { push_limit: 1, ..Settings::default() }));
+    assert_eq!(refusal, Err(Declined::Invalid(hence_control::SETTINGS_CHANGED.into())));
 }

@@ -79,7 +79,7 @@ fn of_two_racing_deploys_that_disagree_one_is_refused() {
 fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_say() {
     let mut cluster = Cluster::start();
     let settings = Settings { receipt_life: Duration::from_secs(10), ..Settings::default() };
-    cluster.edit(0, Edit::Settings(settings.into())).unwrap();
+    cluster.edit(0, Edit::Settings { from: Box::default(), to: settings.into() }).unwrap();
     cluster.edit(0, deploy("plain", mutation(None))).unwrap();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
     for host in cluster.controllers.into_iter().chain(cluster.agents) {
@@ -144,7 +144,8 @@ fn no_change_of_settings_moves_the_age_at_which_inserts_collapse() {
     let age = cluster.registry.map().settings.collapse_age();
     for seconds in [120, 35, 40, 600] {
         let settings = Settings { history: Duration::from_secs(seconds), ..Settings::default() };
-        cluster.edit(0, Edit::Settings(settings.into())).unwrap();
+        let from = cluster.registry.map().settings.into();
+        cluster.edit(0, Edit::Settings { from, to: settings.into() }).unwrap();
         let settings = cluster.registry.map().settings;
         assert_eq!((settings.history.as_secs(), settings.collapse_age()), (seconds, age));
     }

@@ -6,4 +6,5 @@ mod deploys;
 mod fleet;
 mod imports;
 mod leases;
+mod names;
 mod stand_ins;

@@ -39,8 +39,10 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize
     let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.address();
     std::thread::spawn(move || {
-        let (mut driver, gateway) =
-            (Driver::new(None, None).unwrap(), Gateway::new(Identity { node: 9, pid: 0, controllers }));
+        let (mut driver, gateway) = (
+            Driver::new(None, None).unwrap(),
+            Gateway::new(Identity { node: 9, tenure: 0, pid: 0, controllers }),
+        );
         let http = Http { listener, https, threads, window: Duration::ZERO };
         let mut server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         driver.run_all(&mut [net::Tenant::Host(&mut server)])

@@ -29,6 +29,7 @@ pub fn map(controllers: &[Address]) -> Map {
         url: None,
         draining: false,
         spare: false,
+        tenure: 0,
     };
     let function = |name: &str| (name.into(), Function { mutation: name != "echo", ..Function::default() });
     let app = |name: &str| App {
@@ -56,6 +57,7 @@ pub fn map(controllers: &[Address]) -> Map {
         ranges: Vec::new(),
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
         import: None,
+        recent_edits: Default::default(),
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use wire::codec::BadGreeting;
 use wire::map::Map;
-use wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status};
+use wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status, Ticket};
 use wire::{Address, Message};
 
 use super::{Cluster, LOST_MAP, controllers_in};
@@ -35,13 +35,13 @@ impl Cluster {
     /// Returns once every live gateway has the change.
     pub fn edit(&self, edit: Edit) -> Result<Arc<Map>> {
         let began = Instant::now();
-        let mut attempt = 0;
+        let (mut attempt, id, mut first_version) = (0, crate::random_seed(), None);
         loop {
-            // Only one that has just answered gets the edit. A frozen one would carry it out on
-            // waking, and perhaps undo a later command.
             let mut answered = self.reach()?;
-            let (mut client, _) = answered.swap_remove(attempt % answered.len());
-            let error = match ask(&mut client, Command::Edit(edit.clone()), EDIT_PATIENCE) {
+            let after = *first_version.get_or_insert(answered[0].1.map.version);
+            let (mut client, status) = answered.swap_remove(attempt % answered.len());
+            let ticket = Ticket { id, after, sent_after: status.taken };
+            let error = match ask(&mut client, Command::EditOnce(edit.clone(), ticket), EDIT_PATIENCE) {
                 Ok(Reply::Done(map)) => return Ok(map),
                 Ok(_) => bail!("a controller's answer makes no sense; use the cluster's version of hence"),
                 Err(error) if matches!(error.downcast_ref(), Some(Declined::Invalid(_))) => {

@@ -22,6 +22,7 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         url: None,
         draining: false,
         spare: false,
+        tenure: 0,
     };
     let (mut map, span) = (control::found([0; 32], Settings::default(), 1, vec![node]), Span::ALL);
     map.ranges = vec![Range::new(span, vec![1])];
@@ -53,6 +54,7 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         frontier: Time(1),
         frontier_age: Duration::ZERO,
         is_provisional: false,
+        taken: wire::Moment(0),
     }
 }
 

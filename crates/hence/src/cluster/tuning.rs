@@ -31,7 +31,7 @@ fn parse(text: &str, least: u32, default: &str) -> Result<u32> {
     Ok(number)
 }
 
-#[derive(Clone, Copy, clap::ValueEnum, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 enum RoutingFlag {
     /// Any, by affinity
     Global,
@@ -50,7 +50,7 @@ impl From<RoutingFlag> for Routing {
 
 macro_rules! flags {
     ($($flag:ident: $setting:ident in $unit:ident, $least:literal.., $help:literal;)*) => {
-        #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
+        #[derive(Clone, Default, PartialEq, clap::Args, Serialize, Deserialize)]
         #[command(next_help_heading = "Settings")]
         #[serde(default)]
         pub struct Tuning {$(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use lattice::Text;
 use wire::map::CodeId;
-use wire::message::admin::Edit;
+use wire::message::admin::{Declined, Edit};
 
 use crate::cluster::{Cluster, Tuning, app_named};
 use crate::terminal::{print, spinner, table};
@@ -173,10 +173,19 @@ impl Settings {
 }
 
 pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<wire::Settings> {
-    let old = cluster.status()?.map.settings.clone();
-    let new = tuning.applied_to(old.clone())?;
-    if new != old {
-        cluster.edit(Edit::Settings(new.clone().into()))?;
+    let mut from = cluster.status()?.map.settings.clone();
+    while *tuning != Tuning::default() {
+        let to = tuning.applied_to(from.clone())?;
+        let Err(error) = cluster.edit(Edit::Settings { from: from.clone().into(), to: to.clone().into() })
+        else {
+            return Ok(to);
+        };
+        // Another command may have changed some setting meanwhile.
+        let current = cluster.status()?.map.settings.clone();
+        if error.downcast_ref() != Some(&Declined::Invalid(control::SETTINGS_CHANGED.into())) {
+            return Err(error);
+        }
+        from = current;
     }
-    Ok(new)
+    Ok(from)
 }

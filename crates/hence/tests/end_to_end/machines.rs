@@ -227,3 +227,37 @@ fn spares_come_and_go_with_disk_use() {
     assert_readable(&mut client, 0..56);
     fleet.cluster.wait_until_whole();
 }
+
+#[test]
+fn a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one() {
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let join = |name: usize, folder: &str, machine: usize, more: &str| {
+        let (port, address) = (fleet.cluster.ports.first, host(machine));
+        fleet.cluster.command(&format!(
+            "join --https --name n{name} --zone z{name} --port {port} --roles {EVERYTHING} --address {address} \
+             --data {folder} {more}"
+        ))
+    };
+    let log = fleet.cluster.scratch.path().join("nodes.log");
+    let start = |name, folder, machine, more| Foreground::start(&mut join(name, folder, machine, more), &log);
+    let mut nodes = vec![start(0, "a", 0, ""), start(1, "b", 1, ""), start(2, "c", 2, "")];
+    fleet.wait_until_serving(3);
+    let mut client = fleet.client();
+    client.write(json!([["counter.add", "a", 1]]));
+
+    nodes.clear();
+    nodes.extend([start(0, "a", 1, ""), start(1, "b", 0, ""), start(2, "c", 2, "")]);
+    fleet.wait_until_serving(3);
+    fleet.cluster.wait_until_whole();
+
+    let replacement = start(2, "d", 3, "");
+    eventually("the old process stops", || nodes[2].0.try_wait().unwrap());
+    assert!(crate::harness::fails(&mut join(2, "c", 2, "")).contains("has taken the place of n2"));
+    fleet.wait_until_serving(3);
+    fleet.cluster.wait_until_whole();
+
+    drop(replacement);
+    nodes[2] = start(2, "c", 2, "--take-over");
+    assert_eq!(client.write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([2]));
+}

@@ -128,6 +128,7 @@ impl Cluster {
             ranges: Vec::new(),
             apps: BTreeMap::new(),
             import: None,
+            recent_edits: Default::default(),
         };
         let registry = Rc::new(RefCell::new(Registry {
             map,
@@ -195,7 +196,7 @@ impl Cluster {
     }
 
     pub fn identity(&self, node: NodeId) -> Identity {
-        Identity { node, pid: 0, controllers: vec![self.controller.address(1)] }
+        Identity { node, tenure: 0, pid: 0, controllers: vec![self.controller.address(1)] }
     }
 
     pub fn host(&self, node: NodeId) -> Host {
@@ -259,5 +260,6 @@ fn node(name: &str, zone: u32, role: Role, host: Host) -> Node {
         url: None,
         draining: false,
         spare: false,
+        tenure: 0,
     }
 }

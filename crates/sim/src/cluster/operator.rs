@@ -28,12 +28,14 @@ impl Machine for Operator {
         match message {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
                 Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
-                // These are rightly refused if the node is needed or gone, or the import has been committed.
+                // These are rightly refused if the node is needed or gone, the import has been committed, or other
+                // settings were ahead in the queue.
                 Err(Declined::Invalid(reason))
-                    if !matches!(
-                        self.edits[0],
-                        Edit::Drain { .. } | Edit::Remove { .. } | Edit::Import(ImportEdit::Abort { .. })
-                    ) =>
+                    if reason != control::SETTINGS_CHANGED
+                        && !matches!(
+                            self.edits[0],
+                            Edit::Drain { .. } | Edit::Remove { .. } | Edit::Import(ImportEdit::Abort { .. })
+                        ) =>
                 {
                     io.halt(reason)
                 }

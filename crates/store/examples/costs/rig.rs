@@ -93,14 +93,14 @@ impl Rig {
         let at = Address::from(([127, 0, 0, 1], 1));
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
-        let node = Node { name, zone, dir, roles, url: None, draining: false, spare: false };
+        let node = Node { name, zone, dir, roles, url: None, draining: false, spare: false, tenure: 0 };
         let settings = Settings { store_memory_bytes: Some(memory as u64), ..Settings::default() };
         let mut map = control::found([0; 32], settings, 1, vec![node]);
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
         map.ranges.push(Range::new(Span::ALL, vec![1]));
         let waiting = std::thread::current();
-        let identity = Identity { node: 1, pid: 0, controllers: vec![at] };
+        let identity = Identity { node: 1, tenure: 0, pid: 0, controllers: vec![at] };
         let store = Store::on_disk(identity, folder.into(), move || waiting.unpark());
         let mut rig = Rig {
             store,

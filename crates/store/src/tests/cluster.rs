@@ -136,6 +136,7 @@ impl Cluster {
                 url: None,
                 draining: (serving..stores).contains(&index),
                 spare: false,
+                tenure: 0,
             }
         };
         let settings = Settings {
@@ -183,7 +184,7 @@ impl Cluster {
     }
 
     pub fn identity(&self, index: usize) -> Identity {
-        Identity { node: index as NodeId + 1, pid: 0, controllers: vec![self.controller] }
+        Identity { node: index as NodeId + 1, tenure: 0, pid: 0, controllers: vec![self.controller] }
     }
 
     pub fn start(&mut self, store: usize) {
@@ -237,7 +238,8 @@ impl Cluster {
 
     /// Asks the controller for these settings.
     pub fn set(&mut self, settings: Settings) {
-        let command = Box::new(Command::Edit(Edit::Settings(settings.into())));
+        let command =
+            Box::new(Command::Edit(Edit::Settings { from: self.map().settings.into(), to: settings.into() }));
         self.world.send(self.probe, Peer::At(self.controller), Admin::Ask { id: 0, command });
     }
 

@@ -43,6 +43,7 @@ fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_
         url: None,
         draining: false,
         spare: false,
+        tenure: 0,
     };
     let mut map = control::found([0; 32], Settings::default(), 1, vec![node]);
     let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };

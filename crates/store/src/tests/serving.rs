@@ -77,13 +77,14 @@ impl Rig {
         let at = Address::from(([127, 0, 0, 1], 1));
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
-        let node = Node { name, zone, dir, roles, url: None, draining: false, spare: false };
+        let node = Node { name, zone, dir, roles, url: None, draining: false, spare: false, tenure: 0 };
         let mut map = control::found([0; 32], Settings::default(), 1, vec![node]);
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
         map.ranges.push(wire::map::Range::new(Span::ALL, vec![1]));
         let (mut io, disk) = (Outbox::default(), MemoryDisk::default());
-        let (identity, now) = (Identity { node: 1, pid: 0, controllers: vec![at] }, io.now.clone());
+        let (identity, now) =
+            (Identity { node: 1, tenure: 0, pid: 0, controllers: vec![at] }, io.now.clone());
         let mut store =
             Store::simulated(identity, disk.clone()).charging(move |_| now.update(|now| now + key_cost));
         store.receive(PEER, Control::Map(Arc::new(map)).into(), &mut io);

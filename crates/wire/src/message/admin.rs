@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::control::Report;
 use super::fleet::Berth;
 use super::invoke::Bundle;
-use crate::Settings;
 use crate::import::ImportEdit;
 use crate::map::{AppKey, CodeId, Manifest, Map, Node, NodeId, Role};
+use crate::{Moment, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Admin {
@@ -29,11 +29,24 @@ pub enum Command {
     },
     /// Answered with `Reply::Done` once every live gateway has the changed map.
     Edit(Edit),
+    /// The same, for an edit that could undo a later one. It is carried out soon or never, and only once.
+    EditOnce(Edit, Ticket),
     /// Asked of each agent, not of a controller. `after` is the last reply's `next`, or zero.
     Logs {
         app: Text,
         after: u64,
     },
+}
+
+/// What tells an edit from a late or repeated copy of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ticket {
+    /// Random, and the same in every try.
+    pub id: u64,
+    /// A version of the map from before the first try.
+    pub after: u64,
+    /// [`Status::taken`] of the controller that this try goes to.
+    pub sent_after: Moment,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,9 +85,15 @@ pub enum Edit {
         max: Option<u32>,
         idle: Option<Duration>,
     },
-    Settings(Box<Settings>),
+    /// It is refused if the settings are no longer `from`, as it would undo the change.
+    Settings {
+        from: Box<Settings>,
+        to: Box<Settings>,
+    },
     Import(ImportEdit),
-    /// Adds a node, or updates the one of that name. Its id is in the reply's map.
+    /// Adds a node, or updates the one of that name. Its id is in the reply's map. Its `tenure` is the last that its
+    /// folder had, and no lower than its id was then, or zero if the folder is new. A controller that replaces another
+    /// gets that role only the second time that it asks.
     Join(Node),
     Drain {
         node: NodeId,
@@ -131,6 +150,8 @@ pub struct Status {
     pub frontier_age: std::time::Duration,
     /// The controller has only just started or woken, so a role that is not `up` may merely not have spoken yet.
     pub is_provisional: bool,
+    /// When this was so, by the controller's own clock.
+    pub taken: Moment,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

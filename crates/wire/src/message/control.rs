@@ -11,6 +11,7 @@ use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "heartbeats are among the commonest")]
 pub enum Control {
     /// Answered with a `Pulse`. The controller also sends the map, now and whenever it changes,
     /// if it has one newer than `map_version` in a way that concerns the role.
@@ -70,6 +71,8 @@ pub enum Control {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub node: NodeId,
+    /// The node's [`tenure`](crate::map::Node::tenure) when this process joined.
+    pub tenure: u64,
     pub role: Role,
     pub pid: u32,
     pub map_version: u64,
@@ -155,6 +158,8 @@ pub enum Detail {
     Store(Vec<RangeReport>),
     /// A store does nothing under a map whose version is below this.
     AwaitsMap(u64),
+    /// A controller cannot have forgotten a later council than its map's by restarting.
+    KnowsCouncil,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,14 @@
+# A replaced controller counted twice
+
+**How it showed.** Two controllers of three and a gateway were cut off, and one of the two was replaced under its name. A barrier got its 200, and the far gateway went on showing what it had hidden.
+
+**The cause.** The replacement kept the id, and the council was named by ids. So the old process and the new were one member of two majorities that did not meet.
+
+**The fix** (rule 82). A controller that comes to a new address with a new folder first loses that role, and gets it back by a second change of the council, with the usual wait.
+The first step is taken only while most of the others are up. One that brings its own folder has merely restarted, and moves at once, as when every container gets a new address.
+The council's name now has the addresses in it, so that no grant from before a move counts after it.
+
+**Tests.** `a_controller_is_not_replaced_while_it_could_be_in_another_majority` and `a_controller_that_brings_its_own_folder_moves_at_once`.
+
+**What it cost.** Such a replacement takes a lease or two longer, and gateways renew their leases at each step. With most controllers and their disks gone, it waits until an operator gives
+`--take-over`: nothing in the cluster can tell that from a partition. Two live processes with one address, or with copies of one folder, are still taken for one.

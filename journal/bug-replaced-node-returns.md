@@ -1,0 +1,15 @@
+# A replaced node came back
+
+**How it showed.** A storage machine hung, was replaced under its name, and woke. Its ledgers then failed over up to 200 times a second for as long as both ran.
+If the old machine booted instead, it took the name back, with the same result.
+
+**The cause.** A node was only its id. Nothing told a process that the id had gone to another, and controllers took both processes' reports as one's.
+
+**The fix** (rule 81). A node's `tenure` rises whenever its name goes to other addresses. A process knows the tenure that it joined with, and halts on a map with a later one.
+Controllers answer its heartbeats with that map and nothing else. Its folder keeps the tenure in `tenure.json`, so it is refused when a supervisor starts it again.
+A folder notes the addresses that it asks for first, so a crash while it moves does not lock it out.
+
+**Tests.** `a_replaced_process_stops_is_not_heard_and_does_not_get_its_name_back`, and from end to end `a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one`.
+
+**What it cost.** Nodes and heartbeats have one more field; an older map reads it as zero. A replaced machine stays out even if its replacement dies, until it is started
+with `--take-over`. Letting it wait and take the name by itself was rejected: after a power failure it could shut out the machine with the newer data.
