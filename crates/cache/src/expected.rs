@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use causal::{Time, rules};
 use lattice::{Change, Tag};
-use wire::Table;
+use wire::SecretTable;
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
 
 #[derive(Default)]
 pub struct Expected {
-    by_tag: Table<Tag, Run>,
+    by_tag: SecretTable<Tag, Run>,
     /// The weight of all the changes.
     bytes: usize,
 }

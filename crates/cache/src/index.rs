@@ -23,6 +23,8 @@ const MAX_LEVEL: u32 = 17;
 pub const WORDS: usize = (SHARDS * LINE_SLOTS) << (MAX_LEVEL + 1);
 /// Users choose ids, and may choose many that start at one line. Those beyond this are not cached.
 const MAX_PROBES: usize = 512;
+/// Nor are more than this with one fingerprint, as a search compares the id of each.
+const MAX_ALIKE: usize = 16;
 /// What an entry costs, with its hint and a ghost, in a table that is between 5/16 and 5/8 full.
 pub const ENTRY_BYTES: usize = 23;
 
@@ -260,6 +262,9 @@ impl Index {
 
     /// Adds an entry that has not been read. Returns false if there is no room for it.
     pub fn insert(&mut self, region: &Region, hash: Hash, address: u32, words: usize) -> bool {
+        if candidates(region, hash).nth(MAX_ALIKE - 1).is_some() {
+            return false;
+        }
         let is_full = |shard: Shard| 8 * self.entries[hash.shard] as usize >= 5 * shard.range().len();
         if is_full(Shard::of(region, hash.shard)) && !double(region, hash.shard) {
             return false;

@@ -14,12 +14,14 @@ pub struct Shards<T> {
     hand: (usize, usize),
 }
 
-/// Keys with one id are mostly read together, so they start from the same bucket and lie side by
-/// side. The top seven bits, by which a table tells neighbours apart, still differ.
+/// Every bit of a tag counts, since users can choose ids whose tags share any part.
 #[inline]
 fn scatter(seed: u64, tag: Tag) -> u64 {
-    let product = u128::from(tag.of_id_alone() ^ seed) * 0x9e37_79b9_7f4a_7c15;
-    (product >> 64) as u64 ^ product as u64 ^ (tag.0 & 0x7f << 57)
+    let fold = |word: u64| {
+        let product = u128::from(word ^ seed) * 0x9e37_79b9_7f4a_7c15;
+        (product >> 64) as u64 ^ product as u64
+    };
+    fold(fold(tag.0))
 }
 
 /// Uses bits that the tables themselves do not. The first table gets twice the share of the last, so that they
@@ -133,6 +135,14 @@ impl<T> Shards<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tags_that_share_a_half_are_spread_out() {
+        for shift in [0, 32] {
+            let buckets = (0..1000).map(|half| scatter(1, Tag(half << shift)) & 0xffff);
+            assert!(std::collections::BTreeSet::from_iter(buckets).len() > 900);
+        }
+    }
 
     #[test]
     fn tables_double_at_different_times() {

@@ -17,7 +17,7 @@ use lattice::{Place, Tag};
 use wire::flow::{Hop, Timing, Wait};
 use wire::map::{Map, NodeId, Range, Role};
 use wire::message::read::{Fill, Query, Read, Unable, Want};
-use wire::{Address, Io, Moment, Peer, Table, codec};
+use wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
 
 use crate::stores::Stores;
 
@@ -109,7 +109,7 @@ struct Get {
 /// The reads under way.
 pub struct Reads<T> {
     pending: Table<u64, Pending<T>>,
-    flights: Table<Tag, Flight>,
+    flights: SecretTable<Tag, Flight>,
     /// The followers of flights that have ended, with what their leaders got.
     landed: Vec<(SlotId, Option<Fill>)>,
     /// When to ask again for what no store could give, soonest first.
@@ -129,7 +129,7 @@ impl<T> Default for Reads<T> {
     fn default() -> Self {
         Reads {
             pending: Table::default(),
-            flights: Table::default(),
+            flights: SecretTable::default(),
             landed: Vec::new(),
             retries: BinaryHeap::new(),
             gets: Table::default(),
@@ -176,7 +176,7 @@ impl Slot {
     }
 
     /// Ends the flight that it leads, if any.
-    fn land(&mut self, flights: &mut Table<Tag, Flight>, landed: &mut Vec<(SlotId, Option<Fill>)>) {
+    fn land(&mut self, flights: &mut SecretTable<Tag, Flight>, landed: &mut Vec<(SlotId, Option<Fill>)>) {
         let Part::Leader(tag) = self.part else { return };
         self.part = Part::Alone;
         let followers = flights.remove(&tag).into_iter().flat_map(|flight| flight.followers);

@@ -86,12 +86,16 @@ impl Recent {
             return (through, Vec::new());
         };
         let (after, mut stamps) = (after.max(oldest.after).max(self.after).min(through), Vec::new());
+        // Any number of keys may share a tag, and each would find all the writes to the others.
+        let mut tags = tags.to_vec();
+        tags.sort_unstable();
+        tags.dedup();
         let mut end = self.frontier;
         for Index { after: start, writes } in self.indexes.iter().rev() {
             if std::mem::replace(&mut end, *start) <= after {
                 break;
             }
-            for &tag in tags {
+            for &tag in &tags {
                 let from = writes.partition_point(|(other, _)| other.0 < tag.0);
                 stamps.extend(
                     writes[from..].iter().map_while(|&(other, stamp)| (other == tag).then_some(stamp)),

@@ -15,12 +15,11 @@ mod settings;
 pub mod shape;
 pub mod shards;
 mod space;
+mod tables;
 
 pub use dates::Dates;
 pub use machine::{Address, Io, Machine, Moment, Peer};
 pub use message::Message;
 pub use settings::{Routing, Settings};
 pub use space::{Room, Space};
-
-/// Hash tables whose order is the same in every run, as a replayed seed needs.
-pub use rustc_hash::{FxHashMap as Table, FxHashSet as TableSet};
+pub use tables::{SecretSet, SecretTable, Table, TableSet, secret_hash};

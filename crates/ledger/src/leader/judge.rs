@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use causal::{Stamp, View, assert_rule, rules};
 use lattice::{Op, Origin, Record};
-use wire::Table;
+use wire::SecretTable;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::replicate::{Entry, Receipt};
@@ -30,8 +30,8 @@ pub enum Ruling {
 pub struct PendingBatch {
     pub entries: Vec<Arc<Entry>>,
     pub bytes: usize,
-    claims: Table<u128, usize>,
-    guards: Table<u128, usize>,
+    claims: SecretTable<u128, usize>,
+    guards: SecretTable<u128, usize>,
 }
 
 impl PendingBatch {

@@ -39,8 +39,8 @@ struct Open {
     stretch: Stretch,
     receipts: Vec<Receipt>,
     /// From a claim's key, and from a guard, to its newest receipt.
-    claims: wire::Table<u128, usize>,
-    guards: wire::Table<u128, usize>,
+    claims: wire::SecretTable<u128, usize>,
+    guards: wire::SecretTable<u128, usize>,
     bytes: usize,
     /// How much of the log they keep from being trimmed.
     log_bytes: u64,
