@@ -8,6 +8,6 @@ got a late change without an earlier one, which was then taken to be in the row.
 
 **Fix** (rule 50). A reset drops them. Fetches from before the reset were refused already.
 
-**Test.** `a_relay_that_goes_back_pushes_every_like` in `crates/sim/tests/races.rs`. No seed has met it.
+**Test.** `a_relay_that_goes_back_pushes_every_like` in `crates/sim/tests/read_path/races.rs`. No seed has met it.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ came it was older than the row, and was taken to be in it.
 
 **Fix** (rule 50). Fills get each change when it arrives. A change from another shard's relay, which a left-over watch can cause, is dropped and its tag forgotten.
 
-**Tests.** `a_slow_fetch_gets_every_change_while_another_shard_lags` and `a_change_from_another_shards_relay_is_ignored` in `crates/sim/tests/races.rs`.
+**Tests.** `a_slow_fetch_gets_every_change_while_another_shard_lags` and `a_change_from_another_shards_relay_is_ignored` in `crates/sim/tests/read_path/races.rs`.
 
 No seed had found it, as no fault slowed all fetches and keys were too cold. `hence-sim --focus caches` is a new series of seeds with such faults and load, which also
 compares cached and pushed rows with the model. Without the fix 3 of its first 100 fail. The usual seeds draw what they drew before, and `scripts/test` runs both.

@@ -34,12 +34,13 @@ impl Memory {
 struct Weight {
     own: usize,
     /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
-    engines: usize,
+    /// Nor do its copies of what the cache lacked.
+    incidental: usize,
 }
 
 impl Weight {
     fn total(&self) -> usize {
-        self.own + self.engines
+        self.own + self.incidental
     }
 }
 
@@ -72,12 +73,12 @@ impl Executor {
         let mut weights = Table::default();
         for (&id, call) in &self.work.calls {
             let Some(job) = self.work.jobs.get(&call.job) else { continue };
-            let own = size_of::<Job>() + job.run.fetched_bytes;
-            let weight = weights.entry(call.job).or_insert(Weight { own, engines: 0 });
+            let first = Weight { own: size_of::<Job>(), incidental: job.run.fetched_bytes };
+            let weight = weights.entry(call.job).or_insert(first);
             weight.own += size_of::<Call>() + call.arguments.len() + call.writes.bytes();
             if let Some(runtime) = self.programs.runtime(job.scope.code) {
                 weight.own += runtime.memory(id);
-                weight.engines += runtime.engine_share(id);
+                weight.incidental += runtime.engine_share(id);
             }
         }
         weights

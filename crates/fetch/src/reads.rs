@@ -25,31 +25,17 @@ use crate::stores::Stores;
 const LAST_RESORT: Duration = Duration::from_millis(100);
 /// A large value takes long to send, so a read of one is not hedged before this.
 const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// One read's values must fit a frame, and a function must not be able to fill its reader's memory.
+/// A read is cut short once it has more than this. Its values must fit a frame, and a function must not be able to
+/// fill its reader's memory.
 pub const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
-
-/// What is left of one answer's room.
-#[derive(Clone, Copy)]
-struct Room(Option<usize>);
-
-impl Room {
-    const WHOLE: Room = Room(Some(MAX_ANSWER_BYTES));
-
-    fn take(&mut self, fill: &Fill) {
-        self.0 = self.0.and_then(|left| left.checked_sub(codec::size(fill)));
-    }
-
-    fn is_overfull(self) -> bool {
-        self.0.is_none()
-    }
-}
 
 /// One read, with what its owner wants it for.
 pub struct Pending<T> {
     pub purpose: T,
     pub query: Query,
     slots: Vec<Slot>,
-    room: Room,
+    /// The size of the values that it has.
+    bytes: usize,
     /// The longest that any of its useful gets queued.
     pub wait: Option<Wait>,
     begun: Moment,
@@ -193,10 +179,10 @@ impl<T> Pending<T> {
         now: Moment,
         time_left: Duration,
     ) -> Pending<T> {
-        let mut room = Room::WHOLE;
+        let mut bytes = 0;
         let slot = |want| {
-            let known = if room.is_overfull() { None } else { known(want) };
-            known.iter().for_each(|fill| room.take(fill));
+            let known = if bytes > MAX_ANSWER_BYTES { None } else { known(want) };
+            bytes += known.as_ref().map_or(0, codec::size);
             let part = if known.is_some() { Part::Known } else { Part::Alone };
             Slot { result: known.ok_or(Unable::NotHere), part, asked: 0, unanswered: 0 }
         };
@@ -205,7 +191,7 @@ impl<T> Pending<T> {
             purpose,
             query,
             slots,
-            room,
+            bytes,
             wait: None,
             begun: now,
             deadline: now + time_left,
@@ -219,12 +205,19 @@ impl<T> Pending<T> {
         all.filter(|(_, slot)| slot.part != Part::Known).map(|(want, slot)| (want, &slot.result))
     }
 
-    /// Why it cannot be answered whole, if it cannot.
+    /// The size of the values that it has.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Why it has failed, if it has. One that was only [cut short](MAX_ANSWER_BYTES) has not.
     pub fn failure(&self) -> Option<Unable> {
         let errors = || self.slots.iter().filter_map(|slot| slot.result.as_ref().err().copied());
         let is_final =
             |why: &Unable| matches!(why, Unable::TooLarge | Unable::Expired | Unable::Overloaded(_));
-        errors().find(is_final).or(errors().next().map(|_| Unable::Behind))
+        errors()
+            .find(is_final)
+            .or(errors().next().filter(|_| self.bytes <= MAX_ANSWER_BYTES).map(|_| Unable::Behind))
     }
 
     /// Its purpose, its wants, and one result for each.
@@ -296,7 +289,7 @@ impl<T> Reads<T> {
                     // Rule 43: the leader's snapshot may be another, and the key may have changed in between.
                     let holds = |fill: &Fill| (fill.since..=fill.through).contains(&pending.query.snapshot);
                     if let Some(fill) = fill.take().filter(|fill| !rules::holds(43) || holds(fill)) {
-                        pending.room.take(&fill);
+                        pending.bytes += codec::size(&fill);
                         slot.result = Ok(fill);
                         self.joined += 1;
                     }
@@ -310,8 +303,7 @@ impl<T> Reads<T> {
     /// to wait for.
     fn ask(&mut self, read: u64, slots: impl Iterator<Item = usize>, any: bool, site: Site, io: &mut dyn Io) {
         let Some(pending) = self.pending.get_mut(&read) else { return };
-        if pending.room.is_overfull() {
-            pending.slots.iter_mut().for_each(|slot| slot.result = Err(Unable::TooLarge));
+        if pending.bytes > MAX_ANSWER_BYTES {
             return self.finish(read);
         }
         let now = io.now();
@@ -430,7 +422,7 @@ impl<T> Reads<T> {
                         get.store,
                         pending.query.snapshot
                     );
-                    pending.room.take(fill);
+                    pending.bytes += codec::size(fill);
                 }
                 slot.result = result;
                 pending.is_large |= slot.is_deferred();

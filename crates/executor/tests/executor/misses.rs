@@ -18,6 +18,7 @@ const APP: &str = "import { query, set } from 'hence';
       const all = Array.from({ length }, (_, n) => sets.has(ctx, `${n % 2}`, `${n}`));
       return (await Promise.all(all)).filter((has, n) => has === (n % 5 === 0)).length;
     };
+    export const same = query(async (ctx) => (await sets.hasMany(ctx, Array(1000).fill('0'), '0')).length);
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -63,4 +64,13 @@ fn a_read_that_is_refused_fails_only_its_own_request() {
     let replies =
         run(&["few", "few"], |wants| refusal.take().unwrap_or(Ok(wants.iter().map(member).collect())));
     assert_eq!(replies, [Err(Refusal::Unavailable), Ok(Outcome::Returned("3".into()))]);
+}
+
+#[test]
+fn what_is_missed_many_times_is_asked_for_once() {
+    let replies = run(&["same"], |wants| {
+        assert_eq!(wants.len(), 1);
+        Ok(wants.iter().map(member).collect())
+    });
+    assert_eq!(replies, [Ok(Outcome::Returned("1000".into()))]);
 }

@@ -32,7 +32,8 @@ pub enum Miss {
         query: Query,
         copies: bool,
     },
-    /// One value for each want, where `None` means that it has just been seen in the cache.
+    /// One value for each want, where `None` means that it has just been seen in the cache, or that the answer had
+    /// no room for it.
     Filled {
         id: u64,
         values: Result<Vec<Option<Value>>, Unable>,

@@ -65,7 +65,7 @@ pub enum Unable {
     Expired,
     /// The store does not hold the key's range. From a cache server: the key is not of the executor's app.
     NotHere,
-    /// The answer would be larger than a function may hold.
+    /// One value is larger than a read may give.
     TooLarge,
     /// The store had no room for this beside other large values. It will have, if it is asked again.
     Deferred,

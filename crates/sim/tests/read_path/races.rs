@@ -1,148 +1,19 @@
 //! Races on the read path that are too narrow for seeds to meet often. Each holds up a few messages between real roles.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Reader, Regions};
 use cache_server::CacheServer;
-use causal::{Stamp, Time, View};
-use follow::Identity;
-use lattice::{Change, Count, Family, Key, Kind, Op, Origin, Selector, Value, Write};
-use wire::map::{Node, Role};
-use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use wire::message::invoke::Outcome;
-use wire::message::miss::Miss;
+use causal::{Stamp, View};
+use lattice::{Change, Count, Kind, Op, Origin, Selector, Value};
 use wire::message::publish::Publish;
-use wire::message::read::{Query, Read, Unable, Want};
+use wire::message::read::Read;
 use wire::message::watch::Watch;
 use wire::shards::Shard;
-use wire::{Address, Machine, Message, Peer, Settings};
-use world::{Fate, World};
+use wire::{Machine, Message, Peer, Settings};
+use world::Fate;
 
-const LAYOUT: [(usize, Role); 5] =
-    [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (3, Role::Store), (3, Role::Controller)];
-
-fn key(name: &str, kind: Kind, id: &str) -> Key {
-    Key { family: Family::new("app", name, kind), id: id.into() }
-}
-
-/// Real roles at their default settings, but for the executor, which the test plays.
-struct Cluster {
-    world: World,
-    executor: Address,
-    server: Peer,
-    leader: Peer,
-    reader: Reader,
-    /// The relay that the cache has for its first shard.
-    relay: Address,
-    writes: u64,
-}
-
-impl Cluster {
-    fn found(shards: u8, families: &[(&str, Kind)]) -> Cluster {
-        let (mut world, mut hosts, mut nodes) = (World::new(1), Vec::new(), Vec::new());
-        for (role, number) in
-            LAYOUT.into_iter().flat_map(|(count, role)| (0..count).map(move |it| (role, it)))
-        {
-            let (name, zone) = (format!("{role:?}{number}"), format!("zone{}", number % 3));
-            let host = world.add_host(&name);
-            let (roles, dir) = ([(role, host.address(1))].into(), String::new());
-            nodes.push(Node { name, zone, dir, roles, url: None, draining: false, spare: false, tenure: 0 });
-            hosts.push(host);
-        }
-        let settings = Settings { shards, cache_bytes: Some(16 << 20), ..Settings::default() };
-        let (map, regions) = (control::found([7; 32], settings, 1, nodes), Regions::default());
-        let region = regions.open("app", || 1).unwrap();
-        let registry = registry::Memory::new(map.clone());
-        let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
-        for ((&node, entry), &host) in map.nodes.iter().zip(&hosts) {
-            let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
-            let (role, &at) = entry.roles.iter().next().unwrap();
-            match role {
-                Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
-                Role::Ledger => {
-                    let disk = ledger::MemoryDisk::default();
-                    world.start(host, at, ledger::LedgerNode::new(me, disk, Default::default()));
-                }
-                Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
-                Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
-                _ => world.start(host, at, CacheServer::new(me, regions.clone())),
-            }
-        }
-        world.run_for(Duration::from_secs(3));
-
-        let relay = Rc::new(Cell::new(None));
-        let seen = relay.clone();
-        world.set_filter(move |envelope| {
-            if matches!(envelope.message, Message::Watch(Watch::Subscribe { span, .. }) if span.first.0 == 0)
-            {
-                seen.set(Some(envelope.to));
-            }
-            Fate::Deliver
-        });
-        let (executor, server) =
-            (world.add_probe("executor"), Peer::At(map.with_role(Role::Cache).next().unwrap().1));
-        world.send(executor, server, Miss::Attach { app: "app".into(), secret: region.secret() });
-        world.send(
-            executor,
-            server,
-            Miss::Declare(families.iter().map(|&(it, kind)| (it.into(), kind)).collect()),
-        );
-        world.run_for(Duration::from_secs(1));
-        let (map, relay) = (registry.map(), relay.get().expect("the cache has subscribed"));
-        let leader = Peer::At(map.leader(0).unwrap());
-        Cluster { world, executor, server, leader, reader: Reader::new(region), relay, writes: 0 }
-    }
-
-    /// Returns the time at which the record was saved.
-    fn write(&mut self, writes: Vec<(Key, Op)>) -> Time {
-        self.writes += 1;
-        let write = |(Key { family, id }, op)| Write { family, op, ids: [id].into() };
-        let attempt = Arc::new(Attempt {
-            claim: Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
-            guard: None,
-            view: View::default(),
-            writes: writes.into_iter().map(write).collect(),
-            outcome: Outcome::Returned("null".into()),
-            barrier: false,
-            only_asks: false,
-        });
-        self.world.send(self.executor, self.leader, Append::Submit { id: 0, ledger: 0, attempt });
-        self.answer(|message| match message {
-            Message::Append(Append::Verdict { verdict: Verdict::Saved(saved), .. }) => Some(saved.time()),
-            _ => None,
-        })
-    }
-
-    fn begin_read(&mut self, snapshot: Time, wants: &[(&Key, Selector)]) {
-        let wants =
-            wants.iter().map(|(key, selector)| Want { key: (*key).clone(), selector: selector.clone() });
-        let query = Query::new(snapshot, Vec::from_iter(wants));
-        self.world.send(self.executor, self.server, Miss::Read { id: 0, query, copies: true });
-    }
-
-    /// Reads at the cache's frontier, from the cache if it can.
-    fn read(&mut self, wants: &[(&Key, Selector)]) -> Result<Vec<Option<Value>>, Unable> {
-        self.begin_read(self.reader.frontier(), wants);
-        self.answer(|message| match message {
-            Message::Miss(Miss::Filled { values, .. }) => Some(values),
-            _ => None,
-        })
-    }
-
-    fn answer<T>(&mut self, pick: impl Fn(Message) -> Option<T>) -> T {
-        for _ in 0..5000 {
-            self.world.run_for(Duration::from_millis(1));
-            if let Some(answer) = self.world.received(self.executor).into_iter().find_map(|(_, it)| pick(it))
-            {
-                return answer;
-            }
-        }
-        panic!("no answer in 5 s");
-    }
-}
+use crate::cluster::{Cluster, key};
 
 /// Two users like a post. Returns what the cache then says of its likes.
 fn likes_after(relay_stands_in: bool) -> Option<Value> {

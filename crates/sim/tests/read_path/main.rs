@@ -1,0 +1,5 @@
+//! Caches, relays and stores together, in cases that seeds seldom or never meet.
+
+mod cluster;
+mod costs;
+mod races;

@@ -1,0 +1,12 @@
+# A read was "too large" or not by what was cached
+
+**How it showed.** `hasMany` of one member in 20,000 small sets got a 422 when they were cold, and a 200 when they were cached.
+
+**Cause.** Stores send a small set whole, and a read failed once it had fetched 60 MiB. Any limit on what is *missed* depends on the cache, so to send less would have cured only this form.
+
+**Fix.** Such a read is cut short, and is no error. The function takes what has come, and the executor asks for the rest. One that keeps too much meets its own limit on memory, as it does when all is cached.
+An executor drops a job's old copies once they weigh 64 MiB, and never counts them as a broken limit. Only a single value of over 32 MiB is still "too large".
+
+**Test.** `a_read_that_finds_too_much_for_one_answer_is_cut_short_and_does_not_fail` in `crates/sim/tests/read_path/costs.rs`.
+
+**Cost.** A read of gigabytes now fetches up to its function's 128 MiB, and one answer more, before its 422. In `Miss::Filled`, a missing value may now also mean "ask again".
