@@ -5,8 +5,9 @@
 //! queue shrinks as soon as answers come, and that of clients who each wait for an answer cannot grow past
 //! their number. An overload's does neither, and then it **sheds**: it stays short, and refuses what does not fit.
 //!
-//! Until it is sure, a queue that grows again in a busy round sends its newest call first ([adaptive LIFO]). So whatever is
-//! answered is answered quickly, and the old calls are either refused or served once the excess has passed.
+//! Until it is sure, a queue that grows steeply, and again in a busy round, sends its newest call first ([adaptive LIFO]). So
+//! whatever is answered is answered quickly, and the old calls are either refused or served once the excess has passed.
+//! A mild excess is served in order: calls that were passed over would age at once, and make a short queue look long.
 //! A queue that grows by fits may be unsure for long, so a call is passed over only until a steady overload
 //! would have had it refused.
 //!
@@ -29,6 +30,8 @@ const LONG_WAIT: Duration = Duration::from_millis(150);
 const GROWING_ROUNDS: u32 = 4;
 /// That count begins again after this long without one, so that clients who come and go do not add up.
 const CALM: Duration = Duration::from_millis(500);
+/// Growth is steep if the queue has gained this many calls for each that it has sent. At twice the capacity it gains one.
+const STEEP: f64 = 0.7;
 /// While it sheds, no call waits longer than this.
 const SHORT_WAIT: Duration = Duration::from_millis(30);
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
@@ -53,9 +56,12 @@ pub struct Queue {
     highest_own: u64,
     unserved: u64,
     grew_at: Moment,
-    /// Whether it rose in the last round, and that was busy, and in how many busy rounds it has risen.
-    is_growing: bool,
+    /// Whether it has risen steeply, and did in the last round, and that was busy; and in how many busy rounds it has risen.
+    is_surging: bool,
     growing_rounds: u32,
+    /// This function's backlog when that count began, and how many calls have been sent since.
+    calm_own: u64,
+    sent: u64,
     shedding_until: Moment,
 }
 
@@ -77,8 +83,18 @@ impl Queue {
         self.calls.front().map_or(Duration::ZERO, |&(_, arrived)| now.since(arrived))
     }
 
+    /// Begins to shed as soon as a growing queue is long, which is seldom just when a round ends. Chance may
+    /// keep an overload's from a new height for one round.
+    fn judge(&mut self, now: Moment) {
+        let is_growing = self.growing_rounds >= GROWING_ROUNDS && now.since(self.grew_at) < 2 * ROUND;
+        if is_growing && self.longest_wait(now) >= LONG_WAIT {
+            self.shedding_until = now + SHEDDING_LASTS;
+        }
+    }
+
     /// Whether it is shedding and `is_excess`. If so, it goes on shedding.
     fn sheds(&mut self, is_excess: bool, now: Moment) -> bool {
+        self.judge(now);
         let sheds = is_excess && self.is_shedding(now);
         if sheds {
             self.shedding_until = now + SHEDDING_LASTS;
@@ -105,15 +121,16 @@ impl Queue {
 
     /// Takes the call that is to be sent next.
     pub fn pop(&mut self, now: Moment) -> Option<Ticket> {
+        self.sent += 1;
         self.is_turn_of_retries = !self.is_turn_of_retries;
         if (self.is_turn_of_retries || self.calls.is_empty())
             && let Some(retry) = self.retries.pop_front()
         {
             return Some(retry.ticket);
         }
-        let is_newest_first = self.is_growing
+        let is_newest_first = self.is_surging
             && self.growing_rounds > 1
-            && (SHORT_WAIT..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
+            && (LONG_WAIT / 2..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
         if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|(ticket, _)| ticket)
     }
 
@@ -146,9 +163,12 @@ impl Queue {
     pub fn end_round(&mut self, in_flight: u32, backlog: u64, was_busy: bool, now: Moment) {
         let own = u64::from(in_flight) + self.len() as u64 + self.unserved;
         let has_grown = backlog > self.highest_backlog && own > self.highest_own;
-        self.is_growing = has_grown && was_busy;
+        let is_steep = own.saturating_sub(self.calm_own) as f64 >= STEEP * self.sent as f64;
+        self.is_surging = has_grown && was_busy && is_steep;
         if self.is_empty() || now.since(self.grew_at) >= CALM {
             self.growing_rounds = 0;
+            self.calm_own = own;
+            self.sent = 0;
         }
         if self.is_empty() {
             self.highest_backlog = backlog;
@@ -158,9 +178,7 @@ impl Queue {
             self.highest_own = own;
             self.grew_at = now;
             self.growing_rounds += u32::from(was_busy);
-            if self.growing_rounds >= GROWING_ROUNDS && self.longest_wait(now) >= LONG_WAIT {
-                self.shedding_until = now + SHEDDING_LASTS;
-            }
+            self.judge(now);
         }
     }
 }
@@ -208,6 +226,23 @@ mod tests {
                 queue.end_round(0, round, was_busy, at(40 * round));
             }
             assert_eq!(queue.pop(at(120)), Some(first));
+        }
+    }
+
+    #[test]
+    fn a_queue_is_judged_as_soon_as_it_is_long_but_not_once_it_has_stopped_growing() {
+        assert!(!grown(140).admits(10.0, at(1010)));
+        assert!(grown(40).admits(10.0, at(1110)));
+    }
+
+    #[test]
+    fn a_mild_excess_is_served_in_order() {
+        let mut queue = Queue::default();
+        for round in 0..8 {
+            let now = at(500 + 50 * round);
+            (0..30).for_each(|call| queue.push(30 * round + call, now));
+            (0..20).for_each(|call| assert_eq!(queue.pop(now), Some(20 * round + call)));
+            queue.end_round(0, 10 * (round + 1), true, now);
         }
     }
 

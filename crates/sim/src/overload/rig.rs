@@ -64,7 +64,9 @@ pub struct Rig {
 impl Rig {
     /// The app has no executor yet, and may have one on each machine. `round_trip` is the mean between machines.
     pub fn cold(round_trip: Duration) -> Rig {
-        let mut random = Random::new(1);
+        // Any change to messages acts like another seed, so a scenario should pass with nearly all of them.
+        let seed = std::env::var("HENCE_OVERLOAD_SEED").map_or(1, |seed| seed.parse().expect("a number"));
+        let mut random = Random::new(seed);
         let plan = Plan {
             storage_nodes: 6,
             controllers: MACHINES,

@@ -1,0 +1,17 @@
+# Two simulated overloads passed only with some seeds
+
+**How it showed.** `a_step_from_no_executors_and_cold_caches_keeps_nobody_waiting` failed with 6 of 45 other seeds, with waits of 200 to 249 ms. `caches_fill_while_a_relay_is_short`
+failed with 3 of 21, by refusing calls in an excess that was over in 300 ms. Any change to messages acts like a new seed.
+
+**Cause.** Both were the gateway's queue. It sent the newest call first under any growth, so its oldest call aged as fast as the clock. A queue that would have been served in 100 ms
+then looked long, and shed. And it was judged only at the end of a round in which it had reached a new height, so up to 100 ms after it was long.
+
+**Fix.** The newest call goes first only if the queue has gained 0.7 calls for each that it sent, and its oldest has waited 75 ms. A growing queue sheds as soon as that call has waited 150 ms.
+The tests' limits, load and seed are unchanged. `HENCE_OVERLOAD_SEED` runs them with another.
+
+**Tests.** `a_mild_excess_is_served_in_order` and `a_queue_is_judged_as_soon_as_it_is_long…` in `crates/gateway/src/queue.rs`. The first scenario now passes with seeds 1 to 90, and the second with 1 to 150.
+The first's longest wait is about 188 ms, and was 198 at worst: 150 in the queue, and up to 50 in flight. So about one seed in a hundred may still fail it.
+
+**Cost.** In the first six seconds at twice the capacity, answers' p99 rose from about 45 ms to 65, against a limit of 100.
+
+**Tried.** Oldest first always passes both, but makes that p99 135 ms. A threshold of 0.85 made it up to 98. Shedding after 135 ms gave the first scenario 20 ms of margin, and failed the second once in 150.
