@@ -23,6 +23,9 @@ use super::{Launch, Launcher};
 /// More would only compete for the cores with executors that are serving.
 const STARTING_AT_ONCE: usize = 8;
 const START_LIMIT: Duration = Duration::from_secs(20);
+/// So many starts in a row may fail for ports that are in use.
+const MAX_FAILURES: u32 = 2 * STARTING_AT_ONCE as u32;
+const TRY_AGAIN: Duration = Duration::from_secs(30);
 /// Time for gateways to hear that an executor has left the roster, before it refuses them.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A process that dies younger than this is not replaced until it would have been this old.
@@ -97,7 +100,12 @@ impl Crew {
     }
 
     pub fn cannot_start(&self) -> bool {
-        self.failures > 2 * STARTING_AT_ONCE as u32
+        self.failures > MAX_FAILURES
+    }
+
+    /// Whether its slots are better off elsewhere. That wears off, as only a start can show that it is mended.
+    pub fn is_failing(&self, now: Moment) -> bool {
+        self.cannot_start() && now < self.start_after + TRY_AGAIN
     }
 
     pub fn berths(&self) -> BTreeMap<Text, Vec<Berth>> {
@@ -230,6 +238,10 @@ impl Crew {
                 }
                 (Some(id), ..) => {
                     tracing::warn!("killing the executor at {address}, which does not respond");
+                    if pid.is_none() && stage != Stage::Leaving {
+                        // A start that hangs is no matter of ports, and many more would take minutes.
+                        self.failures = self.failures.max(MAX_FAILURES);
+                    }
                     self.launcher.kill(id);
                     START_LIMIT
                 }

@@ -86,9 +86,15 @@ impl Agent {
         }
     }
 
-    fn roll(&self) -> Fleet {
+    fn roll(&self, now: Moment) -> Fleet {
         let (agent, room) = (self.uplink.node(), self.crew.room() as u32);
-        Fleet::Roll(Roll { agent, cores: self.cores, room, apps: self.crew.berths() })
+        Fleet::Roll(Roll {
+            agent,
+            cores: self.cores,
+            room,
+            is_failing: self.crew.is_failing(now),
+            apps: self.crew.berths(),
+        })
     }
 
     fn roll_period(&self) -> Duration {
@@ -148,7 +154,7 @@ impl Machine for Agent {
         match (message, from) {
             (Message::Control(message), _) => {
                 if matches!(message, Control::Pulse(_)) && self.informed.insert(from) {
-                    io.send(from, self.roll().into());
+                    io.send(from, self.roll(now).into());
                 }
                 if self.uplink.receive(from, message, io) {
                     self.tend_due = now;
@@ -192,7 +198,7 @@ impl Machine for Agent {
         let mut roll_due = if self.crew.changed { self.last_roll + gathering } else { Moment::NEVER };
         if io.now() >= roll_due || self.rounds * self.uplink.period() >= self.roll_period() {
             (self.last_roll, self.rounds, self.crew.changed, roll_due) = (io.now(), 0, false, Moment::NEVER);
-            self.tell_controllers(self.roll(), io);
+            self.tell_controllers(self.roll(io.now()), io);
         }
         let heartbeat = self.uplink.poll(io, || Report {
             waiting_for: Vec::from_iter(

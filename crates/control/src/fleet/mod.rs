@@ -297,6 +297,11 @@ impl Fleet {
         let offer = |agent: &Agent| Offer::new(&agent.roll, agent.machine_busy);
         let mut offers: BTreeMap<NodeId, Offer> =
             present().filter(|(node, _)| usable(*node)).map(|(&node, agent)| (node, offer(agent))).collect();
+        // One that cannot start executors is left to go on trying only if there is no other.
+        let is_sound = |node: &NodeId| !self.agents[node].roll.is_failing;
+        if offers.keys().any(is_sound) {
+            offers.retain(|node, _| is_sound(node));
+        }
         self.ejections.revise(&Vec::from_iter(offers.keys().copied()), slow, now);
         offers.retain(|&node, _| !self.ejections.contains(node));
 

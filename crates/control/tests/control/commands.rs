@@ -222,3 +222,17 @@ fn an_edit_of_the_settings_does_not_undo_one_that_it_has_not_seen() {
     let refusal = cluster.edit(1, to(Settings { push_limit: 1, ..Settings::default() }));
     assert_eq!(refusal, Err(Declined::Invalid(hence_control::SETTINGS_CHANGED.into())));
 }
+
+#[test]
+fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controllers_started() {
+    let mut cluster = Cluster::start();
+    cluster.agents.into_iter().for_each(|host| cluster.world.kill(host));
+    cluster.world.kill(cluster.world.host_of(cluster.gateways[1]));
+    for index in 0..3 {
+        cluster.world.kill(cluster.controllers[index]);
+        cluster.start_controller(index);
+    }
+    cluster.world.run_for(ms(12_000));
+    let pulse = cluster.gateway(0).uplink.pulse();
+    assert!(pulse.wall > world::GENESIS && pulse.date_bounds.is_some());
+}

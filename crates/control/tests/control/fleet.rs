@@ -288,3 +288,23 @@ fn ports_in_use_are_skipped_and_logs_are_read_once() {
         assert!(matches!(reply, Ok(Reply::Logs { lines, next: 1 }) if lines.len() == expected));
     }
 }
+
+#[test]
+fn an_agent_that_cannot_start_executors_gives_up_its_slots_until_it_can() {
+    for (hangs, limit) in [(false, 4000), (true, 23_000)] {
+        let mut cluster = Cluster::scaled(0, 0);
+        let break_first = |cluster: &Cluster, is_broken: bool| {
+            let mut launcher = cluster.launchers[0].0.lock().unwrap();
+            launcher.hangs = is_broken && hangs;
+            launcher.ports_in_use = (100..400).filter(|_| is_broken && !hangs).collect();
+        };
+        break_first(&cluster, true);
+        cluster.scale(3, 3);
+        cluster.load(0.0, ms(limit));
+        assert_eq!(cluster.roster().slots.iter().flatten().count(), 3);
+
+        break_first(&cluster, false);
+        cluster.load(0.0, ms(40_000));
+        assert_eq!(cluster.launchers[0].0.lock().unwrap().running.len(), 1);
+    }
+}

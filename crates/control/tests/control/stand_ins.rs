@@ -92,6 +92,8 @@ pub struct Pretended {
     pub started: usize,
     pub machine_busy: f32,
     pub ports_in_use: Vec<u16>,
+    /// Its executors never become ready.
+    pub hangs: bool,
     /// Its executors end only if they are killed.
     pub ignores_drain: bool,
     events: VecDeque<Launched>,
@@ -106,6 +108,9 @@ impl Launcher for Pretend {
         }
         let pid = state.started as u32;
         state.running.insert(id, (launch, Duration::ZERO));
+        if state.hangs {
+            return;
+        }
         state.events.extend([Launched::Ready { id, pid }, Launched::Printed { id, line: "hello".into() }]);
     }
 

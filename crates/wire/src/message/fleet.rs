@@ -39,6 +39,8 @@ pub struct Roll {
     pub cores: u32,
     /// How many it can run at all.
     pub room: u32,
+    /// Whether it has lately been unable to start any.
+    pub is_failing: bool,
     pub apps: BTreeMap<Text, Vec<Berth>>,
 }
 
