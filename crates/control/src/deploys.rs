@@ -31,6 +31,8 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
         {
             app.earlier.remove(0);
         }
+    } else if app.outdated_feeds().next().is_some() {
+        switch(app, new, allow_loss, version)?;
     }
     Ok(())
 }
@@ -51,7 +53,10 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
     for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {
         retired.mutations.insert(name.clone(), RetiredMutation { guard: function.guard.clone(), version });
     }
-    retired.families.extend(app.manifest.families.clone());
+    for (name, family) in &app.manifest.families {
+        // If it is there already, that is the later declaration, and this code came back with a restore.
+        retired.families.entry(name.clone()).or_insert_with(|| family.clone());
+    }
 
     for (name, function) in &new.manifest.functions {
         let Some(before) = retired.mutations.remove(name) else { continue };
@@ -73,10 +78,13 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
 
     let (mut losses, mut flags) = (Vec::new(), String::new());
     for (name, family) in &new.manifest.families {
-        let lost = retired.families.remove(name).and_then(|before| loss(name, &before, family));
-        if let Some(lost) = lost.filter(|_| !allow_loss.contains(name)) {
-            losses.push(lost);
-            flags += &format!(" --allow-loss {name}");
+        match retired.families.remove(name).and_then(|before| loss(name, &before, family)) {
+            None => {}
+            Some(_) if allow_loss.contains(name) => *retired.losses.entry(name.clone()).or_default() += 1,
+            Some(lost) => {
+                losses.push(lost);
+                flags += &format!(" --allow-loss {name}");
+            }
         }
     }
     if !losses.is_empty() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use causal::LedgerId;
 use registry::{Registry, Request};
+use wire::keeps::Keeps;
 use wire::map::{CodeId, Epoch, Map, Role};
 use wire::message::control::Control;
 use wire::{Io, Moment, Peer};
@@ -35,6 +36,10 @@ pub struct Keeper {
     read_due: Moment,
     trouble: Option<String>,
     proposals: BTreeMap<LedgerId, Proposal>,
+    /// What ledger nodes remember of feeds. Every map that this controller writes has it.
+    keeps: Keeps,
+    /// The last version that was found to have all of that.
+    keeps_checked: u64,
     /// Who wants to know whether the registry answers the next request.
     pub knocks: BTreeSet<Peer>,
 }
@@ -63,12 +68,22 @@ impl Keeper {
         self.proposals.insert(ledger, Proposal { epoch, due, expires: now + PROPOSAL_LIFE });
     }
 
-    /// The map with every proposed epoch whose turn has come, if there is any.
+    pub fn propose_keeps(&mut self, keeps: &Keeps) {
+        if self.keeps.join(keeps) {
+            self.keeps_checked = 0;
+        }
+    }
+
+    /// The map with every proposed epoch whose turn has come, if there is any, or if it has forgotten a feed's `keep`.
     pub fn draft(&mut self, map: &Map, now: Moment) -> Option<Map> {
         let current =
             |ledger: LedgerId| map.ledgers.get(usize::from(ledger)).map_or(u64::MAX, |epoch| epoch.number);
         self.proposals.retain(|&ledger, held| now < held.expires && held.epoch.number > current(ledger));
-        let mut draft = None;
+        let mut draft =
+            (self.keeps_checked != map.version && self.keeps.is_ahead_of(map)).then(|| map.clone());
+        if draft.is_none() {
+            self.keeps_checked = map.version;
+        }
         for (&ledger, Proposal { epoch, due, .. }) in &self.proposals {
             let known = epoch.members.iter().all(|member| map.address(member.node, Role::Ledger).is_some());
             if now >= *due && known {
@@ -85,6 +100,7 @@ impl Keeper {
         registry: &mut dyn Registry,
         now: Moment,
     ) {
+        self.keeps.mend(&mut draft);
         draft.version += 1;
         self.busy = true;
         registry.submit(Request::Swap { map: Arc::new(draft), new_code }, now);

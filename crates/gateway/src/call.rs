@@ -79,13 +79,17 @@ pub(crate) struct Directory {
     pub signer: Signer,
     /// From the hash of a key to its app.
     keys: Table<[u8; 32], Text>,
+    /// The apps whose code would destroy entries of a feed (rule 77).
+    held: Vec<Text>,
 }
 
 impl Directory {
     pub fn new(map: Arc<Map>) -> Directory {
         let keys =
             map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
-        Directory { signer: Signer::new(&map.secret), keys: keys.collect(), map }
+        let held = map.apps.iter().filter(|(_, app)| app.outdated_feeds().next().is_some());
+        let held = held.map(|(name, _)| name.clone()).collect();
+        Directory { signer: Signer::new(&map.secret), held, keys: keys.collect(), map }
     }
 
     /// The app that a call is for, and its name, if the call has a key of that app.
@@ -138,6 +142,9 @@ impl Directory {
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),
             traced: false,
         };
+        if is_mutation && self.held.contains(name) {
+            return Err(Problem::Held);
+        }
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }
     }
 }

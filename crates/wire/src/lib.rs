@@ -8,6 +8,7 @@ pub mod codec;
 mod dates;
 pub mod flow;
 pub mod import;
+pub mod keeps;
 mod machine;
 pub mod map;
 pub mod message;

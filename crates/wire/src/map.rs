@@ -331,6 +331,14 @@ pub struct App {
     pub scale: Scale,
 }
 
+impl App {
+    /// The feeds that were last told to keep more than its code says, by a deploy that a restore of the registry has undone.
+    /// While there are any, it is held: its mutations are refused until the next deploy (rule 77).
+    pub fn outdated_feeds(&self) -> impl Iterator<Item = (&Text, &Declaration)> {
+        self.retired.families.iter().filter(|(name, _)| self.manifest.families.contains_key(*name))
+    }
+}
+
 /// One version of an app's code.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deploy {
@@ -345,8 +353,11 @@ pub struct Deploy {
 pub struct Retired {
     /// Each is kept until no request to it can be retried.
     pub mutations: BTreeMap<Text, RetiredMutation>,
-    /// These are kept for good, as their data is.
+    /// These are kept for good, as their data is. One that the current code declares too is [outdated](App::outdated_feeds).
     pub families: BTreeMap<Text, Declaration>,
+    /// How often an operator has let each family lose data.
+    #[serde(default)]
+    pub losses: BTreeMap<Text, u64>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

@@ -66,6 +66,15 @@ pub fn warnings(status: &Status) -> Vec<String> {
         warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
     }
     warnings.extend(unfinished_import(&status.map));
+    for (name, app) in &status.map.apps {
+        warnings.extend(app.outdated_feeds().map(|(feed, _)| {
+            format!(
+                "{name} takes no mutations: a restore of the registry has brought back code that keeps less of {feed} \
+                 than a later deploy did. Deploy that code again, or give up the older entries with `hence deploy \
+                 --allow-loss {feed}`"
+            )
+        }));
+    }
     warnings
         .extend(lost_keys(status, &Lost::of(status)).map(|lost| format!("{lost}; see `hence storage lost`")));
     warnings

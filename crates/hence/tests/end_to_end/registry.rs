@@ -4,8 +4,9 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::eventually;
-use crate::machines::{Fleet, Foreground, host};
+use crate::harness::{Cluster, eventually, succeeds};
+use crate::identity::copy;
+use crate::machines::{EVERYTHING, Fleet, Foreground, host};
 
 impl Fleet {
     fn etcdctl(&self, machine: usize, words: &str) -> Command {
@@ -109,4 +110,109 @@ fn two_members_that_an_operator_has_removed_come_back_one_by_one() {
         assert_eq!(fleet.ask_etcd(machine, "get key --print-value-only"), "old");
     }
     assert_eq!(fleet.etcd_members(4).len(), 5);
+}
+
+fn orders(keep: u32) -> String {
+    format!(
+        r#"import {{ feed, mutation, query }} from "hence";
+        const orders = feed("orders", {{ keep: {keep} }});
+        export const add = mutation((ctx, count) => {{ while (count--) orders.append(ctx, "all", count); }});
+        export const size = query((ctx) => orders.size(ctx, "all"));"#
+    )
+}
+
+/// Waits until it serves, and recovers the ledgers that ask for it, as the guide says.
+fn recover(cluster: &Cluster) {
+    eventually("it serves again", || {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        if status.contains("`hence ledger recover`") {
+            _ = cluster.command("ledger recover").output();
+        }
+        status.contains("Serving at").then_some(())
+    });
+}
+
+/// By the guide's steps. The controllers' machines lose their disks, as they are etcd's too.
+#[test]
+fn a_restored_snapshot_destroys_no_entry_of_a_feed() {
+    let fleet = Fleet::init("etcds", 3);
+    let cluster = &fleet.cluster;
+    let start = || {
+        let roles =
+            |machine| if machine < 3 { "controller" } else { EVERYTHING.trim_start_matches("controller,") };
+        let nodes = (0..6).map(|machine| fleet.join(machine, roles(machine)));
+        Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)).chain(nodes))
+    };
+    let running = start();
+    fleet.wait_until_serving(6);
+    let http = fleet.client().http;
+    let mut client = cluster.deploy(&cluster.write_app("shop", &orders(5)));
+    client.http = http;
+    fleet.ask_etcd(0, "snapshot save snapshot");
+    cluster.deploy(&cluster.write_app("shop", &orders(1000)));
+    client.call("add", json!(50)).ok();
+
+    drop(running);
+    let member = |machine| {
+        let (host, port) = (host(machine), fleet.etcd_port);
+        (format!("{host}-{port}"), format!("https://{host}:{}", port + 1))
+    };
+    let members = Vec::from_iter((0..3).map(member).map(|(name, url)| format!("{name}={url}"))).join(",");
+    for machine in 0..3 {
+        fleet.wipe(&format!("etcd-{machine}"));
+        fleet.wipe(&format!("join-{machine}"));
+        let (name, url) = member(machine);
+        succeeds(&mut fleet.etcdctl(
+            machine,
+            &format!(
+                "snapshot restore snapshot --data-dir etcd-{machine} --name {name} --initial-advertise-peer-urls {url} \
+                 --initial-cluster {members} --initial-cluster-token restored"
+            ),
+        ));
+    }
+    let _running = start();
+    recover(cluster);
+
+    let refused = eventually("an append is settled, or held", || {
+        let answer = client.post("add", Some("after the restore"), b"1").ok()?;
+        (answer.status == 200 || answer.body["code"] == "held").then_some(answer.status)
+    });
+    assert_eq!((refused, client.call("size", json!({})).ok()), (503, json!(50)));
+    assert!(cluster.run("status").contains("--allow-loss orders"));
+    cluster.write_app("shop", &orders(5));
+    assert!(cluster.refuses("deploy shop").contains("from 1000 to 5"));
+    cluster.deploy(&cluster.write_app("shop", &orders(1000)));
+    client.send("add", "after the restore", json!(1)).ok();
+    assert_eq!(client.call("size", json!({})).ok(), json!(51));
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 4 --serving 1");
+    let mut client = cluster.deploy(&cluster.write_app("shop", &orders(5)));
+    let (registry, snapshot) = (cluster.dir().join("registry"), cluster.scratch.path().join("snapshot"));
+    cluster.run("down");
+    copy(&registry, &snapshot);
+    cluster.up("");
+    cluster.deploy(&cluster.write_app("shop", &orders(1000)));
+    client.call("add", json!(50)).ok();
+    cluster.run("down");
+    std::fs::remove_dir_all(&registry).unwrap();
+    copy(&snapshot, &registry);
+    for node in cluster.status().nodes {
+        cluster.run(&format!("node start {}", node.id));
+    }
+    recover(&cluster);
+    cluster.wait_until_whole();
+
+    let away = &cluster.nodes("store")[0];
+    away.kill();
+    cluster.write_app("shop", &orders(5));
+    cluster.run("deploy shop --allow-loss orders");
+    cluster.run(&format!("node start {}", away.id));
+    cluster.wait_until_whole();
+    client.call("add", json!(1)).ok();
+    assert_eq!(client.call("size", json!({})).ok(), json!(5));
 }

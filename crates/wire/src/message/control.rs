@@ -7,6 +7,7 @@ use causal::{LedgerId, Time};
 use lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
+use crate::keeps::Keeps;
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
@@ -247,4 +248,6 @@ pub enum Amendment {
     /// Takes effect if the ledger's current epoch is an earlier one. That is the one just before,
     /// unless the registry has been restored from an old copy.
     NextEpoch { ledger: LedgerId, epoch: Epoch },
+    /// Takes effect whenever the map has forgotten any of these. It is sent once on each connection.
+    Keeps(Keeps),
 }

@@ -1,0 +1,23 @@
+# A restored registry destroyed a feed's entries
+
+**How it showed.** A feed's `keep` was raised from 5 to 1,000 after a snapshot of etcd. The restore brought back the old code, and its first
+append left 5 entries of 51. Nothing warned.
+
+**Cause.** Only the map knew what deploys had declared.
+
+**Fix** (rule 77, `wire/src/keeps.rs`). Every ledger node keeps each feed's `keep` in a file, `feeds`, and tells each controller that it connects
+to. A controller puts what the map has forgotten among the app's retired families, in every map that it writes. Until then the ledger node takes
+no map, so after a restart nothing is committed. Gateways then refuse that app's mutations, and the next deploy is compared with the later `keep`.
+The map counts the losses that operators have allowed, so that a node which was away does not take a lowered `keep` for a restore.
+
+| Also considered | |
+|---|---|
+| Hold every app after any restore | Nothing tells a restore for sure, as versions are raised again. It would also stop apps that have nothing to lose |
+| Have controllers remember | They share their machines with etcd, and so are lost with it |
+| Store the `keep` in each feed's row | No operator would be needed. But every append would have to say which deploy it is from, and the rows' format would change |
+
+**Tests.** `registry::a_restored_snapshot_destroys_no_entry_of_a_feed` follows the guide with a real `etcdctl` snapshot, and empty disks for the
+controllers. `a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away` is the other side.
+
+**Cost.** One synced write on each ledger node when a deploy changes a feed. A new amendment, a new field in the map, which older maps lack
+harmlessly, and `503 held`. A deploy does not wait for the ledger nodes, so one that none of them has heard of is still forgotten.
