@@ -20,6 +20,7 @@ mod harness;
 mod hostile;
 mod identity;
 mod imports;
+mod ledger_disks;
 mod machines;
 mod operating;
 mod registry;

@@ -20,7 +20,7 @@ use wire::Room;
 pub trait Disk: Send {
     fn list(&mut self) -> io::Result<Vec<String>>;
 
-    /// Up to `length` bytes; fewer if the file ends first.
+    /// Up to `length` bytes; fewer if the file ends first. Sectors that the disk has lost read as zeroes.
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     /// Makes the file if need be, writes, and syncs. After an error any part may have been written.

@@ -148,11 +148,13 @@ impl Files {
         self.damaged += 1;
         let name = format!("{LABEL}-{:08x}-{}{SET_ASIDE}", self.salt, self.damaged);
         tracing::warn!("the ledgers' {LABEL} is damaged or missing; what is left is kept as {name}");
-        let left = match self.disk.read(LABEL, 0, u32::MAX as usize) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read?,
-        };
-        self.disk.commit(&name, 0, &left)?;
+        if self.disk.list()?.iter().any(|found| found == LABEL) {
+            // The new one must not lie on the same sector, which may be a bad one.
+            self.queue(Chore::Rename { name: LABEL.into(), to: name.clone() });
+            self.finish_chores()?;
+        } else {
+            self.disk.commit(&name, 0, &[])?;
+        }
         self.set_aside.insert(name, Ticket(0));
         self.write_label()
     }
