@@ -14,11 +14,11 @@ one reservation. Each says which was its last but one. A member that lacks that 
 could not have made an epoch between them, which holds whenever two machines or a zone are all that is lost.
 
 **Otherwise it stops** (rule 72). Each recovery that could fork the log begins a *branch*, and an epoch names the last 16. A node whose own epoch is on another
-branch takes no part, keeps its files, and tells the members, who seal the epoch. `hence status` says that the ledger has forked. `hence ledger recover` goes on with
+branch takes no part, keeps its files, and tells the members, who seal the epoch. Controllers grant no leases, move no ranges and let no store drop stray rows. `hence status` says that the ledger has forked. `hence ledger recover` goes on with
 the registry's branch, and the other's files are set aside.
 
 **Tests.** `rule_70_two_old_disks_wait_for_the_nodes_that_know_better`, `rule_70_a_member_that_was_only_frozen_does_not_go_on_with_two_old_disks` and
-`rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files`.
+`rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files`; for controllers, `rule_72_no_lease_is_granted_while_a_ledger_has_forked`.
 
 **Cost.** See [the restored registry](bug-restored-registry-empties-ledger.md). Epochs in the map have a new field, of at most about 700 bytes.
 

@@ -73,6 +73,10 @@ impl RollCall {
         self.later.is_some_and(|(_, heard)| now.since(heard) < span)
     }
 
+    pub fn has_forked(&self) -> bool {
+        !self.diverged.is_empty()
+    }
+
     pub fn has_diverged(&self, node: NodeId) -> bool {
         self.diverged.contains(&node)
     }

@@ -93,6 +93,8 @@ impl Participant {
             closed,
             whole: self.is_whole(cx),
             refusal: self.refusal(cx),
+            has_forked: self.has_diverged(cx)
+                || matches!(&self.duty, Duty::Sealed(recovery) if recovery.roll_call.has_forked()),
         })
     }
 

@@ -3,6 +3,7 @@
 use hence_ledger::{Disk, Tuning};
 use wire::map::{Epoch, Map, NodeId};
 use wire::message::append::Verdict;
+use wire::message::control::Report;
 use wire::message::replicate::Step;
 
 use crate::cluster::{millis, seconds};
@@ -288,10 +289,12 @@ fn rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files() {
         script.wait(millis(500));
         expect_to_wait(&mut script, "has forked");
         assert_eq!(logs(&script, ".log"), before);
+        assert!(script.registry.borrow().reports.values().all(Report::has_forked));
 
         script.recover();
         script.wait(seconds(2));
         assert_eq!(script.waiting_for(), [""; 0]);
+        assert!(!script.registry.borrow().reports.values().any(Report::has_forked));
         script.expect_receipt(2, stamp);
         assert_eq!(script.replay().keys, [0, 2]);
         assert_eq!(logs(&script, ".log.damaged"), before);

@@ -97,6 +97,7 @@ impl Machine for Ledger {
             closed: self.closed,
             whole: true,
             refusal: None,
+            has_forked: false,
         }]);
         self.next_tick.min(self.uplink.poll(io, || Report { detail, ..Report::default() }))
     }

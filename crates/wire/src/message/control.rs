@@ -112,6 +112,12 @@ pub struct Report {
     pub detail: Detail,
 }
 
+impl Report {
+    pub fn has_forked(&self) -> bool {
+        matches!(&self.detail, Detail::Ledger(ledgers) if ledgers.iter().any(|ledger| ledger.has_forked))
+    }
+}
+
 /// The places that a store holds, but neither has nor is about to get.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Missing {
@@ -172,6 +178,8 @@ pub struct LedgerReport {
     pub whole: bool,
     /// It leads, and turns writes away for this reason.
     pub refusal: Option<String>,
+    /// It is on another branch than the registry, or has been stopped by a node that is.
+    pub has_forked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
