@@ -10,7 +10,7 @@ use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use wire::map::{Epoch, Map, Node, NodeId, Role};
 use wire::message::control::{Amendment, Control, DateBounds, Pulse, Report};
 use wire::message::replicate::{Replicate, Step};
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use wire::{Address, Io, Machine, Message, Moment, Peer, Room, Settings};
 use world::{Fate, Host, Random, World};
 
 pub const fn millis(count: u64) -> Duration {
@@ -27,6 +27,8 @@ pub struct Registry {
     /// Nothing is trimmed unless a test says that the stores have it.
     pub trim: Time,
     pub down: bool,
+    /// Which mutations the stores have room for.
+    pub room: Room,
     pub reports: BTreeMap<NodeId, Report>,
     /// While there is a shelf, proposals go on it, and land only when a test says so.
     pub shelf: Option<Vec<(LedgerId, Epoch)>>,
@@ -52,7 +54,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, down, reports, shelf } = &mut *self.registry.borrow_mut();
+        let Registry { map, trim, down, room, reports, shelf } = &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 self.listeners.insert(from);
@@ -65,6 +67,7 @@ impl Machine for Controller {
                     asked: heartbeat.sent,
                     date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
+                    room: *room,
                     ..Pulse::default()
                 };
                 io.send(from, Control::Pulse(pulse).into());
@@ -134,6 +137,7 @@ impl Cluster {
             map,
             trim: Time::ZERO,
             down: false,
+            room: Room::Ample,
             reports: BTreeMap::new(),
             shelf: None,
         }));

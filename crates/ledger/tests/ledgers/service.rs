@@ -146,3 +146,16 @@ fn a_follower_that_takes_nothing_is_sent_one_window() {
     script.wait(millis(100));
     assert_eq!(script.published().keys, Vec::from_iter(8..12));
 }
+
+#[test]
+fn a_cluster_that_has_no_room_still_saves_a_controllers_probe() {
+    let mut script = Script::new(3, Tuning::default());
+    script.registry.borrow_mut().room = wire::Room::Exhausted;
+    script.wait(seconds(1));
+    assert!(matches!(script.request(1), Verdict::StorageFull));
+    let mut empty = Attempt { writes: Vec::new(), ..script.attempt(2) };
+    let probe = empty.clone();
+    empty.claim.issued = Issued::Dated(script.wall());
+    assert!(matches!(script.ask(empty), Verdict::StorageFull));
+    assert!(matches!(script.ask(probe), Verdict::Saved(_)));
+}

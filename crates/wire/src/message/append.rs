@@ -42,6 +42,13 @@ pub struct Attempt {
     pub only_asks: bool,
 }
 
+impl Attempt {
+    /// Whether it is a controller's, which grants no lease until it is saved. No client's key is `Unknown`.
+    pub fn is_probe(&self) -> bool {
+        self.writes.is_empty() && self.claim.issued == Issued::Unknown
+    }
+}
+
 /// Which request an attempt belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
