@@ -24,6 +24,10 @@ pub fn heartbeat_interval(last: Time, cx: &Context) -> Duration {
 
 /// A connection that breaks is made again. This many losses in a row mean that nobody is there.
 pub const LOSSES: u32 = 3;
+/// How long a leader may give no verdict on any of the attempts that a backup keeps passing on.
+const NO_VERDICT: Duration = Duration::from_millis(2500);
+/// An executor tries each member in turn, a second apart. After a longer pause it has been served, or has given up.
+const DETOURS_ENDED: Duration = Duration::from_secs(5);
 
 pub fn acknowledge(leader: Peer, batch: Batch, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
     let epoch = batch.epoch;
@@ -41,11 +45,13 @@ pub struct Backup {
     timeout: Option<Duration>,
     /// Connections with the leader that have broken or failed since then.
     losses: u32,
+    /// When it passed on the first and the last of the attempts since the leader's last verdict.
+    unanswered: Option<(Moment, Moment)>,
 }
 
 impl Backup {
     pub fn new(now: Moment) -> Backup {
-        Backup { leader: None, heard: now, timeout: None, losses: 0 }
+        Backup { leader: None, heard: now, timeout: None, losses: 0, unanswered: None }
     }
 
     pub fn sync(
@@ -56,7 +62,7 @@ impl Backup {
         cx: &mut Context,
     ) -> io::Result<()> {
         acknowledge(from, batch, replica, cx)?;
-        *self = Backup { leader: Some(from), timeout: self.timeout, ..Backup::new(cx.now()) };
+        *self = Backup { leader: Some(from), heard: cx.now(), losses: 0, ..*self };
         Ok(())
     }
 
@@ -76,6 +82,21 @@ impl Backup {
         }
     }
 
+    /// Notes that it has passed an attempt on to the leader.
+    pub fn passed_on(&mut self, now: Moment) {
+        let run = self.unanswered.filter(|&(_, last)| now.since(last) < DETOURS_ENDED);
+        self.unanswered = Some((run.map_or(now, |(first, _)| first), now));
+    }
+
+    pub fn heard_a_verdict(&mut self) {
+        self.unanswered = None;
+    }
+
+    /// Whether attempts reach the leader neither from their executors nor from here.
+    pub fn leader_is_deaf(&self) -> bool {
+        self.unanswered.is_some_and(|(first, last)| last.since(first) >= NO_VERDICT)
+    }
+
     pub fn leader_is_gone(&self) -> bool {
         self.losses >= LOSSES
     }
@@ -83,7 +104,7 @@ impl Backup {
     /// When to give up on the leader. `default` holds until the leader has named a timeout.
     pub fn deadline(&self, default: Duration, cx: &Context) -> Moment {
         match self.timeout {
-            _ if self.leader_is_gone() => self.heard,
+            _ if self.leader_is_gone() || self.leader_is_deaf() => self.heard,
             Some(timeout) if self.losses == 0 => self.heard + timeout,
             // A heartbeat may have been lost with the connection.
             timeout => self.heard + batch_interval(cx) + timeout.unwrap_or(default),

@@ -2,6 +2,9 @@
 //!
 //! The backups hear the leader, so to them nothing is wrong, and one executor's word is too little to
 //! end an epoch on. A detour needs no suspicion, and so cannot be a false one.
+//!
+//! If the backup gets no verdicts either, attempts do not reach the leader by any way, though its batches and their
+//! answers do. A link that drops only large packets does that. The backup then suspects it: see `Backup::passed_on`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +24,7 @@ const MAX_BACKLOG: usize = 1 << 20;
 #[derive(Default)]
 pub struct Detours {
     /// In order of their ids.
-    pending: VecDeque<(u64, Peer, Asker)>,
+    pending: VecDeque<(u64, Peer, LedgerId, Asker)>,
     last_id: u64,
 }
 
@@ -41,21 +44,28 @@ impl Detours {
             self.pending.pop_front();
         }
         self.last_id += 1;
-        self.pending.push_back((self.last_id, leader, asker));
+        self.pending.push_back((self.last_id, leader, ledger, asker));
         io.send(leader, Append::Submit { id: self.last_id, ledger, attempt }.into());
     }
 
-    pub fn pass_back(&mut self, id: u64, verdict: Verdict, commit_time: Duration, io: &mut dyn Io) {
+    /// Returns the ledger whose leader has answered.
+    pub fn pass_back(
+        &mut self,
+        id: u64,
+        verdict: Verdict,
+        commit_time: Duration,
+        io: &mut dyn Io,
+    ) -> Option<LedgerId> {
         let place = self.pending.binary_search_by_key(&id, |(id, ..)| *id);
-        if let Some((.., asker)) = place.ok().and_then(|place| self.pending.remove(place)) {
-            asker.tell_after(commit_time, verdict, io);
-        }
+        let (.., ledger, asker) = self.pending.remove(place.ok()?)?;
+        asker.tell_after(commit_time, verdict, io);
+        Some(ledger)
     }
 
     pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
-        for (.., asker) in self.pending.iter().filter(|(_, leader, _)| *leader == peer) {
+        for (.., asker) in self.pending.iter().filter(|(_, leader, ..)| *leader == peer) {
             asker.tell(Verdict::NotNow, io);
         }
-        self.pending.retain(|(_, leader, _)| *leader != peer);
+        self.pending.retain(|(_, leader, ..)| *leader != peer);
     }
 }

@@ -15,6 +15,7 @@ use wire::message::replicate::Replicate;
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::audit::Digest;
+use crate::backup::Backup;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::detours::Detours;
@@ -157,7 +158,9 @@ impl LedgerNode {
                 }
             }
             Append::Detour { id, ledger, attempt } => {
-                match self.with_participant(ledger, io, |participant, cx| Ok(participant.backs(cx))).flatten()
+                match self
+                    .with_participant(ledger, io, |participant, cx| Ok(participant.pass_on(cx)))
+                    .flatten()
                 {
                     Some(leader) => {
                         self.detours.pass_on(Asker { peer: from, id }, ledger, attempt, leader, io)
@@ -166,7 +169,12 @@ impl LedgerNode {
                 }
             }
             Append::Verdict { id, verdict, commit_time } => {
-                self.detours.pass_back(id, verdict, commit_time, io)
+                if let Some(ledger) = self.detours.pass_back(id, verdict, commit_time, io) {
+                    self.with_participant(ledger, io, |participant, _| {
+                        participant.backup().into_iter().for_each(Backup::heard_a_verdict);
+                        Ok(())
+                    });
+                }
             }
             Append::Fetch(stamp) => {
                 let record = self.with_participant(stamp.ledger(), io, |participant, cx| {
