@@ -97,7 +97,7 @@ pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
         let (through, dates) = (table.summary.stretch.through, &table.summary.dates);
         let life = if table.may_hold_undated { life + grace } else { life };
         let is_current = |opinion| dates.overlapping(current(opinion, cx)).is_some();
-        if cx.now().since(table.held_since) < life || is_current(today) || is_current(cx.time()) {
+        if replica.receipts.age(table, cx.now()) < life || is_current(today) || is_current(cx.time()) {
             break;
         }
         horizon.forgotten = through;

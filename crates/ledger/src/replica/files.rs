@@ -13,7 +13,7 @@ use causal::LedgerId;
 use serde::{Deserialize, Serialize};
 use wire::flow::Hop;
 use wire::map::Epoch;
-use wire::message::replicate::{Batch, Receipt};
+use wire::message::replicate::{Age, Batch, Receipt};
 use wire::{Io, Room};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +27,8 @@ use crate::slow_disks::Slowest;
 const LAYOUT: u32 = 3;
 const LABEL: &str = "label";
 const SET_ASIDE: &str = ".damaged";
+/// The most that the ages of a ledger's receipts can take.
+const AGES_BYTES: usize = 1 + 25 * super::ages::MAX_NOTES;
 
 /// Returns the format of a ledger node's folder: its layout, and the shape of all that is kept there.
 pub fn folder_format() -> medium::Format {
@@ -36,6 +38,10 @@ pub fn folder_format() -> medium::Format {
 
 fn epoch_file(ledger: LedgerId) -> String {
     format!("{ledger}.epoch")
+}
+
+fn ages_file(ledger: LedgerId) -> String {
+    format!("{ledger}.ages")
 }
 
 fn decode_epoch(bytes: &[u8]) -> Option<Epoch> {
@@ -290,6 +296,31 @@ impl Files {
             .next()
             .and_then(|(_, body)| decode(body))
             .map_or(0, u64::from_le_bytes))
+    }
+
+    /// Writes the ages of a ledger's receipts over the last, and does not sync them.
+    pub fn write_ages(&mut self, ledger: LedgerId, ages: &[Age]) -> io::Result<()> {
+        // The file keeps its size, and so needs no room on a disk that has filled.
+        let (mut body, mut bytes) = (postcard::to_stdvec(ages).expect("ages serialize"), Vec::new());
+        body.resize(AGES_BYTES, 0);
+        Framing::new(0).append_encoded(&body, &mut bytes);
+        self.disk.write_unsynced(&ages_file(ledger), &bytes)
+    }
+
+    /// Returns none if the file is missing or torn.
+    pub fn read_ages(&mut self, ledger: LedgerId) -> io::Result<Vec<Age>> {
+        let bytes = match self.disk.read(&ages_file(ledger), 0, u32::MAX as usize) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        let frame = Framing::new(0).frames(&bytes).next();
+        Ok(frame.and_then(|(_, body)| postcard::from_bytes(body).ok()).unwrap_or_default())
+    }
+
+    pub fn remove_ages(&mut self, ledger: LedgerId) {
+        // It may never have been written, or be waiting to be removed already.
+        self.queue(Chore::Put { name: ages_file(ledger), bytes: Arc::default() });
+        self.queue(Chore::Remove { name: ages_file(ledger) });
     }
 
     /// Whether the disk would still have ample room after `bytes` more.

@@ -2,6 +2,7 @@
 //!
 //! Either may have gaps. A replica that has none above the horizon is **whole**.
 
+mod ages;
 mod files;
 mod frames;
 pub mod fuzz;
@@ -96,6 +97,7 @@ impl Replica {
                 "{dropped:?} is trimmed, and is not stored"
             );
             self.receipts.forget(forgotten, cx);
+            self.receipts.ages.keep(self.log.marks.saved, forgotten, cx)?;
         }
         Ok(())
     }
@@ -259,6 +261,7 @@ impl Replica {
         self.log.epoch = log.epoch;
         self.entered = entered;
         receipts.discard(cx.files);
+        cx.files.remove_ages(cx.ledger);
         log.discard(cx.files);
         Ok(())
     }

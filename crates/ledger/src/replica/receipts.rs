@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::Time;
 use serde_bytes::ByteBuf;
@@ -16,6 +17,7 @@ use wire::message::append::Claim;
 use wire::message::replicate::{Entry, Piece, Receipt, Stretch};
 
 use super::above;
+use super::ages::Ages;
 use super::files::Files;
 use super::frames::{Kind, Name};
 use super::index::{Index, Number};
@@ -29,6 +31,7 @@ pub struct Receipts {
     tables: BTreeMap<Time, (Table, Number)>,
     index: Index,
     open: Open,
+    pub ages: Ages,
     /// It is known to hold every receipt after this time.
     complete_after: Option<Time>,
 }
@@ -51,6 +54,7 @@ impl Receipts {
     /// Reads the tables among `names`, and removes those that do not go with `log`.
     pub fn load(names: &[Name], log: &Log, cx: &mut Context) -> io::Result<Receipts> {
         let mut receipts = Receipts::default();
+        receipts.ages.learn(cx.files.read_ages(cx.ledger)?, cx.now());
         for &name in names.iter().filter(|name| name.kind == Kind::Receipts) {
             match Table::load(name, cx)? {
                 Some((table, fingerprints)) if receipts.fits(table.summary.stretch, log.marks.saved) => {
@@ -82,6 +86,11 @@ impl Receipts {
     /// The tables that end after `time`, oldest first.
     pub fn after(&self, time: Time) -> impl DoubleEndedIterator<Item = &Table> {
         self.tables.range(above(time)).map(|(_, (table, _))| table)
+    }
+
+    /// For how long all of a table's receipts have surely been held, here or elsewhere.
+    pub fn age(&self, table: &Table, now: Moment) -> Duration {
+        now.since(table.held_since).max(self.ages.of(table.summary.stretch.through, now))
     }
 
     fn fits(&self, stretch: Stretch, limit: Time) -> bool {
@@ -293,7 +302,8 @@ impl Receipts {
         self.index.sweep();
         // On a quiet ledger too, receipts must reach a table if they are to expire and their records to go.
         let longest = cx.map.settings.receipt_life.min(cx.map.settings.purge_after) / 8;
-        if self.open.since.is_some_and(|since| cx.now().since(since) > longest) {
+        let oldest = self.open.receipts.first().map(|receipt| self.ages.of(receipt.time, cx.now()));
+        if self.open.since.map(|since| cx.now().since(since)).max(oldest) > Some(longest) {
             self.close(cx);
         }
     }

@@ -23,7 +23,7 @@ const FINGERPRINT_BYTES: usize = FINGERPRINT_BITS.div_ceil(8) as usize;
 
 pub struct Table {
     pub name: Name,
-    /// Ages go by the monotonic clock, which no one can set. A restart makes them start again.
+    /// When this process came by it. Ages go by the monotonic clock, which no one can set.
     pub held_since: Moment,
     /// Whether a client's key in it may have no date. Its file does not say.
     pub may_hold_undated: bool,

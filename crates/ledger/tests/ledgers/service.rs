@@ -159,3 +159,41 @@ fn a_cluster_that_has_no_room_still_saves_a_controllers_probe() {
     assert!(matches!(script.ask(empty), Verdict::StorageFull));
     assert!(matches!(script.ask(probe), Verdict::Saved(_)));
 }
+
+/// A receipt lasts its life, and not much more, however often its members are disturbed.
+fn expires_on_time_despite(disturb: impl Fn(&mut Script)) {
+    let mut script = Script::new(4, Tuning::default());
+    script.edit(|map| map.settings.receipt_life = seconds(60));
+    script.wait(seconds(1));
+    let (stamp, began) = (script.write(0), script.world.now());
+    let has_it = |script: &mut Script| matches!(script.request(0), Verdict::Earlier { token, .. } if token.contains(stamp));
+    for key in 1.. {
+        script.wait(seconds(5));
+        disturb(&mut script);
+        script.write(key);
+        let (age, is_held) = (script.world.now() - began, has_it(&mut script));
+        assert!(if is_held { age < seconds(120) } else { age >= seconds(60) }, "{is_held} after {age:?}");
+        if !is_held {
+            break;
+        }
+    }
+}
+
+#[test]
+fn restarts_do_not_begin_a_receipts_life_again() {
+    expires_on_time_despite(|script| {
+        (0..4).for_each(|node| script.kill(node));
+        (0..4).for_each(|node| script.start(node));
+    });
+}
+
+#[test]
+fn copies_do_not_begin_a_receipts_life_again() {
+    expires_on_time_despite(|script| {
+        for node in 0..4 {
+            script.destroy(node);
+            script.start(node);
+            script.wait(seconds(2));
+        }
+    });
+}

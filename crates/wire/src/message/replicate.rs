@@ -99,6 +99,8 @@ pub enum Step {
     Ask(Part, Stretch),
     /// `None` if this node lacks it too.
     Copy(Option<Piece>, Horizon),
+    /// Goes with a piece of receipts.
+    Ages(Vec<Age>),
 }
 
 /// What it takes for an epoch to go on while proposals to end it may yet land.
@@ -253,6 +255,13 @@ pub struct Standing {
     pub health: Health,
     /// It leads, all three members are whole, and no move is under way: former members may drop their copies.
     pub all_whole: bool,
+}
+
+/// For how long the log has been saved up to a time, by monotonic clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Age {
+    pub saved: Time,
+    pub at_least: Duration,
 }
 
 /// The two parts of a ledger's history. Receipts reach further back than records.
