@@ -3,6 +3,8 @@ use std::ops::{Add, AddAssign};
 use serde::{Deserialize, Serialize};
 
 const UNIT: i128 = 1_000_000_000;
+/// The share of an amount that may be rounded off, as the error of the floating-point sums that gave it.
+const TOLERANCE: f64 = 1e-13;
 
 /// A counter's value, or an amount to add, in billionths. Floating-point sums depend on how they
 /// are grouped, and replicas group them differently; these do not.
@@ -10,10 +12,18 @@ const UNIT: i128 = 1_000_000_000;
 pub struct Count(pub i128);
 
 impl Count {
-    /// `None` unless `number` is finite and at most 2^63 in size.
-    pub fn from_number(number: f64) -> Option<Count> {
-        (number.abs() <= i64::MAX as f64)
-            .then(|| Count(number.trunc() as i128 * UNIT + (number.fract() * UNIT as f64).round() as i128))
+    /// Fails, with what an amount must be, if a counter cannot hold this one.
+    pub fn from_number(number: f64) -> Result<Count, &'static str> {
+        if number.is_nan() || number.abs() > i64::MAX as f64 {
+            return Err("at most 2^63 in size");
+        }
+        let units = number.fract() * UNIT as f64;
+        if (units - units.round()).abs() > number.abs() * UNIT as f64 * TOLERANCE {
+            return Err(
+                "a whole number of billionths, which is all that a counter holds: round it to 9 decimal places",
+            );
+        }
+        Ok(Count(number.trunc() as i128 * UNIT + units.round() as i128))
     }
 
     /// Exactly `number`, which a float may not be able to hold.

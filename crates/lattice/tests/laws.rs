@@ -225,5 +225,17 @@ fn counts_are_exact() {
     for whole in [9_007_199.0, 9_007_200.0, -9_007_201.0, 1e15 + 1.0, 9_007_199_254_740_991.0] {
         assert_eq!(count(whole).to_number(), whole);
     }
-    assert_eq!(Count::from_number(f64::NAN), None);
+    assert!(Count::from_number(f64::NAN).is_err());
+}
+
+#[test]
+fn an_amount_that_a_counter_cannot_hold_is_refused() {
+    for amount in [4e-10, -4e-10, 1.5e-9, 1.0 / 3.0, 1.000_000_000_4, 5e-324, 1e19, f64::INFINITY] {
+        assert!(Count::from_number(amount).is_err(), "{amount}");
+    }
+    for (amount, meant) in
+        [(0.1 + 0.2, 0.3), (100.1 - 100.0, 0.1), (19.99 * 3.0, 59.97), (-4e-9, -4e-9), (0.0, 0.0)]
+    {
+        assert_eq!(Count::from_number(amount).map(Count::to_number), Ok(meant));
+    }
 }

@@ -85,7 +85,7 @@ impl Engine {
             },
             Method::Add => Op::Add(
                 Count::from_number(number()?)
-                    .ok_or_else(|| self.must_be(ErrorKind::Range, "the amount", "at most 2^63 in size"))?,
+                    .map_err(|wanted| self.must_be(ErrorKind::Range, "the amount", wanted))?,
             ),
             Method::Raise => Op::Raise(number()?),
             Method::Insert => Op::Insert(name("a member")?),

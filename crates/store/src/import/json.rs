@@ -112,7 +112,9 @@ impl Schema {
                 let number = serde_json::from_str(value).map_err(expected("a number"))?;
                 let count = match value.parse::<i64>() {
                     Ok(exact) => Count::from_integer(exact),
-                    Err(_) => Count::from_number(number).ok_or("a counter holds up to 2^63")?,
+                    Err(_) => {
+                        Count::from_number(number).map_err(|wanted| format!("a count must be {wanted}"))?
+                    }
                 };
                 items.extend_from_slice(&count.0.to_le_bytes());
             }
