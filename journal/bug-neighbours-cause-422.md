@@ -1,0 +1,19 @@
+# A call was billed for its neighbours
+
+**How it showed.** A mutation that never held 2 MB got a saved 422 for using 128 MiB, but only beside other calls.
+
+**The cause.** A call's bill is the heap's growth in its own steps, so garbage that was collected in another call's step stayed on it. Likewise a
+collection walks every call's objects, and its time is billed to whoever set it off.
+
+**The fix** (rule 67). No call is billed for more than the heap holds, which is enough unless others hold much. A call whose garbage another may have
+collected, or that has itself collected among others' objects, has a bill that is in doubt. If it breaks that limit it begins again in an engine of
+its own, and only what happens there is an outcome. The bound on all of a request's calls leaves out what the bills come to beyond the heap.
+
+We first ran again every call that broke a limit and had not been alone. That doubles the cost of each endless loop, whose bill is in no doubt.
+
+**Tests.** `runtime/tests/neighbours.rs`.
+
+**The cost.** A call that does break a limit on a busy executor may run twice, and loads an engine. Not measured.
+
+**What is left.** A large value that is read from the cache is billed to nobody, and one that had to be fetched to its call. So a call that
+holds over 128 MiB of such values may pass when they are cached. That was found by reading, and is not changed.
