@@ -52,11 +52,16 @@ impl Executor {
         self.memory.next_weighing = io.now() + WEIGH_EVERY;
         let mut weights = Vec::from_iter(self.weigh_jobs());
         let mut total: usize = weights.iter().map(|(_, weight)| weight.total()).sum();
+        if total <= self.memory.bound {
+            return;
+        }
+        // Garbage that was collected in another call's step is still on its own call's bill.
+        let bound = self.memory.bound + self.programs.overbilled();
         weights.sort_unstable_by_key(|(id, weight)| (weight.total(), *id));
-        while total > self.memory.bound
+        while total > bound
             && let Some((heaviest, weight)) = weights.pop()
         {
-            if weight.own > self.memory.bound {
+            if weight.own > bound {
                 let complaint = format!(
                     "the request's calls held more than {} MiB at once: run fewer of them side by side",
                     self.memory.bound >> 20
@@ -75,7 +80,7 @@ impl Executor {
             let Some(job) = self.work.jobs.get(&call.job) else { continue };
             let first = Weight { own: size_of::<Job>(), incidental: job.run.fetched_bytes };
             let weight = weights.entry(call.job).or_insert(first);
-            weight.own += size_of::<Call>() + call.arguments.len() + call.writes.bytes();
+            weight.own += size_of::<Call>() + call.arguments.len() + call.writes.bytes(call.caller.is_some());
             if let Some(runtime) = self.programs.runtime(job.scope.code) {
                 weight.own += runtime.memory(id);
                 weight.incidental += runtime.engine_share(id);

@@ -43,6 +43,11 @@ impl Programs {
         self.loaded.iter_mut().rfind(|program| program.code == code).map(|program| &mut program.runtime)
     }
 
+    /// See [`Runtime::overbilled`].
+    pub fn overbilled(&self) -> usize {
+        self.loaded.iter().map(|program| program.runtime.overbilled()).sum()
+    }
+
     pub fn bundle(&self, code: CodeId) -> Option<Arc<Bundle>> {
         self.find(code).map(|program| program.bundle.clone())
     }

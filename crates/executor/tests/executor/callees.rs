@@ -202,6 +202,29 @@ fn a_call_that_has_frozen_two_executors_goes_to_no_third_even_when_they_are_kill
 }
 
 #[test]
+fn a_call_whose_two_executors_stay_frozen_is_soon_refused() {
+    for is_first_lost in [false, true] {
+        let mut middle = Middle::hedged();
+        middle.silent.push(middle.choices[1]);
+        if is_first_lost {
+            middle.lose(0);
+        }
+        middle.run(4000);
+        assert_eq!(middle.calls.len(), 2);
+        assert!(matches!(middle.returns[..], [Err(Refusal::TimedOut)]));
+    }
+}
+
+#[test]
+fn a_call_goes_to_the_next_executor_if_its_first_has_a_long_backlog() {
+    let mut middle = Middle::new();
+    let Peer::At(node) = middle.choices[0] else { unreachable!() };
+    middle.answer(0, Err(Refusal::Overloaded(Overloaded { node, resource: Resource::Cpu })));
+    middle.run(1);
+    assert_eq!(middle.callees(), middle.choices[..2]);
+}
+
+#[test]
 fn executors_that_froze_together_are_not_held_against_a_call() {
     let mut middle = Middle::new();
     middle.silent = middle.choices[..3].to_vec();

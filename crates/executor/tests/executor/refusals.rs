@@ -8,14 +8,27 @@ use hence_executor::Executor;
 use runtime::Limits;
 use wire::flow::Resource;
 use wire::message::append::{Append, Verdict};
-use wire::message::invoke::{IdempotencyKey, Invoke, Refusal, Request};
+use wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
 use wire::message::miss::Miss;
 use wire::message::watch::Directory;
 use wire::{Machine, Peer};
 
-use crate::rig::{CALLER, Outbox, address, connect_cache, query, request, start};
+use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start};
 
-const APP: &str = "import { query } from 'hence';
+const APP: &str = "import { mutation, query, register } from 'hence';
+    const documents = register('documents');
+    export const copy = mutation((ctx) => {
+      documents.put(ctx, 'copy', 'x'.repeat(3 << 20));
+      return ctx.call(wait, {});
+    });
+    export const wait = query((ctx) => documents.get(ctx, 'missed'));
+    export const share = mutation((ctx) => Promise.all(Array.from({ length: 25 }, () => ctx.call(copy, {}))));
+    export const lend = mutation((ctx) => {
+      documents.put(ctx, 'copy', 'x'.repeat(3 << 20));
+      return Promise.all(Array.from({ length: 25 }, () => ctx.call(wait, {})));
+    });
+    export const wreck = query(() => new Array(2 ** 32 - 1).join(''));
+    export const pause = query((ctx) => ctx.call(quick, {}, { affinity: 'a' }));
     export const spin = query(() => { for (;;); });
     export const quick = query(() => 1);
     export const hoard = query(async (ctx) => {
@@ -102,4 +115,71 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
             matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Err(refusal), .. })) if refusal == expected)
         );
     }
+}
+
+#[test]
+fn calls_that_would_wait_long_for_the_thread_go_back_to_their_callers() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits::default(), io);
+    io.step = Duration::from_micros(200);
+    let mut refusals_among = |ids: std::ops::Range<u64>| {
+        ids.for_each(|id| call(&mut executor, id, "quick", io));
+        connect_cache(&mut executor, io);
+        (0..2000).for_each(|_| _ = executor.poll(io));
+        let is_refusal = |(_, message): &(_, Invoke)| match message {
+            Invoke::Return { returned: Err(Refusal::Overloaded(cause)), .. } => {
+                cause.resource == Resource::Cpu
+            }
+            _ => false,
+        };
+        io.sent.drain(..).filter(is_refusal).count()
+    };
+    assert_eq!(refusals_among(0..50), 0);
+    assert!(refusals_among(50..1050) > 300);
+}
+
+#[test]
+fn what_waiting_callees_have_written_counts_towards_the_bound_on_memory() {
+    for (function, is_too_much) in [("share", true), ("lend", false)] {
+        let io = &mut Outbox::default();
+        let mut executor = start(APP, Limits { memory_bytes: 8 << 20, ..Limits::default() }, io);
+        call(&mut executor, 1, function, io);
+        connect_cache(&mut executor, io);
+        for _ in 0..50 {
+            executor.poll(io);
+            io.now = io.now + Duration::from_millis(1);
+        }
+        let has_failed = matches!(&io.sent[..], [(_, Invoke::Return { returned: Ok(it), .. })]
+            if matches!(&it.outcome, Outcome::Threw(why) if why.contains("held more than 64 MiB")));
+        assert_eq!((has_failed, io.sent.len()), (is_too_much, usize::from(is_too_much)), "{function}");
+    }
+}
+
+#[test]
+fn a_slow_lane_goes_on_serving_a_function_whose_calls_waited_in_a_wrecked_engine() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { cpu: Duration::from_millis(50), ..Limits::default() }, io);
+    (0..3).for_each(|id| call(&mut executor, id, "pause", io));
+    connect_cache(&mut executor, io);
+    call(&mut executor, 3, "wreck", io);
+    let mut answered = Vec::new();
+    for round in 0..10 {
+        executor.poll(io);
+        for (to, message) in std::mem::take(&mut io.sent) {
+            match message {
+                Invoke::Call(sent) => {
+                    assert_eq!(sent.function, "quick", "it was taken for slow");
+                    let returned = Err(Refusal::Unavailable);
+                    executor.receive(to, Invoke::Return { id: sent.id, returned }.into(), io);
+                }
+                Invoke::Return { id, returned: Ok(_) } => answered.push(id),
+                _ => {}
+            }
+        }
+        if round == 4 {
+            call(&mut executor, 4, "pause", io);
+        }
+    }
+    answered.sort();
+    assert_eq!(answered, [0, 1, 2, 3, 4]);
 }

@@ -10,7 +10,7 @@ use hence_executor::{Config, Executor, Log};
 use runtime::Limits;
 use wire::map::CodeId;
 use wire::message::append::Append;
-use wire::message::invoke::{Bundle, Invoke, Request, Roster};
+use wire::message::invoke::{Bundle, Call, Invoke, Request, Roster, Scope};
 use wire::message::miss::Miss;
 use wire::message::watch::Directory;
 use wire::{Address, Io, Machine, Message, Moment, Peer};
@@ -128,4 +128,21 @@ pub fn query(id: u64, function: &str) -> Request {
         time_left: Duration::from_secs(30),
         traced: false,
     }
+}
+
+/// Hands the executor a call from another, which may write.
+pub fn call(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
+    let (view, seen) = (View::at(FRONTIER), View::default());
+    let call = Call {
+        id,
+        app: "app".into(),
+        function: function.into(),
+        arguments: "{}".into(),
+        scope: Scope { code: CODE, view, seen, now: FRONTIER, guard: None, roster: 1, traced: false },
+        writes: Vec::new(),
+        depth: 1,
+        may_write: true,
+        time_left: Duration::from_secs(30),
+    };
+    executor.receive(CALLER, Invoke::Call(call).into(), io);
 }

@@ -171,6 +171,13 @@ fn a_call_that_has_frozen_two_executors_goes_to_no_third_even_when_they_are_kill
 }
 
 #[test]
+fn a_call_whose_two_executors_stay_frozen_is_soon_told_to_retry() {
+    let mut rig = Rig::new(4, COST);
+    assert_eq!(freeze_by_call(&mut rig, 4000).len(), 2);
+    assert_eq!(rig.calls[0].status, Some(503));
+}
+
+#[test]
 fn executors_that_froze_together_are_not_held_against_a_call() {
     let mut rig = Rig::new(6, COST);
     (0..5).for_each(|index| rig.world.pause(rig.world.host_of(rig.executors[index])));
