@@ -2,7 +2,8 @@
 //!
 //! A file `f` can have two faces. The module `f` is what `import` sees. The module `f?require` exports
 //! one function, `load`, which returns what `require` sees. A file's code is behind the face of its own
-//! kind, and the other is a few generated lines.
+//! kind, and the other is a few generated lines. CommonJS is strict only if it says so, and a module always is, so
+//! its code is in a script of its own, `f?script`.
 
 use std::collections::BTreeSet;
 
@@ -14,40 +15,50 @@ pub fn quote(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 
-fn required(name: &str) -> String {
+pub fn required(name: &str) -> String {
     format!("{name}?require")
 }
 
-/// The code runs when it is first required. Only hoisted declarations are used, so that holds even
-/// in the middle of a cycle.
-pub fn wrap(file: &Compiled) -> Module {
+/// The code runs when it is first required, and again if it threw. Only hoisted declarations are used, so that holds
+/// even in the middle of a cycle.
+pub fn wrap(file: &Compiled) -> [Module; 2] {
     let Module { name, code, mappings } = &file.module;
+    let script = Module {
+        name: format!("{name}?script"),
+        code: format!(
+            "(function (module, exports, require, global) {{ return function () {{\n{code}\n}} }})"
+        ),
+        mappings: mappings.iter().map(|mapping| Mapping { line: mapping.line + 1, ..*mapping }).collect(),
+    };
     let (mut imports, mut cases) = (String::new(), String::new());
     for (index, (specifier, module)) in file.links.requires.iter().enumerate() {
-        imports += &format!("import {{ load as __load{index} }} from {};\n", quote(&required(module)));
-        cases += &format!("case {}: return __load{index}();\n", quote(specifier));
+        imports += &format!("import {{ load as load{index} }} from {};\n", quote(&required(module)));
+        cases += &format!("case {}: return load{index}();\n", quote(specifier));
     }
     let code = format!(
-        r#"function __run(module, exports, require, global) {{ return function () {{
-{code}
-}} }}
+        r#"import {{ __script }} from "hence";
 {imports}
-function __require(name) {{
+function require(name) {{
   switch (name) {{ {cases} }}
   throw Object.assign(new Error(`cannot find module "${{name}}"`), {{ code: "MODULE_NOT_FOUND" }});
 }}
-var __module;
-function __load() {{
-  if (!__module) {{
-    const {{ exports }} = (__module = {{ exports: {{}} }});
-    __run(__module, exports, __require, globalThis).call(exports);
+var module;
+export function load() {{
+  if (!module) {{
+    const {{ exports }} = (module = {{ exports: {{}} }});
+    let hasRun = false;
+    try {{
+      __script({})(module, exports, require, globalThis).call(exports);
+      hasRun = true;
+    }} finally {{
+      if (!hasRun) module = undefined;
+    }}
   }}
-  return __module.exports;
-}}
-export {{ __load as load }};"#
+  return module.exports;
+}}"#,
+        quote(&script.name)
     );
-    let mappings = mappings.iter().map(|mapping| Mapping { line: mapping.line + 1, ..*mapping }).collect();
-    Module { name: required(name), code, mappings }
+    [script, Module { name: required(name), code, mappings: Vec::new() }]
 }
 
 /// An ES module's exports must be named in advance, so this offers the `names` that the file seems
@@ -62,10 +73,17 @@ pub fn for_importers<'a>(name: &str, names: impl Iterator<Item = &'a String>) ->
     Module { name: name.into(), code, mappings: Vec::new() }
 }
 
+/// An ES module's exports are live, so this gives getters.
 pub fn for_requirers(name: &str) -> Module {
     let code = format!(
-        "import * as all from {};\nvar copy;\n\
-         export function load() {{ return copy ??= Object.defineProperty({{ ...all }}, '__esModule', {{ value: true }}) }}",
+        r#"import * as all from {};
+var view;
+export function load() {{
+  if (view) return view;
+  const names = Reflect.ownKeys(all).filter((name) => typeof name === "string");
+  const getters = names.map((name) => [name, {{ get: () => all[name], enumerable: true }}]);
+  return (view = Object.defineProperties({{}}, {{ ...Object.fromEntries(getters), __esModule: {{ value: true }} }}));
+}}"#,
         quote(name)
     );
     Module { name: required(name), code, mappings: Vec::new() }

@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use oxc::allocator::Allocator;
+use oxc::ast::ast::TemplateElement;
+use oxc::ast_visit::VisitMut;
 use oxc::codegen::{Codegen, CodegenOptions, CodegenReturn, CommentOptions};
 use oxc::diagnostics::{OxcDiagnostic, Severity};
 use oxc::parser::{ParseOptions, Parser};
@@ -13,6 +15,7 @@ use wire::message::invoke::{Mapping, Module};
 
 use crate::Error;
 use crate::literals::Literals;
+use crate::namespaces;
 use crate::resolve::{NOTHING, Resolver};
 use crate::scan::{self, Links};
 
@@ -50,7 +53,11 @@ impl<'a> Source<'a> {
     }
 
     fn check(&self, diagnostics: &[OxcDiagnostic]) -> Result<(), Error> {
-        let Some(error) = diagnostics.iter().find(|it| it.severity == Severity::Error) else { return Ok(()) };
+        self.refuse(diagnostics.iter().find(|it| it.severity == Severity::Error))
+    }
+
+    fn refuse(&self, diagnostic: Option<&OxcDiagnostic>) -> Result<(), Error> {
+        let Some(error) = diagnostic else { return Ok(()) };
         let label = error.labels.iter().find(|label| label.primary()).or(error.labels.first());
         Err(self.error(label.map_or(0, |label| label.offset()), &error.message))
     }
@@ -100,12 +107,16 @@ fn script(
     source.check(&analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
     if source_type.is_typescript() {
+        namespaces::check(&program, &scoping, source)?;
         let transformer = Transformer::new(&allocator, Path::new(source.name), &TransformOptions::default());
-        source.check(&transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+        // It only warns of what it compiles wrongly.
+        source.refuse(transformer.build_with_scoping(scoping, &mut program).diagnostics.first())?;
     }
     let links = scan::scan(&allocator, &mut program, format, resolver, source)?;
     // A package has many literals that never run, and each would add to the time that loading takes.
-    let is_own = format == Format::Module && !source.name.contains("node_modules/");
+    let is_own = format == Format::Module
+        && !source.name.contains("node_modules/")
+        && !source.text.contains("__literal");
     let prelude = if is_own { literals.rewrite(&allocator, &mut program) } else { String::new() };
 
     let options = CodegenOptions {
@@ -113,10 +124,36 @@ fn script(
         source_map_path: Some(source.name.into()),
         ..CodegenOptions::default()
     };
+    let mut templates = RawTemplates::new(&allocator, source);
+    templates.visit_program(&mut program);
     let printed = Codegen::new().with_options(options).build(&program);
     let mappings = mappings(&printed, prelude.lines().count() as u32);
-    let module = Module { name: source.name.into(), mappings, code: prelude + &printed.code };
+    let module = Module {
+        name: source.name.into(),
+        mappings,
+        code: prelude + &printed.code.replace(&templates.mark, "</"),
+    };
     Ok(Compiled { module, format, links })
+}
+
+/// The printer writes `</script` as `<\/script`, which is another text to a template's tag. So a mark stands for `</`
+/// there until the code has been printed.
+struct RawTemplates<'a> {
+    allocator: &'a Allocator,
+    mark: String,
+}
+
+impl<'a> RawTemplates<'a> {
+    fn new(allocator: &'a Allocator, source: &Source) -> RawTemplates<'a> {
+        let mark = (0..).map(|number| format!("<hence{number}>")).find(|mark| !source.text.contains(mark));
+        RawTemplates { allocator, mark: mark.expect("a text is finite") }
+    }
+}
+
+impl<'a> VisitMut<'a> for RawTemplates<'a> {
+    fn visit_template_element(&mut self, element: &mut TemplateElement<'a>) {
+        element.value.raw = self.allocator.alloc_str(&element.value.raw.replace("</", &self.mark)).into();
+    }
 }
 
 /// Only the places where the source line changes.

@@ -10,6 +10,7 @@ use oxc::ast::ast::{
 };
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
+use oxc::semantic::{Scoping, SemanticBuilder};
 use oxc::span::{GetSpan, GetSpanMut, SourceType};
 
 use crate::Error;
@@ -23,6 +24,8 @@ pub struct Links {
     /// From what is passed to `require` to the module that it means.
     pub requires: BTreeMap<String, String>,
     pub uses: Vec<Use>,
+    /// The modules of its `export *`s.
+    pub stars: BTreeSet<String>,
     /// What a CommonJS file can be seen to export.
     pub exports: BTreeSet<String>,
 }
@@ -42,13 +45,17 @@ pub fn scan<'a>(
     source: &Source,
 ) -> Result<Links, Error> {
     let (links, namespaces) = Default::default();
-    let mut scanner = Scanner { allocator, format, resolver, source, links, namespaces, error: None };
+    // Afresh, now that there are no declarations of types.
+    let scoping = SemanticBuilder::new().build(program).semantic.into_scoping();
+    let mut scanner =
+        Scanner { allocator, scoping, format, resolver, source, links, namespaces, error: None };
     scanner.visit_program(program);
     scanner.error.map_or(Ok(scanner.links), Err)
 }
 
 struct Scanner<'a, 'b> {
     allocator: &'a Allocator,
+    scoping: Scoping,
     format: Format,
     resolver: &'b Resolver,
     source: &'b Source<'b>,
@@ -112,8 +119,11 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
     }
 
     fn visit_export_all_declaration(&mut self, export: &mut ExportAllDeclaration<'a>) {
-        self.import(&mut export.source);
+        let module = self.import(&mut export.source);
         export.with_clause = None;
+        if export.exported.is_none() {
+            self.links.stars.insert(module);
+        }
     }
 
     /// Like a `require`, it may be on a path that is never taken, and fails only if it runs.
@@ -130,6 +140,9 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
         if let Expression::StaticMemberExpression(member) = expression
             && member.property.name == "NODE_ENV"
             && member.object.is_specific_member_access("process", "env")
+            && let Some(process) =
+                member.object.get_member_expr().and_then(|it| it.object().get_identifier_reference())
+            && self.scoping.get_reference(process.reference_id()).symbol_id().is_none()
             && let Ok(mut answer) =
                 Parser::new(self.allocator, "'production'", SourceType::mjs()).parse_expression()
         {

@@ -47,14 +47,14 @@ fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_agai
     let folder = cluster.write_app(
         "leaky",
         "import { memo, query } from 'hence';
-        let asker: string, runs = 0;
+        const state = { asker: '', runs: 0 };
         const greeting = memo<string, string>(async (ctx, page) => {
-          runs++;
-          return `${page} for ${asker}`;
+          state.runs++;
+          return `${page} for ${state.asker}`;
         });
         export const view = query(async (ctx, { user }) => {
-          asker = user;
-          return [await greeting.get(ctx, 'home'), runs];
+          state.asker = user;
+          return [await greeting.get(ctx, 'home'), state.runs];
         });",
     );
     let log = cluster.scratch.path().join("log");
