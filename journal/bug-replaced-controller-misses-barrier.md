@@ -6,9 +6,11 @@
 
 **The fix** (rule 82). A controller that comes to a new address with a new folder first loses that role, and gets it back by a second change of the council, with the usual wait.
 The first step is taken only while most of the others are up. One that brings its own folder has merely restarted, and moves at once, as when every container gets a new address.
+A copy of the folder's files, which is told by its inode, counts as a new folder.
 The council's name now has the addresses in it, so that no grant from before a move counts after it.
 
-**Tests.** `a_controller_is_not_replaced_while_it_could_be_in_another_majority` and `a_controller_that_brings_its_own_folder_moves_at_once`.
+**Tests.** `a_controller_is_not_replaced_while_it_could_be_in_another_majority` and `a_controller_that_brings_its_own_folder_moves_at_once`; for a copy, the end of
+`a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one`.
 
 **What it cost.** Such a replacement takes a lease or two longer, and gateways renew their leases at each step. With most controllers and their disks gone, it waits until an operator gives
-`--take-over`: nothing in the cluster can tell that from a partition. Two live processes with one address, or with copies of one folder, are still taken for one.
+`--take-over`: nothing in the cluster can tell that from a partition. Two live processes with one address, or with images of one disk, are still taken for one.

@@ -260,4 +260,14 @@ fn a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one() {
     drop(replacement);
     nodes[2] = start(2, "c", 2, "--take-over");
     assert_eq!(client.write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([2]));
+
+    // With the controllers silent, a copy of a folder does not show that its process has gone.
+    nodes.clear();
+    succeeds(Command::new("cp").args(["-a", "b", "copy"]).current_dir(&fleet.cluster.scratch));
+    let log = fleet.cluster.scratch.path().join("copy.log");
+    let _copy = Foreground::start(&mut join(1, "copy", 4, ""), &log);
+    eventually("it waits", || {
+        std::fs::read_to_string(&log).unwrap().contains("waiting to join").then_some(())
+    });
+    assert!(!std::fs::read_to_string(&log).unwrap().contains("is node"));
 }
