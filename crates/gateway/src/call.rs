@@ -77,10 +77,23 @@ pub type Response = Result<Served, Problem>;
 pub(crate) struct Directory {
     pub map: Arc<Map>,
     pub signer: Signer,
-    /// From the hash of a key to its app.
-    keys: Table<[u8; 32], Text>,
+    pub keys: Arc<Keys>,
     /// The apps whose code would destroy entries of a feed (rule 77).
     held: Vec<Text>,
+}
+
+/// All apps' keys.
+#[derive(Default)]
+pub(crate) struct Keys {
+    pub map_version: u64,
+    /// By the hash of a key.
+    apps: Table<[u8; 32], Text>,
+}
+
+impl Keys {
+    pub fn app(&self, bearer: &str) -> Option<&Text> {
+        self.apps.get(blake3::hash(bearer.as_bytes()).as_bytes())
+    }
 }
 
 impl Directory {
@@ -89,13 +102,13 @@ impl Directory {
             map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
         let held = map.apps.iter().filter(|(_, app)| app.outdated_feeds().next().is_some());
         let held = held.map(|(name, _)| name.clone()).collect();
-        Directory { signer: Signer::new(&map.secret), held, keys: keys.collect(), map }
+        let keys = Arc::new(Keys { map_version: map.version, apps: keys.collect() });
+        Directory { signer: Signer::new(&map.secret), held, keys, map }
     }
 
     /// The app that a call is for, and its name, if the call has a key of that app.
     pub fn authorize(&self, call: &Call<&str>) -> Result<(&Text, &App), Problem> {
-        let name =
-            self.keys.get(blake3::hash(call.bearer.as_bytes()).as_bytes()).ok_or(Problem::Unauthorized)?;
+        let name = self.keys.app(call.bearer).ok_or(Problem::Unauthorized)?;
         let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
         if name == call.app { Ok((name, app)) } else { Err(Problem::Forbidden) }
     }

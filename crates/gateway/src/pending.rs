@@ -1,7 +1,7 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
 use lattice::Text;
-use wire::message::invoke::{Invoke, Request};
+use wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use wire::{Address, Io, Moment, Peer};
 
 use crate::Ticket;
@@ -13,6 +13,8 @@ use crate::trace::Parent;
 pub const ATTEMPT_BITS: u32 = 8;
 /// After this many failures a request gives up its affinity and its machine, and goes round the roster.
 const FAILURES_NEARBY: u32 = 4;
+/// What a job holds besides the texts whose length its client chooses.
+const JOB_BYTES: usize = 2 << 10;
 
 /// A request that has started, which is to say that its token has been raised under a lease.
 pub struct Job {
@@ -23,6 +25,17 @@ pub struct Job {
     /// When the client's first attempt came, if this gateway has refused the call before.
     pub first_attempt: Option<Moment>,
     pub deadline: Moment,
+}
+
+impl Job {
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let key = match &self.request.key {
+            Some(IdempotencyKey::Client { key, .. }) => key.len(),
+            _ => 0,
+        };
+        JOB_BYTES + self.request.arguments.len() + key + self.affinity.as_deref().map_or(0, str::len)
+    }
 }
 
 /// An attempt that still counts, though its executor seemed frozen and the request has been hedged.
@@ -96,7 +109,7 @@ impl Pending {
         io: &mut dyn Io,
     ) -> Option<Address> {
         let (affinity, avoid) = (self.job.affinity.as_deref(), self.failed_on);
-        let mut search = Search { executors, affinity, avoid, now, io };
+        let mut search = Search { executors, affinity, avoid, bytes: self.job.bytes(), now, io };
         if self.failures >= FAILURES_NEARBY {
             search.onward(&reach.all, (self.job.arrived.0 as u32).wrapping_add(self.failures))
         } else if reach.has_home() {

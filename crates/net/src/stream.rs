@@ -10,6 +10,9 @@ use crate::poller::{READ, WRITE};
 
 /// The most that one connection gets to say in a turn.
 const READ_BYTES: usize = 256 << 10;
+/// About what rustls keeps for a connection, and the most that it buffers in each direction.
+const TLS_STATE_BYTES: usize = 12 << 10;
+const TLS_BUFFER_BYTES: usize = 64 << 10;
 
 /// Where a thread's connections read into, one after another.
 pub struct Scratch {
@@ -32,6 +35,7 @@ pub struct Stream {
     outgoing: Vec<u8>,
     /// How much of `outgoing` has left.
     sent: usize,
+    received: usize,
 }
 
 impl Stream {
@@ -43,7 +47,7 @@ impl Stream {
     ) -> io::Result<Stream> {
         poller.add(&socket, token, READ)?;
         let (tls, poller) = (tls.map(Box::new), poller.clone());
-        Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0 })
+        Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0, received: 0 })
     }
 
     /// Takes it out of its poller's set, so that it can move to another thread.
@@ -66,6 +70,7 @@ impl Stream {
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => &[],
             Err(error) => return Err(error),
         };
+        self.received = self.received.saturating_add(raw.len());
         let Some(tls) = &mut self.tls else { return Ok(raw) };
         let was_handshaking = tls.is_handshaking();
         scratch.decrypted.clear();
@@ -97,6 +102,23 @@ impl Stream {
         self.outgoing.len() - self.sent
     }
 
+    /// The memory that the backlog takes.
+    pub fn held_bytes(&self) -> usize {
+        self.outgoing.capacity()
+    }
+
+    /// How many bytes have come from the other end.
+    pub fn received(&self) -> usize {
+        self.received
+    }
+
+    /// The most that TLS may hold: its state, a message that has partly come, and records that have not left.
+    pub fn tls_bytes(&self) -> usize {
+        let unsent = |tls: &rustls::Connection| usize::from(tls.wants_write()) * TLS_BUFFER_BYTES;
+        let partial = self.received.min(TLS_BUFFER_BYTES);
+        self.tls.as_deref().map_or(0, |tls| TLS_STATE_BYTES + partial + unsent(tls))
+    }
+
     /// Whether the kernel has taken all that there is to send.
     pub fn is_drained(&self) -> bool {
         self.backlog() == 0 && self.interest & WRITE == 0
@@ -113,6 +135,7 @@ impl Stream {
             (self.outgoing, self.sent) = (Vec::new(), 0);
         } else if self.sent > self.backlog() {
             self.outgoing.drain(..std::mem::take(&mut self.sent));
+            self.outgoing.shrink_to(2 * self.outgoing.len());
         }
         self.set_interest(WRITE, blocked)
     }

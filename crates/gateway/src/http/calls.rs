@@ -2,7 +2,7 @@
 
 use wire::Moment;
 
-use super::queues::Outbox;
+use super::queues::{Inbox, Outbox};
 use super::request::{Request, unescape};
 use super::response::Reply;
 use crate::{Call, Problem, Ticket};
@@ -30,7 +30,10 @@ pub fn slot_of(ticket: Ticket) -> usize {
 /// The gateway, as one connection sees it while it takes a step.
 pub struct Calls<'a> {
     pub outbox: &'a mut Outbox,
+    pub inbox: &'a Inbox,
     pub slot: usize,
+    /// Whether the connection [is proven](super::connection::Connection::is_proven).
+    pub has_key: bool,
     pub now: Moment,
     /// Since when what the connection reads now may have been waiting in its socket.
     pub waiting_since: Moment,
@@ -44,10 +47,25 @@ pub enum Handled {
 }
 
 impl Calls<'_> {
+    /// Looks at a request's key, as soon as its head has come. If that is no app's, returns the map's version.
+    pub fn check_key(&mut self, bearer: &str) -> Option<u64> {
+        let keys = self.inbox.keys();
+        self.has_key = keys.app(bearer).is_some();
+        (!self.has_key).then_some(keys.map_version)
+    }
+
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
         let in_apps = request.path.strip_prefix("/v1/apps/");
         let target = in_apps.and_then(|rest| rest.split_once("/call/"));
+        let joins_tokens_of = in_apps.and_then(|rest| rest.strip_suffix("/session"));
+        let needs_key = request.method == "POST" && (target.is_some() || joins_tokens_of.is_some());
+        if needs_key
+            && !self.has_key
+            && let Some(map_version) = self.check_key(request.bearer)
+        {
+            return Handled::Started(self.outbox.refuse_stranger(self.slot, map_version));
+        }
         let problem = match (request.method, request.path, target) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
@@ -67,7 +85,7 @@ impl Calls<'_> {
                 }
                 Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
             },
-            ("POST", ..) if let Some(app) = in_apps.and_then(|rest| rest.strip_suffix("/session")) => {
+            ("POST", ..) if let Some(app) = joins_tokens_of => {
                 let (app, session) = (&*unescape(app), request.session.as_deref());
                 let call = Call { app, bearer: request.bearer, session, ..Call::default() };
                 return Handled::Started(self.outbox.join_tokens(self.slot, call));

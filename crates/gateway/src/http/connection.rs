@@ -44,10 +44,13 @@ pub trait Protocol: Send {
     /// When it began to do what it is doing.
     fn since(&self) -> Moment;
 
-    /// The size of the requests that are partly received and the responses that are partly sent.
+    /// The memory taken by requests that are partly received and responses that are partly sent.
     fn held_bytes(&self) -> usize;
 
-    /// Frees some of those bytes, or fails if only closing the connection would.
+    /// The most that it may hold besides, which only closing it frees.
+    fn overhead(&self) -> usize;
+
+    /// Frees some of the held bytes, or fails if only closing the connection would.
     fn shed(&mut self) -> io::Result<()>;
 }
 
@@ -58,18 +61,29 @@ enum Version {
 
 pub struct Connection {
     version: Version,
-    /// A call of its has been served, so it is more than part of a flood.
+    /// It has shown an app's key, so it is more than part of a flood.
     pub is_proven: bool,
+    /// It is in its worker's queue of strangers.
+    pub awaits_turn: bool,
 }
 
 impl Connection {
     /// Every connection begins so, until it [wants HTTP/2](Connection::wants_http2).
     pub fn http1(stream: Stream, now: Moment) -> Connection {
-        Connection { version: Version::Http1(Box::new(Http1::new(stream, now))), is_proven: false }
+        Connection {
+            version: Version::Http1(Box::new(Http1::new(stream, now))),
+            is_proven: false,
+            awaits_turn: false,
+        }
     }
 
     pub fn http2(http2: Http2) -> Connection {
-        Connection { version: Version::Http2(Box::new(http2)), is_proven: false }
+        Connection { version: Version::Http2(Box::new(http2)), is_proven: false, awaits_turn: false }
+    }
+
+    /// What counts against the limit on memory. A user's overhead does not, as the limit on connections bounds that.
+    pub fn held_bytes(&self) -> usize {
+        self.protocol().held_bytes() + if self.is_proven { 0 } else { self.protocol().overhead() }
     }
 
     pub fn is_http2(&self) -> bool {

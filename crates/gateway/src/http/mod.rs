@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use net::tls::Acceptor;
 use net::{Driver, Event, Host, Listener, Poller, Tenant, Waker};
+use wire::message::control::Control;
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::{Gateway, Ticket};
@@ -111,6 +112,9 @@ impl Server {
                         let joined = Answer::Call(self.gateway.join_tokens(call, io.now()));
                         self.answers[worker_of(ticket)].push((ticket, joined));
                     }
+                    Request::Stranger { map_version } => {
+                        self.gateway.refuse_stranger(ticket, map_version, io.now())
+                    }
                     Request::Abandon => self.gateway.abandon(ticket, io.now()),
                     Request::Health => {
                         let health = Answer::Health(self.gateway.health(io.now()));
@@ -157,7 +161,11 @@ impl Host for Server {
 
 impl Machine for Server {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let is_map = matches!(message, Message::Control(Control::Map(_)));
         self.gateway.receive(from, message, io);
+        if let Some(keys) = self.gateway.keys().filter(|_| is_map) {
+            self.inboxes.iter().for_each(|inbox| inbox.set_keys(keys.clone()));
+        }
     }
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {

@@ -31,6 +31,8 @@ pub struct Pipe(Arc<Mutex<Shared>>);
 struct Shared {
     stream: Stream,
     unread: Bytes,
+    /// The size of the buffer that it is the end of.
+    unread_capacity: usize,
     /// The crate has been told to wait with its writing.
     is_blocked: bool,
     slice_ends: Moment,
@@ -40,8 +42,15 @@ struct Shared {
 
 impl Pipe {
     pub fn new(stream: Stream, unread: Vec<u8>) -> Pipe {
-        let unread = unread.into();
-        let shared = Shared { stream, unread, is_blocked: false, slice_ends: Moment(0), is_preempted: false };
+        let (unread_capacity, unread) = (unread.capacity(), unread.into());
+        let shared = Shared {
+            stream,
+            unread,
+            unread_capacity,
+            is_blocked: false,
+            slice_ends: Moment(0),
+            is_preempted: false,
+        };
         Pipe(Arc::new(Mutex::new(shared)))
     }
 
@@ -60,6 +69,7 @@ impl Pipe {
     pub fn fill(&self, scratch: &mut Scratch) -> io::Result<()> {
         let shared = &mut *self.lock();
         shared.unread = [&shared.unread, shared.stream.read(scratch)?].concat().into();
+        shared.unread_capacity = shared.unread.len();
         Ok(())
     }
 
@@ -85,15 +95,24 @@ impl Pipe {
 
     pub fn held_bytes(&self) -> usize {
         let shared = self.lock();
-        shared.unread.len() + shared.stream.backlog()
+        shared.unread_capacity + shared.stream.held_bytes()
+    }
+
+    pub fn received(&self) -> usize {
+        self.lock().stream.received()
+    }
+
+    pub fn tls_bytes(&self) -> usize {
+        self.lock().stream.tls_bytes()
     }
 }
 
 impl AsyncRead for Pipe {
     fn poll_read(self: Pin<&mut Self>, _: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Shared { unread, slice_ends, is_preempted, .. } = &mut *self.lock();
+        let Shared { unread, unread_capacity, slice_ends, is_preempted, .. } = &mut *self.lock();
         if unread.is_empty() {
             *unread = Bytes::new();
+            *unread_capacity = 0;
             return Poll::Pending;
         }
         if net::now() >= *slice_ends {

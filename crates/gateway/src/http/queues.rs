@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use net::{Socket, Stream, Waker};
 use wire::Moment;
 
 use super::calls::new_ticket;
+use crate::call::Keys;
 use crate::{Call, Problem, Response, Ticket};
 
 /// A worker that is this many turns ahead of the gateway waits for it, and leaves requests in their sockets.
@@ -27,6 +29,10 @@ pub struct Batch {
 pub enum Request<Text> {
     Call(Call<Text>),
     JoinTokens(Call<Text>),
+    /// A call whose key is not in this version of the map. Nothing more of it is kept.
+    Stranger {
+        map_version: u64,
+    },
     Health,
     /// The client of the call that has this ticket has given up.
     Abandon,
@@ -45,6 +51,7 @@ impl Batch {
         self.requests.iter().map(move |(ticket, request)| match request {
             Request::Call(call) => (*ticket, Request::Call(read(call))),
             Request::JoinTokens(call) => (*ticket, Request::JoinTokens(read(call))),
+            &Request::Stranger { map_version } => (*ticket, Request::Stranger { map_version }),
             Request::Health => (*ticket, Request::Health),
             Request::Abandon => (*ticket, Request::Abandon),
         })
@@ -86,6 +93,11 @@ impl Outbox {
     pub fn join_tokens(&mut self, slot: usize, call: Call<&str>) -> Ticket {
         let call = self.batch.write(call);
         self.ask(slot, Request::JoinTokens(call))
+    }
+
+    /// Does the same for a call that is to be refused for its key.
+    pub fn refuse_stranger(&mut self, slot: usize, map_version: u64) -> Ticket {
+        self.ask(slot, Request::Stranger { map_version })
     }
 
     /// Does the same for a health check.
@@ -141,6 +153,8 @@ pub struct Inbox {
     pub http2_connections: AtomicUsize,
     /// What its connections held in buffers, as of its last turn.
     pub held_bytes: AtomicUsize,
+    /// By these it tells strangers from users.
+    keys: Mutex<Arc<Keys>>,
     /// When it was first given answers that it has not taken, or [`Moment::NEVER`].
     behind_since: AtomicU64,
 }
@@ -150,9 +164,24 @@ impl Inbox {
         let (deliveries, receiver) = mpsc::channel();
         let behind_since = Moment::NEVER.0.into();
         (
-            Inbox { deliveries, waker, http2_connections: 0.into(), held_bytes: 0.into(), behind_since },
+            Inbox {
+                deliveries,
+                waker,
+                http2_connections: 0.into(),
+                held_bytes: 0.into(),
+                keys: Mutex::default(),
+                behind_since,
+            },
             receiver,
         )
+    }
+
+    pub fn keys(&self) -> Arc<Keys> {
+        self.keys.lock().expect("a panic ends the process").clone()
+    }
+
+    pub fn set_keys(&self, keys: Arc<Keys>) {
+        *self.keys.lock().expect("a panic ends the process") = keys;
     }
 
     pub fn send(&self, delivery: Delivery) {

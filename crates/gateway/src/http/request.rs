@@ -72,9 +72,11 @@ impl<'a> Request<'a> {
 pub enum Parsed<'a> {
     /// With the number of bytes that it took.
     Whole(Request<'a>, usize),
-    /// The client may be waiting for a `100 Continue`.
     Partial {
+        /// The client may be waiting for a `100 Continue`.
         wants_continue: bool,
+        /// The request's key, if its head has just come.
+        bearer: Option<&'a str>,
     },
     Refused(Problem, Manner),
 }
@@ -103,12 +105,16 @@ impl Parser {
     /// `bytes` begin with the request, and with all that the last call was given if that was partial.
     pub fn parse<'a>(&mut self, bytes: &'a [u8]) -> Parsed<'a> {
         let mut request = Request::default();
+        let had_head = self.needs > 0;
         match self.fill(bytes, &mut request) {
             Ok(Status::Complete(length)) => {
                 *self = Parser::default();
                 Parsed::Whole(request, length)
             }
-            Ok(Status::Partial) => Parsed::Partial { wants_continue: std::mem::take(&mut self.continued) },
+            Ok(Status::Partial) => Parsed::Partial {
+                wants_continue: std::mem::take(&mut self.continued),
+                bearer: (!had_head && self.needs > 0).then_some(request.bearer),
+            },
             Err(problem) => Parsed::Refused(problem, Manner { keep_alive: false, ..request.manner }),
         }
     }
@@ -119,7 +125,7 @@ impl Parser {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.dechunked.len()
+        self.dechunked.capacity()
     }
 
     fn fill<'a>(&mut self, bytes: &'a [u8], request: &mut Request<'a>) -> Result<Status<usize>, Problem> {
@@ -178,7 +184,7 @@ impl Parser {
                 self.needs = head + self.consumed + end;
                 return Ok(None);
             };
-            self.dechunked.extend_from_slice(chunk.strip_suffix(b"\r\n").ok_or(MALFORMED)?);
+            append(&mut self.dechunked, chunk.strip_suffix(b"\r\n").ok_or(MALFORMED)?);
             self.consumed += end;
         }
     }
@@ -241,6 +247,14 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
 fn check_line_ends(lines: &[u8]) -> Result<(), Problem> {
     let is_sound = memchr::memchr_iter(b'\n', lines).all(|end| lines[..end].ends_with(b"\r"));
     is_sound.then_some(()).ok_or(Problem::BadRequest("a line does not end with CR LF"))
+}
+
+/// Adds to a buffer. It grows by a quarter and not by doubling, since all its room counts against a limit.
+pub fn append(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    if buffer.capacity() - buffer.len() < bytes.len() {
+        buffer.reserve_exact(bytes.len().max(buffer.len() / 4));
+    }
+    buffer.extend_from_slice(bytes);
 }
 
 pub fn number(digits: &[u8]) -> Option<usize> {

@@ -1,8 +1,10 @@
 //! Some of a gateway's connections, and all the work that is done on their sockets.
 //!
 //! No client can take the service from the rest. Each gets one read and a bounded time in a turn, and
-//! when connections or memory run short, those that have sat the longest and proved the least go.
+//! when connections or memory run short, those that have shown no key go first.
 
+use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,6 +31,8 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 const ACCEPTS_A_TURN: usize = 4096;
 /// If this many have gathered, one that has closed its end has given up, and is not waiting for an answer.
 const CROWD: usize = 128;
+/// How much of a turn all strangers together get for their frames and pipelined requests.
+const STRANGERS_TIME: Duration = Duration::from_millis(1);
 /// It is well under [`wire::message::invoke::UNNOTICED_WAIT`], so an idle worker does not seem to have paused.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
@@ -50,6 +54,8 @@ pub struct Worker {
     held_bytes: usize,
     /// Slots with a pipelined request to go on to, or with responses to send together.
     resumable: Vec<usize>,
+    /// The same of connections that have shown no key. They take turns at [`STRANGERS_TIME`].
+    resumable_strangers: VecDeque<usize>,
     next_check: Moment,
     pauses: Pauses,
 }
@@ -82,6 +88,7 @@ impl Worker {
             max_connections: files / 8 * 5,
             held_bytes: 0,
             resumable: Vec::new(),
+            resumable_strangers: VecDeque::new(),
             next_check: Moment(0),
             pauses: Pauses::default(),
         })
@@ -119,7 +126,7 @@ impl Worker {
         if self.connections.len() >= self.max_connections {
             let room = self.max_connections - self.max_connections.div_ceil(32);
             let excess = self.connections.len() - room;
-            for slot in self.least_deserving(|connection| !connection.has_calls()).take(excess) {
+            for slot in self.least_deserving(|it| !it.is_proven || !it.protocol().has_calls()).take(excess) {
                 self.step(slot, now, |_, _, _| Err(io::ErrorKind::QuotaExceeded.into()));
             }
         }
@@ -132,8 +139,13 @@ impl Worker {
             && let Ok(stream) =
                 Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
         {
-            self.connections.insert(Connection::http1(stream, now));
+            self.insert(Connection::http1(stream, now));
         }
+    }
+
+    fn insert(&mut self, connection: Connection) -> usize {
+        self.held_bytes += connection.held_bytes();
+        self.connections.insert(connection)
     }
 
     /// Passes a connection that has begun to speak HTTP/2 to the worker that has the fewest such. A load
@@ -150,20 +162,21 @@ impl Worker {
 
     fn open_http2(&mut self, mut stream: Stream, unread: Vec<u8>, now: Moment) {
         if self.make_room(now).is_some_and(|token| stream.watch(&self.poller, token).is_ok()) {
-            let http2 = Http2::new(stream, unread, now);
-            self.held_bytes += http2.held_bytes();
-            self.resumable.push(self.connections.insert(Connection::http2(http2)));
+            let slot = self.insert(Connection::http2(Http2::new(stream, unread, now)));
+            // An empty step queues it for its first turn.
+            self.step(slot, now, |_, _, _| Ok(()));
+            self.limit_memory(now);
         } else {
             self.inboxes[self.number].http2_connections.fetch_sub(1, Relaxed);
         }
     }
 
     /// Returns the slots of the eligible connections, in the order in which they are to make room.
-    fn least_deserving<F: Fn(&dyn Protocol) -> bool>(
+    fn least_deserving<F: Fn(&Connection) -> bool>(
         &self,
         eligible: F,
     ) -> impl Iterator<Item = usize> + use<F> {
-        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection.protocol()));
+        let candidates = self.connections.iter().filter(|(_, connection)| eligible(connection));
         let mut candidates: Vec<_> = candidates
             .map(|(slot, connection)| (connection.is_proven, connection.protocol().since(), slot))
             .collect();
@@ -180,8 +193,9 @@ impl Worker {
     ) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let waiting_since = self.pauses.run(now);
-        let calls = &mut Calls { outbox: &mut self.outbox, slot, now, waiting_since };
-        self.held_bytes -= connection.protocol().held_bytes();
+        let (inbox, has_key) = (&self.inboxes[self.number], connection.is_proven);
+        let calls = &mut Calls { outbox: &mut self.outbox, inbox, slot, has_key, now, waiting_since };
+        self.held_bytes -= connection.held_bytes();
         if step(connection.protocol_mut(), calls, &mut self.scratch).is_err() {
             self.inboxes[self.number].http2_connections.fetch_sub(connection.is_http2().into(), Relaxed);
             return self.connections.remove(slot).protocol_mut().abandon_calls(calls);
@@ -189,9 +203,14 @@ impl Worker {
         if connection.wants_http2() {
             return self.switch_to_http2(slot, waiting_since);
         }
-        self.held_bytes += connection.protocol().held_bytes();
+        connection.is_proven = calls.has_key;
+        self.held_bytes += connection.held_bytes();
         if connection.protocol().can_resume() {
-            self.resumable.push(slot);
+            if connection.is_proven {
+                self.resumable.push(slot);
+            } else if !std::mem::replace(&mut connection.awaits_turn, true) {
+                self.resumable_strangers.push_back(slot);
+            }
         }
     }
 
@@ -203,11 +222,24 @@ impl Worker {
                 Answer::Health(Ok(())) => Reply::healthy(),
                 Answer::Health(Err(problem)) => Reply::problem(problem),
             };
-            if let Some(connection) = self.connections.get_mut(slot) {
-                connection.is_proven |= matches!(answer, Answer::Call(Ok(_)));
-            }
             self.step(slot, now, |connection, _, _| connection.respond(ticket, &reply, now));
             self.limit_memory(now);
+        }
+    }
+
+    fn resume_strangers(&mut self, io: &dyn Io) {
+        let until = io.now() + STRANGERS_TIME;
+        for _ in 0..self.resumable_strangers.len() {
+            let now = io.now();
+            let Some(slot) = self.resumable_strangers.pop_front() else { return };
+            // The slot may have changed hands.
+            if self.connections.get_mut(slot).is_some_and(|it| std::mem::take(&mut it.awaits_turn)) {
+                self.step(slot, now, |connection, calls, _| connection.resume(calls));
+                self.limit_memory(now);
+            }
+            if io.now() >= until {
+                return;
+            }
         }
     }
 
@@ -223,15 +255,34 @@ impl Worker {
         if self.held_bytes <= limit {
             return;
         }
+        self.evict_strangers(limit, now);
+        if self.held_bytes <= limit / 8 * 7 {
+            return;
+        }
         // At least one is above the mean, and an ordinary request is far below it.
         let large = self.held_bytes / self.connections.len() / 2;
-        let is_large = move |connection: &dyn Protocol| connection.held_bytes() >= large;
+        let is_large = move |connection: &Connection| connection.held_bytes() >= large;
         for slot in self.least_deserving(is_large) {
-            while self.held_bytes > limit / 8 * 7
-                && self.connections.get(slot).map(Connection::protocol).is_some_and(is_large)
-            {
+            while self.held_bytes > limit / 8 * 7 && self.connections.get(slot).is_some_and(is_large) {
                 self.step(slot, now, |connection, _, _| connection.shed());
             }
+        }
+    }
+
+    /// Closes the largest connections that have shown no key. It leaves them a little, since a user's begins as one.
+    fn evict_strangers(&mut self, limit: usize, now: Moment) {
+        let strangers = self.connections.iter().filter(|(_, connection)| !connection.is_proven);
+        let mut strangers = Vec::from_iter(
+            strangers.map(|(slot, it)| (Reverse(it.held_bytes()), it.protocol().since(), slot)),
+        );
+        strangers.sort_unstable();
+        let mut theirs: usize = strangers.iter().map(|(Reverse(bytes), ..)| bytes).sum();
+        for (Reverse(bytes), _, slot) in strangers {
+            if self.held_bytes <= limit / 8 * 7 || theirs <= limit / 16 {
+                break;
+            }
+            theirs -= bytes;
+            self.step(slot, now, |_, _, _| Err(io::ErrorKind::OutOfMemory.into()));
         }
     }
 }
@@ -294,11 +345,68 @@ impl Machine for Worker {
         for slot in resumable {
             self.step(slot, now, |connection, calls, _| connection.resume(calls));
         }
+        self.resume_strangers(io);
         self.limit_memory(now);
         self.inboxes[self.number].held_bytes.store(self.held_bytes, Relaxed);
-        if self.outbox.len() > 0 || !self.resumable.is_empty() || !self.handshakes.is_empty() {
+        if self.outbox.len() > 0
+            || !self.resumable.is_empty()
+            || !self.resumable_strangers.is_empty()
+            || !self.handshakes.is_empty()
+        {
             return now;
         }
         self.next_check.min(self.listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now)))
+    }
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods)]
+mod tests {
+    use std::cell::Cell;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    /// A clock that moves on by a millisecond each time that it is read.
+    #[derive(Default)]
+    struct Slow(Cell<u64>);
+
+    impl Io for Slow {
+        fn now(&self) -> Moment {
+            Moment(self.0.replace(self.0.get() + 1000))
+        }
+        fn wall(&self) -> causal::Time {
+            causal::Time::ZERO
+        }
+        fn random(&mut self) -> u64 {
+            0
+        }
+        fn send(&mut self, _: Peer, _: Message) {}
+        fn flush(&mut self) {}
+        fn backlog(&self, _: Peer) -> usize {
+            0
+        }
+        fn close(&mut self, _: Peer) {}
+        fn halt(&mut self, _: String) {}
+    }
+
+    #[test]
+    fn many_strangers_floods_share_a_small_part_of_each_turn() {
+        let driver = net::Driver::new(None, None).unwrap();
+        let ((inbox, deliveries), (outbox, _batches)) = (Inbox::new(driver.waker()), Outbox::new(0, None));
+        let mut worker =
+            Worker::new([inbox].into(), deliveries, outbox, None, None, driver.poller()).unwrap();
+        let connect = |_| {
+            let (ours, theirs) = UnixStream::pair().unwrap();
+            let mut stream = Stream::new(ours.into(), None, driver.poller(), 0).unwrap();
+            stream.unwatch().unwrap();
+            worker.open_http2(stream, Vec::new(), Moment(0));
+            theirs
+        };
+        let _clients = Vec::from_iter((0..10).map(connect));
+        for waiting in (0..10).rev() {
+            worker.poll(&mut Slow::default());
+            assert_eq!(worker.resumable_strangers.len(), waiting);
+        }
     }
 }

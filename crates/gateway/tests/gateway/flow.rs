@@ -294,3 +294,30 @@ fn one_functions_refusals_do_not_make_anothers_queue_seem_to_grow() {
     rig.run(1000);
     assert!(patient.into_iter().all(|ticket| rig.calls[ticket].status == Some(200)));
 }
+
+#[test]
+fn a_queued_calls_headers_count_against_its_apps_memory() {
+    let mut rig = Rig::new(0, Duration::ZERO);
+    let long = "x".repeat(15 << 10);
+    (0..10_000).for_each(|_| _ = rig.send(Call { key: Some(&long), ..call("key", Some(&long)) }));
+    rig.run(1);
+    let held = rig.calls.iter().filter(|sent| sent.status.is_none()).count();
+    assert!((200 << 20..=256 << 20).contains(&(held * 2 * long.len())), "{held}");
+}
+
+#[test]
+fn large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let large = format!("\"{}\"", "x".repeat(4_000_000));
+    // The window has widened by the time that the large calls come.
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.delay = 20 * MILLISECOND);
+    rig.offer(5, 500);
+    rig.run(100);
+    let (first, seen) = (rig.calls.len(), rig.seen(0).len());
+    (0..50).for_each(|_| _ = rig.send(Call { arguments: &large, ..call("echo", None) }));
+    let small = rig.send(call("key", None));
+    rig.run(5000);
+    rig.slowest(first..small + 1);
+    assert_eq!(rig.seen(0).len() - seen, 51);
+    assert!(rig.seen(0)[seen..seen + 10].iter().any(|request| request.function == "key"));
+}

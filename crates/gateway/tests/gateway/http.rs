@@ -263,3 +263,22 @@ fn an_empty_idempotency_key_is_refused() {
         assert_eq!(client().ask(post("app/call/key", &format!("Idempotency-Key:{key}\r\n"), "")).status, 400);
     }
 }
+
+#[test]
+fn strangers_who_fill_the_buffers_end_no_users_upload() {
+    let address = once_ready(start_gateway(None));
+    let body = format!("\"{}\"", "x".repeat(3 << 20));
+    let (upload, mut user) = (post("app/call/echo", "Expect: 100-continue\r\n", &body), Client::to(address));
+    assert_eq!(user.ask(&upload[..upload.len() - 1]).status, 100);
+
+    let flood = post("app/call/echo", "Authorization: Bearer wrong\r\n", &body);
+    let strangers = Vec::from_iter((0..200).map(|_| {
+        // A load balancer may give a stranger a connection on which a user has been served.
+        let mut stranger = Client::to(address);
+        stranger.ask(post("app/call/echo", "", ""));
+        _ = stranger.0.get_mut().write_all(&flood.as_bytes()[..flood.len() - 1]);
+        stranger
+    }));
+    assert!(user.ask("\"").body == body);
+    drop(strangers);
+}

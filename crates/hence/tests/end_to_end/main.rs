@@ -28,4 +28,5 @@ mod restarts;
 mod sessions;
 mod store_files;
 mod strangers;
+mod strangers_over_http;
 mod watching;

@@ -1,0 +1,13 @@
+# HTTP/2 headers took 64 times their size, uncounted
+
+**How it showed.** 22 MB of requests with no key, each naming one compressed header 980 times, took 1.5 GB and held calls up for over a second.
+
+**The cause.** Streams were taken only once a whole read had been parsed. Until then their decoded headers lay in the `h2` crate, on all connections side by side.
+
+**The fix.** Streams are taken after every time slice, and the gateway itself counts those that are opened and reset at once. The crate does not say what else it holds, so a connection that has shown
+no key counts as 64 times what it has sent, up to 4 MiB. That alone was not enough: 3,000 connections that each opened 1,000 streams held a call up for 5 s, and cost the gateway its
+lease. So such connections now take turns at 1 ms of each of their worker's turns.
+
+**Tests.** `headers_that_expand_are_counted_as_they_are_decoded` (end to end), and `many_strangers_floods_share_a_small_part_of_each_turn` (gateway).
+
+**What it cost.** HTTP/2 connections that have sent much and never a key may be closed while memory is in fact free. During a flood a user's new HTTP/2 connection waits among them until its first request has been read.
