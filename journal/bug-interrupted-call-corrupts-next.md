@@ -9,6 +9,7 @@ stayed: here `lastIndex`, elsewhere a table built on first use, or a buffer with
 **The fix** is rule 55.
 
 - An engine in which a step broke the limit on CPU time, memory or the slice, or ran out of stack (caught or not), is retired.
+  A memo that ran out of stack is not kept either.
   If the top level then fails to run again, calls are refused with a 503. They used to go on in the old engine.
 - The calls that were waiting in it are evicted. The executor drops their writes and callees, and begins them again on the same thread.
   A caller would be evicted for ever by its own callee, so an evicted call begins in an engine that it shares only with calls evicted as

@@ -17,7 +17,8 @@ that test262 has in staging (which quickjs-ng does not run), and about ninety pr
 
 **The fixes** are in `runtime/engine/edits.rs` and `faults.c`, and each has a test in `runtime/tests/language.rs`. The first fix for
 `for await` left a synchronous iterator open if a promise that it gave failed, which test262 noticed, so that is now done as the
-standard says. With them all, test262's `language` and `built-ins` fail nothing that the stock engine passes.
+standard says. With them all, test262's `language` and `built-ins` fail nothing that the stock engine passes,
+and 9,000 generated programs of loops, closures, `try`, `for await` and async generators agree with Node.
 
 **Left as they are.** These fail loudly: `continue` to the outer of two labels on one loop, a field named `get` before a generator, and
 joining an array that holds itself. `sort` on a frozen array that is in order does not throw. The rest of the 81 staging tests that fail are

@@ -5,7 +5,8 @@
 **The cause.** Values are encoded as by `JSON.stringify`, which lists an object's own properties, and these have none.
 
 **The fix.** Every write, and `ctx.call` for its argument, throws a `TypeError` that names the kind, at any depth and through proxies.
-So it does for errors, regular expressions, buffers and iterators. An object with a `toJSON` is still stored as that says. The results
+So it does for errors, regular expressions, buffers, iterators and objects with only private fields.
+An object with a `toJSON` is still stored as that says. The results
 of functions and memos are still exactly what `JSON.stringify` makes.
 
 **Test.** `what_json_would_empty_is_not_stored`, in `runtime/tests/values.rs`.

@@ -17,7 +17,7 @@ unsafe extern "C" {
     fn hence_is_data(object: sys::JSValue) -> bool;
     fn hence_to_json(context: *mut sys::JSContext, value: sys::JSValue, key: sys::JSAtom) -> sys::JSValue;
     fn hence_is_raw_json(value: sys::JSValue) -> bool;
-    fn hence_opaque_kind(value: sys::JSValue) -> *const std::ffi::c_char;
+    fn hence_opaque_kind(context: *mut sys::JSContext, value: sys::JSValue) -> *const std::ffi::c_char;
     fn hence_array_length(context: *mut sys::JSContext, value: sys::JSValue, length: *mut i64) -> c_int;
     fn hence_share_keys(context: *mut sys::JSContext, object: sys::JSValue) -> *mut c_void;
     fn hence_free_shape(context: *mut sys::JSContext, shape: *mut c_void);
@@ -121,7 +121,7 @@ impl Vm {
 
     /// Such as "a Map", for an object whose contents are not among its properties.
     pub fn opaque_kind(&self, value: Ref) -> Option<&'static str> {
-        let kind = unsafe { hence_opaque_kind(value.raw()) };
+        let kind = unsafe { hence_opaque_kind(self.context, value.raw()) };
         // SAFETY: it is a literal.
         (!kind.is_null()).then(|| unsafe { std::ffi::CStr::from_ptr(kind) }.to_str().unwrap_or_default())
     }
