@@ -39,12 +39,19 @@ impl Signer {
 
     /// The join of the comma-separated tokens in a header.
     pub fn read(&self, header: &[u8]) -> Result<View, BadToken> {
+        let mut view = self.read_exactly(header)?;
+        view.keep_references(MAX_REFERENCES);
+        Ok(view)
+    }
+
+    /// Just what those tokens hold between them, however many references that takes.
+    pub fn read_exactly(&self, header: &[u8]) -> Result<View, BadToken> {
         let mut view = View::default();
         // Rule 13: of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
-                view.join(&self.read_one(token)?);
+                view.unite(&self.read_one(token)?);
             }
         }
         Ok(view)

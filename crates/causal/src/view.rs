@@ -54,22 +54,33 @@ impl View {
 
     /// Adds a record, whose own view must be within this one.
     pub fn include(&mut self, stamp: Stamp) {
-        if self.contains(stamp) {
-            return;
-        }
-        let place = self.references.partition_point(|&other| other < stamp);
-        self.references.insert(place, stamp);
-        if self.references.len() > MAX_REFERENCES {
-            self.raise(self.references[0].time());
+        self.refer_to(stamp);
+        self.keep_references(MAX_REFERENCES);
+    }
+
+    fn refer_to(&mut self, stamp: Stamp) {
+        if let (true, Err(place)) = (stamp.time() > self.snapshot, self.references.binary_search(&stamp)) {
+            self.references.insert(place, stamp);
         }
     }
 
-    /// Becomes a view that holds both.
-    pub fn join(&mut self, other: &View) {
-        self.raise(other.snapshot);
-        for &stamp in &other.references {
-            self.include(stamp);
+    /// Trades the oldest references for a higher snapshot, if there are more than this many.
+    pub fn keep_references(&mut self, most: usize) {
+        if let Some(&newest_traded) = self.references.iter().nth_back(most) {
+            self.raise(newest_traded.time());
         }
+    }
+
+    /// Becomes a view that holds both, and nothing else. It may have too many references for a token.
+    pub fn unite(&mut self, other: &View) {
+        self.raise(other.snapshot);
+        other.references.iter().for_each(|&stamp| self.refer_to(stamp));
+    }
+
+    /// Becomes a view that holds both, and fits in a token.
+    pub fn join(&mut self, other: &View) {
+        self.unite(other);
+        self.keep_references(MAX_REFERENCES);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Signer, Time, View};
+use causal::{MAX_REFERENCES, Signer, Time, View};
 use lattice::{Json, Text};
 use wire::map::{App, Map};
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
@@ -136,14 +136,18 @@ impl Directory {
             return Err(Problem::BadRequest("Idempotency-Key is empty: give it a value, or leave it out"));
         }
         let arguments = check_arguments(call.arguments)?;
-        let token = self.token(call)?;
+        // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
+        let session = call.session.unwrap_or("").as_bytes();
+        let mut token = self.signer.read_exactly(session).map_err(|_| Problem::BadToken)?;
+        let seen = if is_mutation { token.clone() } else { View::default() };
+        token.keep_references(MAX_REFERENCES);
         let request = Request {
             id: 0,
             app: name.clone(),
             code: app.code,
             function: call.function.into(),
             arguments,
-            seen: if is_mutation { token.clone() } else { View::default() },
+            seen,
             token,
             key: is_mutation.then(|| match call.key {
                 Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },

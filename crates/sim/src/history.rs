@@ -207,7 +207,7 @@ impl History {
             let sends = &self.sends[self.requests[run.request].first_send..];
             let was_sent = sends.iter().filter(|send| send.request == run.request).any(|send| {
                 let mut token = View::default();
-                send.tokens.iter().for_each(|&answer| token.join(&self.answers[answer].token));
+                send.tokens.iter().for_each(|&answer| token.unite(&self.answers[answer].token));
                 token == *seen || family == Family::Set && View::at(token.snapshot()) == *seen
             });
             if !was_sent || claimed.entry(family).or_insert_with(|| seen.clone()) != seen {

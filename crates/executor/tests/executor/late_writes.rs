@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
+use causal::{MAX_REFERENCES, Stamp, Time, View};
+use lattice::{Origin, Record};
 use runtime::Limits;
-use wire::message::invoke::{Call, Invoke, Scope};
+use wire::message::append::Append;
+use wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
 use wire::message::miss::Miss;
 use wire::message::watch::Directory;
 use wire::{Machine, Peer, Settings};
 
-use crate::rig::{CALLER, CODE, Outbox, address, start};
+use crate::rig::{CALLER, CODE, Outbox, address, query, start};
 
 const APP: &str = "import { mutation, set } from 'hence';
     const hidden = set('hidden');
@@ -70,4 +72,26 @@ fn a_longer_history_does_not_make_old_references_usable() {
     let (first_history, history) = (Some(Duration::from_secs(6)), Duration::from_secs(120));
     let settings = Settings { first_history, history, ..Settings::default() };
     assert_eq!(covered(Duration::from_secs(10), settings), View::at(token().snapshot()));
+}
+
+#[test]
+fn a_sessions_seventeenth_write_gives_a_token_of_only_what_it_could_read() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits::default(), io);
+    let (mut token, stamp) = (View::default(), |number: usize| Stamp::new(Time(10 * number as u64), 0));
+    for stamp in (1..=MAX_REFERENCES).map(stamp) {
+        let record = Record { origin: Origin { stamp, view: token.clone() }, writes: Vec::new() };
+        executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
+        token.include(stamp);
+    }
+    let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO });
+    executor.receive(CALLER, Invoke::Request(Request { key, token, ..query(1, "unhide") }).into(), io);
+    executor.poll(io);
+    let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    io.now = io.now + Duration::from_millis(25);
+    executor.poll(io);
+    let Some(Append::Submit { attempt, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
+    let origin = Origin { stamp: stamp(MAX_REFERENCES + 1), view: attempt.view.clone() };
+    assert_eq!(origin.token().snapshot(), attempt.view.snapshot());
 }

@@ -377,3 +377,24 @@ fn no_status_says_that_nothing_was_applied_while_another_attempt_is_out() {
         assert_eq!([hedged, sent_once].map(|ticket| rig.calls[ticket].status), [Some(503), Some(status)]);
     }
 }
+
+#[test]
+fn what_a_client_has_seen_is_no_more_than_its_tokens_hold() {
+    let mut rig = Rig::new(1, COST);
+    let stamps = Vec::from_iter((1..=20).map(|time| causal::Stamp::new(causal::Time(10 * time), 0)));
+    let mut session = String::new();
+    for &stamp in &stamps {
+        let mut token = causal::View::default();
+        token.include(stamp);
+        causal::Signer::new(&[7; 32]).sign(&token, &mut session);
+        session.push(',');
+    }
+    rig.send(hence_gateway::Call { session: Some(&session), ..call("stall", None) });
+    rig.run(5);
+    let request = &rig.seen(0)[0];
+    assert_eq!((request.seen.snapshot(), request.seen.references()), (causal::Time::ZERO, &stamps[..]));
+    assert!(
+        request.token.holds_all_of(&request.seen)
+            && request.token.references().len() <= causal::MAX_REFERENCES
+    );
+}
