@@ -1,5 +1,7 @@
 //! Writes a key's next version, from a fill or from a change.
 
+use std::time::Duration;
+
 use causal::{Time, rules};
 use lattice::{Change, Key, Kind, Op, Selector, Text, Value};
 
@@ -9,6 +11,11 @@ use crate::row::{Head, Previous, Row};
 
 /// What is known of a large set or map starts again, from what is read next, once it is larger than this.
 const MAX_PARTIAL_BYTES: usize = 128 << 10;
+/// A set or map whose patch is full is written again, which takes the one thread about 20 ms a megabyte. So there is
+/// this much of that in a second, and at once. Beyond it the entry is dropped, and whoever reads it pays for a miss.
+const REWRITTEN_BYTES_A_SECOND: usize = 4 << 20;
+/// One that is no larger than a few patches does not count.
+const MIN_REWRITTEN_BYTES: usize = 16 << 10;
 const WHOLE: &str = "the writer's own rows are whole";
 
 /// Packs payloads, in buffers that it keeps.
@@ -16,6 +23,8 @@ const WHOLE: &str = "the writer's own rows are whole";
 pub struct Packer {
     pub payload: Vec<u8>,
     pub buffer: Vec<u8>,
+    /// What has been written again, and not yet earned back.
+    rewritten_bytes: usize,
 }
 
 /// How a change lies against a version of its key.
@@ -49,14 +58,20 @@ impl Packer {
         payload::pack(value, &mut self.payload);
     }
 
-    /// Packs the version that a change makes of `row`.
-    pub fn change(&mut self, row: &Row, change: &Change) -> Head {
+    /// Notes that time has passed.
+    pub fn rest(&mut self, time: Duration) {
+        let earned = time.as_secs_f64() * REWRITTEN_BYTES_A_SECOND as f64;
+        self.rewritten_bytes = self.rewritten_bytes.saturating_sub(earned as usize);
+    }
+
+    /// Packs the version that a change makes of `row`, unless that would be too much work.
+    pub fn change(&mut self, row: &Row, change: &Change) -> Option<Head> {
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
         self.payload.clear();
         if change.key.family.kind() == Kind::Feed {
             payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
-            return head;
+            return Some(head);
         }
         let changed = |selectors, buffer: &mut _| {
             let mut value = payload::unpack(row, selectors, buffer).expect(WHOLE);
@@ -71,12 +86,16 @@ impl Packer {
             let part = changed(Some(&touched), &mut self.buffer);
             let (size, names) = (collection::size(&part), names.map(Text::as_str));
             if held.pack_patch(&part, size, names, &mut self.payload, &mut self.buffer) {
-                return Head { base: row.head().base.or(Some(row.link())), ..head };
+                return Some(Head { base: row.head().base.or(Some(row.link())), ..head });
+            }
+            if held.base_bytes() >= MIN_REWRITTEN_BYTES {
+                let total = self.rewritten_bytes + held.base_bytes();
+                self.rewritten_bytes = Some(total).filter(|&total| total <= REWRITTEN_BYTES_A_SECOND)?;
             }
         }
         let value = changed(None, &mut self.buffer);
         self.pack(&value);
-        head
+        Some(head)
     }
 
     /// Packs a version from `row` and a fill of the same key, which both hold from their `since` through

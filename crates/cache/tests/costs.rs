@@ -1,0 +1,62 @@
+//! What large values cost a cache, in the kernel's memory and in work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use hence_cache::{Cache, Limits};
+use lattice::{Change, Family, Key, Kind, Op, Origin, Selector, Value};
+use wire::message::read::{Fill, Want};
+
+const START: Time = Time(1);
+
+fn cache(bytes: usize) -> Cache {
+    let mut cache = Cache::new(1);
+    cache.limits = Limits { bytes, unread_changes: u8::MAX };
+    cache.reset(START);
+    cache
+}
+
+fn fill(cache: &mut Cache, key: &Key, value: Value) {
+    cache.expect(key);
+    cache.fill(key, Some((Fill { value, since: START, through: START }, START)));
+}
+
+/// That of every cache in the process. The other test's has a few megabytes.
+fn shared_bytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssShmem:")).unwrap();
+    line.split_whitespace().next().unwrap().parse::<usize>().unwrap() << 10
+}
+
+#[test]
+fn the_kernel_gives_it_little_more_than_its_limit_whatever_the_sizes_of_values() {
+    const LIMIT: usize = 64 << 20;
+    for large in [66_000, 132_000, 270_000] {
+        let (mut cache, family) = (cache(LIMIT), Family::new("app", "documents", Kind::Register));
+        let values =
+            [large, 5000, 5000].map(|bytes| Value::Register(Some("1".repeat(bytes).as_str().into())));
+        for (number, value) in values.iter().cycle().enumerate().take(30 * LIMIT / large) {
+            fill(&mut cache, &Key { family, id: number.to_string().into() }, value.clone());
+        }
+        assert!(shared_bytes() < LIMIT / 4 * 5, "{} with values of {large}", shared_bytes());
+    }
+}
+
+#[test]
+fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
+    let key = Key { family: Family::new("app", "catalogue", Kind::Map), id: "all".into() };
+    let put = |field: &str, bytes| Op::AssignField(field.into(), Some("1".repeat(bytes).as_str().into()));
+    let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
+    let is_kept = |bytes, pause: Duration| {
+        let (mut cache, mut value) = (cache(64 << 20), Value::empty(Kind::Map));
+        (0..10_000).for_each(|field| value.apply(&put(&field.to_string(), 50), &origin(START)));
+        fill(&mut cache, &key, value);
+        for time in (1..=20).map(|step| START + pause * step) {
+            cache.advance(time, &[Arc::new(Change::new(key.clone(), &put("offer", bytes), &origin(time)))]);
+        }
+        cache.answers(&Want { key: key.clone(), selector: Selector::Size }, cache.frontier())
+    };
+    let (tick, second) = (Duration::from_millis(50), Duration::from_secs(1));
+    assert_eq!([is_kept(5000, tick), is_kept(5000, second), is_kept(50, tick)], [false, true, true]);
+}

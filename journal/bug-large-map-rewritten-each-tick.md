@@ -1,0 +1,12 @@
+# Edits to one large map could keep a cache server busy for good
+
+**How it showed.** A field of 5 KB was put fifty times a second in a cached map of 12 MB. Other apps waited for seconds, or got 503.
+
+**Cause.** A change that does not fit a patch of 4 KB has the whole collection unpacked and packed again. That took several ticks, and there was one in each.
+
+**Fix.** A cache writes at most 4 MB of large sets and maps again in a second, over all its keys. Past that it drops the entry. The work then falls on reads, which are rationed and shared fairly.
+Larger patches would have cured only changes up to their size, and every read of a page copies the patch.
+
+**Test.** `a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick` in `crates/cache/tests/costs.rs`.
+
+**Cost.** A cached collection of over 4 MB is missed again after each 4 KB of changes. Not measured. A feed's row is still copied for each change, which is far cheaper but has no such bound.
