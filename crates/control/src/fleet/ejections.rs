@@ -1,4 +1,4 @@
-//! Which machines give up their executors because their cache servers are slow.
+//! Which machines give up their executors because their cache servers are slow, or frozen.
 //!
 //! Such a machine's executors answer promptly and have no backlog, so gateways see nothing wrong with
 //! them. But each of their misses waits for the server, and a request with many never ends.
@@ -36,7 +36,7 @@ impl Ejections {
         self.last_slow.extend(candidates.into_iter().take(allowed));
 
         for node in self.last_slow.keys().filter(|node| !before.contains_key(node)) {
-            tracing::warn!("moving executors off node {node}, as its cache server is slow");
+            tracing::warn!("moving executors off node {node}, as its cache server is slow or silent");
         }
         for node in before.keys().filter(|node| !self.contains(**node)) {
             tracing::info!("node {node} may be given executors again");

@@ -302,6 +302,30 @@ fn a_deaf_relay_is_left() {
     });
 }
 
+/// The rest of its machine goes on, and the app may have no second executor.
+#[test]
+fn an_only_executor_leaves_a_frozen_cache_server() {
+    simulate(|round_trip| {
+        let (mut rig, traffic) = (Rig::cold(round_trip), [Traffic("page", 20.0, 0..1 << 40)]);
+        rig.cluster.scale_to(1);
+        let server = Rc::new(Cell::new(None));
+        let seen = server.clone();
+        rig.cluster.world.set_filter(move |envelope| {
+            if let Message::Miss(Miss::Read { .. }) = envelope.message {
+                seen.set(Some(envelope.to));
+            }
+            Fate::Deliver
+        });
+        let start = rig.offer(&traffic, 2 * SECOND).start;
+        let server = server.get().expect("a page has missed");
+        rig.cluster.world.set_filter(move |it| if it.from == server { Fate::Hold } else { Fate::Deliver });
+        rig.offer(&traffic, 5 * SECOND);
+        let after = rig.offer(&traffic, SECOND);
+        rig.finish(start);
+        rig.pages(&after).assert_all_answered();
+    });
+}
+
 #[test]
 fn stalls_of_any_node_cause_no_refusal() {
     simulate(|round_trip| {

@@ -10,7 +10,7 @@ use cache_server::CacheServer;
 use causal::{Time, View};
 use follow::Identity;
 use lattice::{Family, Key, Kind, Op, Selector, Value, Write};
-use wire::map::{Node, Role};
+use wire::map::{Map, Node, Role};
 use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::miss::Miss;
@@ -20,7 +20,7 @@ use wire::{Address, Message, Peer, Settings};
 use world::{Fate, World};
 
 const LAYOUT: [(usize, Role); 5] =
-    [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (3, Role::Store), (3, Role::Controller)];
+    [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (6, Role::Store), (3, Role::Controller)];
 
 pub fn key(name: &str, kind: Kind, id: &str) -> Key {
     Key { family: Family::new("app", name, kind), id: id.into() }
@@ -29,6 +29,8 @@ pub fn key(name: &str, kind: Kind, id: &str) -> Key {
 /// Real roles at their default settings, but for the executor, which the test plays.
 pub struct Cluster {
     pub world: World,
+    /// As it was at the start.
+    pub map: Map,
     pub executor: Address,
     pub server: Peer,
     leader: Peer,
@@ -91,7 +93,7 @@ impl Cluster {
         world.run_for(Duration::from_secs(1));
         let (map, relay) = (registry.map(), relay.get().expect("the cache has subscribed"));
         let leader = Peer::At(map.leader(0).unwrap());
-        Cluster { world, executor, server, leader, reader: Reader::new(region), relay, writes: 0 }
+        Cluster { world, map, executor, server, leader, reader: Reader::new(region), relay, writes: 0 }
     }
 
     /// Returns the time at which the record was saved.

@@ -3,3 +3,4 @@
 mod cluster;
 mod costs;
 mod races;
+mod ranges;

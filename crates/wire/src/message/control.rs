@@ -163,7 +163,8 @@ pub enum Detail {
     None,
     Ledger(Vec<LedgerReport>),
     Store(Vec<RangeReport>),
-    /// A store does nothing under a map whose version is below this.
+    /// A store does nothing under a map whose version is below this. A cache server asks for any map from this on,
+    /// even one that only moves ranges.
     AwaitsMap(u64),
     /// A controller cannot have forgotten a later council than its map's by restarting.
     KnowsCouncil,
