@@ -210,14 +210,19 @@ impl<T> Pending<T> {
         self.bytes
     }
 
-    /// Why it has failed, if it has. One that was only [cut short](MAX_ANSWER_BYTES) has not.
+    /// Why it has failed, if it has. One that was only cut short has not: it has [all that it may](MAX_ANSWER_BYTES),
+    /// or as many large values as the stores' rations gave it in its time.
     pub fn failure(&self) -> Option<Unable> {
+        let is_cut_short = self.bytes > MAX_ANSWER_BYTES || self.is_large && self.bytes > 0;
+        self.shortfall().filter(|&why| why != Unable::Behind || !is_cut_short)
+    }
+
+    /// Why it cannot be answered whole, if it cannot.
+    fn shortfall(&self) -> Option<Unable> {
         let errors = || self.slots.iter().filter_map(|slot| slot.result.as_ref().err().copied());
         let is_final =
             |why: &Unable| matches!(why, Unable::TooLarge | Unable::Expired | Unable::Overloaded(_));
-        errors()
-            .find(is_final)
-            .or(errors().next().filter(|_| self.bytes <= MAX_ANSWER_BYTES).map(|_| Unable::Behind))
+        errors().find(is_final).or(errors().next().map(|_| Unable::Behind))
     }
 
     /// Its purpose, its wants, and one result for each.
@@ -358,7 +363,7 @@ impl<T> Reads<T> {
         if pending.slots.iter().any(Slot::is_waiting) {
             return;
         }
-        if pending.failure() == Some(Unable::Behind) && now < pending.deadline {
+        if pending.shortfall() == Some(Unable::Behind) && now < pending.deadline {
             // A refusal that was slow in coming is a sign of load, and a quick retry would add to it.
             let pause = (Hop::backoff(0) + now.since(pending.begun)).min(LAST_RESORT);
             self.retries.push(Reverse((now + pause, read)));

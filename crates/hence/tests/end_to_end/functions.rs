@@ -71,13 +71,19 @@ export const append = mutation((ctx, { to }) => feeds[to].append(ctx, "a", "x".r
 export const readAll = query(async (ctx) => (await Promise.all(feeds.map((each) => each.newest(ctx, "a")))).length);
 "#;
 
-/// The four feeds are on the same three stores, and a store's answer has room for one of them.
+/// The four feeds are on the same three stores, and a store's answer has room for one of them. Together they are more
+/// than one fetch may hold, which is no limit of the function's. One that is over 32 MiB is too large, though it was cached.
 #[test]
 fn reads_that_can_never_fit_are_not_retryable() {
     let (cluster, _) = Cluster::serving();
     let mut client = cluster.deploy(&cluster.write_app("large", LARGE));
     for number in 0..12 {
         client.call("append", json!({"to": number % 4})).ok();
+    }
+    cluster.wait_until_whole();
+    assert_eq!(client.call("readAll", json!({})).ok(), 4);
+    for _ in 0..3 {
+        client.call("append", json!({"to": 0})).ok();
     }
     cluster.wait_until_whole();
     assert!(client.call("readAll", json!({})).thrown().contains("too large"));

@@ -58,7 +58,7 @@ fn a_function_cannot_fill_the_memory_of_other_nodes() {
         // Until stores have the write, its session is given it without asking them.
         cluster.wait_until_whole();
         for (function, complaint) in [
-            ("readOften", "too large"),
+            ("readOften", "128 MiB"),
             ("askAtLength", "128 MiB"),
             ("spread", "64 MiB"),
             ("shout", "CPU time"),

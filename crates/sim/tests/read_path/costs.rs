@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lattice::{Count, Key, Kind, Op, Place, Selector, Value, Write};
 use wire::Message;
-use wire::message::read::Read;
+use wire::message::read::{Read, Unable};
 use world::Fate;
 
 use crate::cluster::{Cluster, key};
@@ -100,4 +100,22 @@ fn a_read_that_finds_too_much_for_one_answer_is_cut_short_and_does_not_fail() {
         wants.retain(|_| values.next().unwrap().is_none());
         assert!((1..=60).contains(&(before - wants.len())), "{} of {before} are left", wants.len());
     }
+}
+
+#[test]
+fn so_is_one_that_has_had_only_some_of_its_large_values_in_time() {
+    let mut cluster = Cluster::found(1, &[("pages", Kind::Register)]);
+    let keys = Vec::from_iter((0..200).map(|number| key("pages", Kind::Register, &number.to_string())));
+    let (family, op) = (keys[0].family, Op::Assign(Some("1".repeat(1 << 20).as_str().into())));
+    cluster.submit(vec![Write { family, op, ids: keys.iter().map(|key| key.id.clone()).collect() }]);
+    cluster.world.run_for(Duration::from_millis(200));
+    let mut has_deferred = false;
+    cluster.world.set_filter(move |envelope| {
+        let Message::Read(Read::Got { results, .. }) = envelope.message else { return Fate::Deliver };
+        let fate = if has_deferred { Fate::Hold } else { Fate::Deliver };
+        has_deferred |= results.iter().any(|result| matches!(result, Err(Unable::Deferred)));
+        fate
+    });
+    let values = cluster.read(&Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)))).unwrap();
+    assert!((1..60).contains(&values.iter().flatten().count()));
 }
