@@ -18,6 +18,7 @@ mod imports;
 mod keeper;
 mod leases;
 mod library;
+mod losses;
 mod news;
 mod office;
 mod placement;

@@ -10,6 +10,7 @@ use causal::{LedgerId, Time};
 use lattice::{Deltas, Record, Span};
 use wire::map::Map;
 use wire::message::publish::{Publish, WINDOW_BYTES};
+use wire::message::replicate::Stretch;
 use wire::{Address, Io, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
@@ -39,6 +40,8 @@ struct Stream {
     closed: Option<Time>,
     /// When to ask, or ask again.
     due: Moment,
+    /// The lost records that it has come to.
+    loss: Option<Stretch>,
 }
 
 pub struct Follower {
@@ -52,6 +55,9 @@ pub struct Follower {
     unacknowledged_bytes: usize,
     next_acknowledgement: Moment,
     trimmed: bool,
+    stops_at_losses: bool,
+    /// How many stretches of records the ledgers had lost when it began.
+    losses: Option<usize>,
 }
 
 impl Follower {
@@ -69,12 +75,42 @@ impl Follower {
             unacknowledged_bytes: 0,
             next_acknowledgement: Moment(0),
             trimmed: false,
+            stops_at_losses: false,
+            losses: None,
+        }
+    }
+
+    /// Makes it stop where a ledger has lost records, until it is told to [pass](Follower::pass). Otherwise any
+    /// loss counts as [trimmed](Follower::trimmed), since the stores may keep more or less of it than was handed out.
+    pub fn stopping_at_losses(self) -> Follower {
+        Follower { stops_at_losses: true, ..self }
+    }
+
+    /// The losses that its frontier stands in.
+    pub fn stopping_losses(&self) -> impl Iterator<Item = (LedgerId, Stretch)> {
+        let stopped = (0..).zip(&self.streams).filter(|(_, stream)| stream.closed == Some(self.taken));
+        stopped.filter_map(|(ledger, stream)| Some((ledger, stream.loss?)))
+    }
+
+    /// Whether it must be made anew, as it cannot stop where it should. Either one loss has stopped its frontier while
+    /// it holds some of another's records, or it began from now within a loss, and its owner `has_begun` nothing.
+    pub fn must_restart(&self, has_begun: bool) -> bool {
+        let mut losses = self.streams.iter().filter_map(|stream| Some((stream.closed, stream.loss?)));
+        let is_stopped = self.stopping_losses().next().is_some();
+        losses.any(|(closed, loss)| !has_begun || is_stopped && closed > Some(self.taken.max(loss.after)))
+    }
+
+    /// Goes on after the loss that a ledger's stream has come to.
+    pub fn pass(&mut self, ledger: LedgerId) {
+        let stream = &mut self.streams[usize::from(ledger)];
+        if let Some(loss) = stream.loss {
+            *stream = Stream { closed: Some(loss.through), ..Stream::default() };
         }
     }
 
     /// Follows `spans` from `after`, beside the machine's other follower. It must be [stopped](Follower::stop).
     pub fn replay(after: Time, spans: Vec<Span>) -> Follower {
-        Follower { is_replay: true, ..Follower::new(Some(after), spans) }
+        Follower { is_replay: true, ..Follower::new(Some(after), spans).stopping_at_losses() }
     }
 
     /// Ends the streams of a replay.
@@ -105,7 +141,8 @@ impl Follower {
     pub fn receive(&mut self, message: Publish, io: &mut dyn Io) {
         let (Publish::Records { ledger, stream: id, .. }
         | Publish::NotLeader { ledger, stream: id }
-        | Publish::Trimmed { ledger, stream: id }) = message
+        | Publish::Trimmed { ledger, stream: id }
+        | Publish::Lost { ledger, stream: id, .. }) = message
         else {
             return;
         };
@@ -130,7 +167,13 @@ impl Follower {
                 stream.due = io.now() + SILENCE;
                 records.iter().for_each(|record| self.waiting.merge(record.clone()));
             }
-            Publish::Trimmed { .. } => (self.trimmed, stream.due) = (true, io.now() + SILENCE),
+            Publish::Lost { loss, .. } if self.stops_at_losses => {
+                stream.loss = Some(loss);
+                stream.due = io.now() + SILENCE;
+            }
+            Publish::Trimmed { .. } | Publish::Lost { .. } => {
+                (self.trimmed, stream.due) = (true, io.now() + SILENCE)
+            }
             _ => (stream.open, stream.due) = (None, io.now() + RETRY),
         }
     }
@@ -173,6 +216,10 @@ impl Follower {
     /// Keeps a stream open to each leader in `map`. Call it after `advance`.
     pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
         let now = io.now();
+        if !self.stops_at_losses && !self.spans.is_empty() {
+            let losses = map.lost_records().count();
+            self.trimmed |= *self.losses.get_or_insert(losses) != losses;
+        }
         let start = (!self.from_now).then_some(self.taken);
         self.streams.resize_with(map.ledgers.len(), || Stream { closed: start, ..Stream::default() });
         let acknowledge = now >= self.next_acknowledgement || self.unacknowledged_bytes > WINDOW_BYTES / 4;

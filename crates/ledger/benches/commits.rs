@@ -389,6 +389,7 @@ fn main() -> io::Result<()> {
         apps,
         import: None,
         recent_edits: Default::default(),
+        settlements: Vec::new(),
     };
     let shared = Arc::new(Mutex::new(Shared {
         map,

@@ -66,17 +66,25 @@ impl Digest {
                 Progress::Began(_) | Progress::Reading => Ok(None),
             };
         };
-        (left.after, self.sum) = match replica.oldest_piece(*part, *left, cx)? {
-            Some(Piece::Records(read, entries)) => (read.through, add_hashes(self.sum, &entries)),
-            Some(Piece::Receipts(read, receipts)) => (read.through, add_hashes(self.sum, &receipts)),
+        let piece = replica.oldest_piece(*part, *left, cx)?;
+        // A node that was down may have what the others have given up.
+        let losses = || replica.entered.losses.iter().filter(|loss| loss.lacks(*part));
+        let counts = |time| !losses().any(|loss| loss.stretch.contains(time));
+        (left.after, self.sum) = match piece {
+            Some(Piece::Records(read, entries)) => {
+                (read.through, add_hashes(self.sum, entries.iter().filter(|entry| counts(entry.time()))))
+            }
+            Some(Piece::Receipts(read, receipts)) => {
+                (read.through, add_hashes(self.sum, receipts.iter().filter(|receipt| counts(receipt.time))))
+            }
             Some(Piece::Table(_)) | None => return answer(None),
         };
         Ok(None)
     }
 }
 
-fn add_hashes(sum: u64, items: &[impl Serialize]) -> u64 {
-    let hashes = items.iter().map(|item| xxh3_64(&postcard::to_stdvec(item).expect("entries serialize")));
+fn add_hashes(sum: u64, items: impl Iterator<Item = impl Serialize>) -> u64 {
+    let hashes = items.map(|item| xxh3_64(&postcard::to_stdvec(&item).expect("entries serialize")));
     hashes.fold(sum, u64::wrapping_add)
 }
 

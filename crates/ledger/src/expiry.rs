@@ -105,13 +105,6 @@ pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     }
 }
 
-/// Forgets receipts up to `through` that are lost, and whose keys may have had any date until then.
-pub fn give_up(horizon: &mut Horizon, through: Time, cx: &Context) {
-    let lost = Stretch { after: Time::ZERO, through: through + cx.date().since(cx.time()) };
-    horizon.forgotten = horizon.forgotten.max(through);
-    horizon.dates = cover(horizon.dates.stretches().chain([lost]), cx);
-}
-
 /// Sums up the dates of keys. Gaps within the spread of clients' clocks are not worth keeping.
 pub fn cover(parts: impl IntoIterator<Item = Stretch>, cx: &Context) -> Dates {
     Dates::covering(parts, cx.map.settings.receipt_life / 2, cx.date())

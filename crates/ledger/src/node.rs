@@ -211,7 +211,10 @@ impl LedgerNode {
                     Ok(participant.leader().map(|it| it.publisher.taken(from, stream, through)))
                 });
             }
-            Publish::Records { .. } | Publish::NotLeader { .. } | Publish::Trimmed { .. } => {}
+            Publish::Records { .. }
+            | Publish::NotLeader { .. }
+            | Publish::Trimmed { .. }
+            | Publish::Lost { .. } => {}
         }
     }
 

@@ -208,6 +208,7 @@ mod tests {
             apps: BTreeMap::new(),
             import: None,
             recent_edits: Default::default(),
+            settlements: Vec::new(),
         }
     }
 

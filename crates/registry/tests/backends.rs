@@ -24,6 +24,7 @@ fn first_map() -> Map {
         apps,
         import: None,
         recent_edits: Default::default(),
+        settlements: Vec::new(),
     }
 }
 

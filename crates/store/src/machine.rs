@@ -323,7 +323,7 @@ impl Machine for Store {
         if now >= self.uplink.next_heartbeat() {
             self.effort = self.measure_effort(now);
         }
-        let effort = self.effort;
+        let (effort, trim) = (self.effort, self.uplink.pulse().trim);
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
@@ -333,6 +333,7 @@ impl Machine for Store {
             }
             self.space.report(&mut report);
             report.effort = effort;
+            report.remnants = self.replica.as_ref().map(|replica| replica.remnants(trim)).unwrap_or_default();
             report.prepared = self.engine.as_deref().and_then(|engine| self.stager.vote(engine));
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("damages".into(), self.damages.into()));

@@ -9,6 +9,7 @@ mod dates;
 pub mod flow;
 pub mod import;
 pub mod keeps;
+pub mod loss;
 mod machine;
 pub mod map;
 pub mod message;

@@ -9,6 +9,8 @@ use lattice::{Kind, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::import::Import;
+use crate::loss::{Loss, Settlement};
+use crate::message::replicate::{Part, Stretch};
 use crate::{Address, Settings};
 
 pub type NodeId = u32;
@@ -45,6 +47,8 @@ pub struct Map {
     /// The last few edits that came with a [`Ticket`](crate::message::admin::Ticket).
     #[serde(default)]
     pub recent_edits: RecentEdits,
+    #[serde(default)]
+    pub settlements: Vec<Settlement>,
 }
 
 impl Map {
@@ -136,6 +140,17 @@ impl Map {
         self.apps.values().map(|app| app.code).chain(earlier).collect()
     }
 
+    /// Every stretch whose records a ledger has lost.
+    pub fn lost_records(&self) -> impl Iterator<Item = (LedgerId, Stretch)> {
+        (0..)
+            .zip(&self.ledgers)
+            .flat_map(|(ledger, epoch)| epoch.lost_records().map(move |loss| (ledger, loss)))
+    }
+
+    pub fn settlement(&self, ledger: LedgerId, loss: Stretch) -> Option<&Settlement> {
+        self.settlements.iter().find(|settlement| (settlement.ledger, settlement.loss) == (ledger, loss))
+    }
+
     pub fn leader(&self, ledger: LedgerId) -> Option<Address> {
         self.address(self.ledgers.get(usize::from(ledger))?.members.first()?.node, Role::Ledger)
     }
@@ -205,6 +220,9 @@ pub struct Epoch {
     /// The last few points at which its history could have forked, the oldest first.
     #[serde(default)]
     pub branches: Vec<Branch>,
+    /// All that operators have given up. These too are kept for good.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
 }
 
 /// Begun by a founding, and by any recovery that has fewer than two members which never stopped. If the
@@ -218,6 +236,11 @@ pub struct Branch {
 }
 
 impl Epoch {
+    /// The stretches whose records are lost.
+    pub fn lost_records(&self) -> impl Iterator<Item = Stretch> {
+        self.losses.iter().filter(|loss| loss.lacks(Part::Records)).map(|loss| loss.stretch)
+    }
+
     /// Whether neither of the two is the other, or has come from it.
     pub fn has_diverged_from(&self, other: &Epoch) -> bool {
         let number = self.number.min(other.number);

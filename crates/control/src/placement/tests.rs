@@ -49,6 +49,7 @@ impl Model {
             apps: BTreeMap::new(),
             import: None,
             recent_edits: Default::default(),
+            settlements: Vec::new(),
         };
         let (dead, copies, disks, speeds) = Default::default();
         let now = Time::from_millis(1_000_000);

@@ -58,6 +58,7 @@ pub fn map(controllers: &[Address]) -> Map {
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
         import: None,
         recent_edits: Default::default(),
+        settlements: Vec::new(),
     }
 }
 

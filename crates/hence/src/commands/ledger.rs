@@ -1,17 +1,21 @@
 //! Ledgers that cannot go on by themselves: what `hence status` says of them, and `hence ledger recover`.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use causal::{LedgerId, Time};
 use wire::map::{Member, NodeId, Role};
 use wire::message::admin::Status;
-use wire::message::control::{Detail, LedgerReport};
+use wire::message::control::{Detail, LedgerReport, Report};
 use wire::message::oversee::Oversee;
 
 use crate::cluster::{Cluster, complaints, mixed_builds};
 use crate::terminal::{print, wait};
+
+/// A leader that has copied for this long is left to it. If it then finds a hole, `hence status` says so.
+const HOLES_FOUND_WITHIN: Duration = Duration::from_secs(10);
 
 /// An operator's commands for ledgers.
 #[derive(clap::Subcommand)]
@@ -56,6 +60,7 @@ impl Ledger {
 
         let addresses = status.map.with_role(Role::Ledger).map(|(_, address)| address);
         let mut nodes = addresses.map(|address| cluster.connect(address)).collect::<Result<Vec<_>>>()?;
+        let mut copying = BTreeMap::new();
         wait("Recovering", Duration::from_secs(60), || {
             for node in &mut nodes {
                 orders.iter().for_each(|&(ledger, epoch)| node.send(Oversee::Recover { ledger, epoch }));
@@ -63,9 +68,19 @@ impl Ledger {
                 let _ = node.receive(Duration::from_millis(20));
             }
             let status = cluster.status()?;
-            orders
-                .retain(|&(ledger, epoch)| epoch_of(&status, ledger) == epoch && !is_sound(&status, ledger));
-            Ok(orders.first().map(|(ledger, _)| format!("ledger {ledger} has no new epoch")))
+            let is_met = |&mut (ledger, epoch): &mut _| {
+                epoch_of(&status, ledger) != epoch || is_sound(&status, ledger)
+            };
+            copying.extend(orders.extract_if(.., is_met).map(|(ledger, _)| (ledger, Instant::now())));
+            // The new leader may find holes in what is left, and the operator's word is for those too.
+            let stuck = copying.extract_if(.., |&ledger, _| has_holes(&status, ledger));
+            orders.extend(stuck.map(|(ledger, _)| (ledger, epoch_of(&status, ledger))));
+            copying.retain(|&ledger, since| {
+                since.elapsed() < HOLES_FOUND_WITHIN && !has_whole_leader(&status, ledger)
+            });
+            let unmet = orders.first().map(|(ledger, _)| format!("ledger {ledger} has no new epoch"));
+            Ok(unmet
+                .or(copying.keys().next().map(|ledger| format!("ledger {ledger} is copying what is left"))))
         })
     }
 }
@@ -126,11 +141,27 @@ fn asks(status: &Status, ledger: LedgerId) -> bool {
 
 /// Whether the ledger's current epoch has a leader at work, and no node asks for it to be recovered.
 fn is_sound(status: &Status, ledger: LedgerId) -> bool {
+    !asks(status, ledger) && leader_report(status, ledger).is_some()
+}
+
+/// The report of the current epoch's leader, and its line for that ledger.
+fn leader_report(status: &Status, ledger: LedgerId) -> Option<(&Report, &LedgerReport)> {
     let current = (ledger, epoch_of(status, ledger));
-    let leads = |its: &LedgerReport| (its.ledger, its.epoch) == current && its.closed > Time::ZERO;
-    let mut details = status.roles.iter().filter(|role| role.up).map(|role| &role.report.detail);
-    !asks(status, ledger)
-        && details.any(|detail| matches!(detail, Detail::Ledger(ledgers) if ledgers.iter().any(leads)))
+    let leads = |its: &&LedgerReport| (its.ledger, its.epoch) == current && its.closed > Time::ZERO;
+    status.roles.iter().filter(|role| role.up).find_map(|role| match &role.report.detail {
+        Detail::Ledger(ledgers) => Some((&role.report, ledgers.iter().find(leads)?)),
+        _ => None,
+    })
+}
+
+fn has_whole_leader(status: &Status, ledger: LedgerId) -> bool {
+    leader_report(status, ledger).is_some_and(|(_, its)| its.whole)
+}
+
+fn has_holes(status: &Status, ledger: LedgerId) -> bool {
+    let command = format!("`hence ledger recover {ledger}`");
+    leader_report(status, ledger)
+        .is_some_and(|(report, _)| report.waiting_for.iter().any(|it| it.contains(&command)))
 }
 
 fn epoch_of(status: &Status, ledger: LedgerId) -> u64 {

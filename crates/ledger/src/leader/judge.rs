@@ -70,7 +70,8 @@ impl PendingBatch {
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if expiry::may_be_forgotten(claim.issued, &horizon, cx) {
+        let may_be_lost = replica.entered.losses.iter().any(|loss| loss.may_have_had(claim.issued));
+        if may_be_lost || expiry::may_be_forgotten(claim.issued, &horizon, cx) {
             return Ok(Ruling::Now(Verdict::KeyExpired));
         }
         if attempt.only_asks {

@@ -9,7 +9,6 @@ use wire::message::control::{LedgerReport, Report};
 use wire::message::oversee::Description;
 
 use super::{Duty, Participant};
-use crate::backfill::Backfill;
 use crate::context::Context;
 use crate::expiry;
 use crate::recovery::Recovery;
@@ -35,9 +34,12 @@ impl Participant {
                 self.pledges.sealed_for_good = true;
                 recovery.force(cx.now());
             }
-            Duty::Leading(_) if self.backfill.is_stuck(cx) => {
-                Backfill::give_up(&mut self.replica, cx);
+            Duty::Leading(_) if self.backfill.is_stuck() => {
                 self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
+                if let Duty::Sealed(recovery) = &mut self.duty {
+                    tracing::warn!(ledger = cx.ledger, holes = ?self.backfill.holes(), "giving up");
+                    recovery.holes = self.backfill.holes().into();
+                }
             }
             _ => {}
         }
@@ -79,7 +81,7 @@ impl Participant {
                 gauge("commit_seconds", leader.typical_round().as_secs_f64());
                 gauge("followers", leader.publisher.followers() as f64);
                 gauge("receipt_steps", self.replica.receipts.steps() as f64);
-                report.waiting_for.extend(self.backfill.is_stuck(cx).then(|| {
+                report.waiting_for.extend(self.backfill.is_stuck().then(|| {
                     format!(
                         "ledger {ledger} needs records or receipts that no running node has; start its \
                          former members, or give those up with `hence ledger recover {ledger}`"

@@ -61,8 +61,8 @@ impl Replica {
         replica.entered = cx.files.read_epoch(cx.ledger)?.unwrap_or_default();
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
-            let Epoch { start, forced, .. } = replica.entered;
-            replica.entered = Epoch { number: replica.log.epoch, start, forced, ..Epoch::default() };
+            let Epoch { start, forced, losses, .. } = replica.entered;
+            replica.entered = Epoch { number: replica.log.epoch, start, forced, losses, ..Epoch::default() };
         }
         Ok(replica)
     }
@@ -194,6 +194,31 @@ impl Replica {
         records.or_else(|| Some((Part::Receipts, self.receipts.gap(self.log.marks.horizon.forgotten)?)))
     }
 
+    /// The parts of `stretch` that it holds, oldest first.
+    pub fn held(&self, part: Part, stretch: Stretch) -> Vec<Stretch> {
+        match part {
+            Part::Records => self.log.held(stretch).collect(),
+            Part::Receipts => self.receipts.held(stretch).collect(),
+        }
+    }
+
+    /// What to copy next, leaving out the `holes`.
+    pub fn gap_outside(&mut self, holes: &[(Part, Stretch)]) -> Option<(Part, Stretch)> {
+        if holes.is_empty() {
+            return self.gap();
+        }
+        let Marks { saved, horizon, .. } = self.marks();
+        let records = Stretch { after: horizon.trimmed, through: saved };
+        let receipts = Stretch { after: horizon.forgotten, through: self.receipts.open().after };
+        [(Part::Records, records), (Part::Receipts, receipts)].into_iter().find_map(|(part, needed)| {
+            let holes = holes.iter().filter(|(own, _)| *own == part).map(|(_, hole)| hole.within(needed));
+            let mut known = self.held(part, needed);
+            known.extend(holes.filter(|hole| !hole.is_empty()));
+            known.sort_unstable_by_key(|stretch| stretch.after);
+            Some((part, gaps(needed, known.into_iter()).pop()?))
+        })
+    }
+
     pub fn is_writing_a_copy(&self, files: &Files) -> bool {
         !files.is_done(self.last_copy)
     }
@@ -284,8 +309,10 @@ fn above(time: Time) -> (Bound<Time>, Bound<Time>) {
 fn gaps(needed: Stretch, held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
     let mut after = needed.after;
     let end = Stretch { after: needed.through, ..needed };
-    let between = held
-        .chain([end])
-        .map(|next| Stretch { after: std::mem::replace(&mut after, next.through), through: next.after });
+    let between = held.chain([end]).map(|next| {
+        let gap = Stretch { after, through: next.after };
+        after = after.max(next.through);
+        gap
+    });
     between.filter(|gap| !gap.is_empty()).collect()
 }

@@ -132,6 +132,7 @@ impl Cluster {
             apps: BTreeMap::new(),
             import: None,
             recent_edits: Default::default(),
+            settlements: Vec::new(),
         };
         let registry = Rc::new(RefCell::new(Registry {
             map,

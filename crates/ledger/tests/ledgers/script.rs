@@ -11,7 +11,7 @@ use wire::map::{Epoch, NodeId};
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::oversee::Oversee;
 use wire::message::publish::Publish;
-use wire::message::replicate::{Replicate, Step};
+use wire::message::replicate::{Replicate, Step, Stretch};
 use wire::{Address, Message, Peer};
 use world::Fate;
 
@@ -31,6 +31,7 @@ pub struct Published {
     pub keys: Vec<u64>,
     pub closed: Time,
     pub trimmed: bool,
+    pub lost: Option<Stretch>,
 }
 
 /// Files that fill after a few entries.
@@ -190,6 +191,7 @@ impl Script {
                     published.closed = through;
                 }
                 Message::Publish(Publish::Trimmed { .. }) => published.trimmed = true,
+                Message::Publish(Publish::Lost { loss, .. }) => published.lost = Some(loss),
                 _ => {}
             }
         }

@@ -14,7 +14,7 @@ use super::pack::{put_twice, take_either};
 use super::set_aside::{ClosedRun, SetAside, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
-use super::version::{Checkpoint, Merge, Purge, Run, Slice, Version};
+use super::version::{Checkpoint, Merge, Newest, Purge, Run, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared};
 use crate::import::Progress;
 use crate::spans::Spans;
@@ -43,6 +43,7 @@ struct Manifest {
 struct Appendix {
     /// For each entry of `set_aside`.
     given_up: Vec<Option<Time>>,
+    newest: Option<Newest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,7 +104,10 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         staging: version.staging.as_ref().map(staging),
         imports: version.imports.clone(),
     };
-    let appendix = Appendix { given_up: version.set_aside.iter().map(|kept| kept.given_up).collect() };
+    let appendix = Appendix {
+        given_up: version.set_aside.iter().map(|kept| kept.given_up).collect(),
+        newest: Some(version.newest.clone()),
+    };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest, appendix), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
@@ -161,7 +165,9 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         };
         tables.extend(table.map(|table| (address.number, Arc::new(table))));
     }
+    let base = manifest.checkpoint.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.base);
     let mut version = Version {
+        newest: appendix.newest.unwrap_or_else(|| Newest::all(base)),
         checkpoint: manifest.checkpoint,
         folds: manifest.folds,
         merges: manifest.merges,

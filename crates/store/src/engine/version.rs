@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causal::Time;
+use causal::{LedgerId, Stamp, Time};
 use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 
@@ -133,6 +133,31 @@ pub struct Sweep {
     pub next: Option<Place>,
 }
 
+/// For each ledger, a time after which the rows have none of its records.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Newest {
+    /// That of any ledger which is not listed. Nothing more is known of copied rows.
+    others: Time,
+    ledgers: BTreeMap<LedgerId, Time>,
+}
+
+impl Newest {
+    /// That of rows which may have any record up to `time`.
+    pub fn all(time: Time) -> Newest {
+        Newest { others: time, ledgers: BTreeMap::new() }
+    }
+
+    pub fn of(&self, ledger: LedgerId) -> Time {
+        self.ledgers.get(&ledger).map_or(self.others, |time| self.others.max(*time))
+    }
+
+    /// Takes in a record.
+    pub fn note(&mut self, stamp: Stamp) {
+        let newest = self.ledgers.entry(stamp.ledger()).or_default();
+        *newest = stamp.time().max(*newest);
+    }
+}
+
 /// All that the manifest says.
 #[derive(Clone, Default)]
 pub struct Version {
@@ -147,6 +172,7 @@ pub struct Version {
     pub set_aside: Vec<SetAside>,
     pub staging: Option<Staging>,
     pub imports: Imports,
+    pub newest: Newest,
     /// The size of all the files that its runs use, staged ones included.
     pub file_bytes: u64,
     /// The memory that its tables take while they are open.

@@ -7,11 +7,13 @@ use std::time::Duration;
 use causal::{Stamp, Time, View};
 use follow::{Identity, Uplink};
 use lattice::{Origin, Place, Record, Span, Write};
+use wire::loss::Loss;
 use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
 use wire::message::admin::{Admin, Command, Edit, Reply, Status};
-use wire::message::control::{Detail, LedgerReport, Report};
+use wire::message::control::{Amendment, Detail, LedgerReport, Report};
 use wire::message::publish::Publish;
 use wire::message::read::{Query, Read, Want};
+use wire::message::replicate::{Part, Stretch};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 use world::{Host, World};
 
@@ -30,10 +32,21 @@ pub struct Ledger {
     pub is_idle: bool,
     /// Each is published in a record of its own, which has seen no other. The model knows only of discards.
     pub extra_writes: Vec<Write>,
+    /// It proposes an epoch for any that the map lacks.
+    losses: Vec<Loss>,
     records: VecDeque<Arc<Record>>,
     /// By the follower, and whether it is a replay.
     streams: BTreeMap<(Peer, bool), (u64, Time, Vec<Span>)>,
     next_tick: Moment,
+}
+
+impl Ledger {
+    /// Loses its records in a stretch, as `hence ledger recover` may. One that ends later is the end of its log.
+    pub fn lose(&mut self, stretch: Stretch) {
+        self.records.retain(|record| !stretch.contains(record.stamp().time()));
+        self.losses.push(Loss { part: Some(Part::Records), stretch, date: Time::ZERO });
+        self.closed = self.closed.max(stretch.through);
+    }
 }
 
 impl Machine for Ledger {
@@ -70,7 +83,17 @@ impl Machine for Ledger {
                     Arc::new(record)
                 }));
             }
-            self.trimmed = self.trimmed.max(self.uplink.pulse().trim);
+            if let Some(last) =
+                self.uplink.map().map(|map| &map.ledgers[0]).filter(|it| it.losses != self.losses)
+            {
+                let epoch = Epoch { number: last.number + 1, losses: self.losses.clone(), ..last.clone() };
+                self.uplink.propose(Amendment::NextEpoch { ledger: 0, epoch }, io);
+            }
+            // A log that has been lost forgets how far it was trimmed, and an old pulse must not remind it.
+            let trim = self.uplink.pulse().trim;
+            if !self.losses.iter().any(|loss| loss.stretch.contains(trim)) {
+                self.trimmed = self.trimmed.max(trim);
+            }
             self.records.retain(|record| record.stamp().time() > self.trimmed);
             for (&(peer, _), (stream, after, spans)) in &mut self.streams {
                 let (ledger, stream, through) = (0, *stream, self.closed);
@@ -78,7 +101,15 @@ impl Machine for Ledger {
                     io.send(peer, Publish::Trimmed { ledger, stream }.into());
                     continue;
                 }
-                let new = self.records.iter().filter(|record| record.stamp().time() > *after);
+                let mut losses = self.losses.iter().map(|loss| loss.stretch).filter(|_| !spans.is_empty());
+                let loss = losses.find(|loss| *after < loss.through);
+                if let Some(loss) = loss.filter(|loss| loss.after <= *after) {
+                    io.send(peer, Publish::Lost { ledger, stream, loss }.into());
+                    continue;
+                }
+                let through = loss.map_or(through, |loss| loss.after);
+                let wanted = Stretch { after: *after, through };
+                let new = self.records.iter().filter(|record| wanted.contains(record.stamp().time()));
                 let wanted = |_, id: &str| spans.iter().any(|span| span.contains(Place::of(id)));
                 let part = |it: &Arc<Record>| {
                     if it.is_bulk() { Some(it.clone()) } else { it.filtered(wanted).map(Arc::new) }
@@ -174,6 +205,7 @@ impl Cluster {
             stalled: false,
             is_idle: false,
             extra_writes: Vec::new(),
+            losses: Vec::new(),
             records: VecDeque::new(),
             streams: BTreeMap::new(),
             next_tick: Moment(0),

@@ -10,6 +10,7 @@ mod faults;
 mod garbage;
 mod importing;
 mod jobs;
+mod losses;
 mod model;
 mod races;
 mod reads;

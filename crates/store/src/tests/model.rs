@@ -94,6 +94,13 @@ impl Model {
         Arc::new(Record { origin, writes })
     }
 
+    /// Forgets each op for which `is_lost` holds, given its key's place and its time.
+    pub fn forget(&mut self, is_lost: impl Fn(Place, Time) -> bool) {
+        for (key, ops) in &mut self.ops {
+            ops.retain(|(_, origin)| !is_lost(Place::of(&key.id), origin.stamp.time()));
+        }
+    }
+
     pub fn want(&mut self) -> Want {
         let kind = self.random.pick(&Kind::ALL);
         let (limit, element) = (self.random.pick(&[0, 1, 5, 40, u32::MAX]), name(self.random.below(NAMES)));

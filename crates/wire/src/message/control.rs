@@ -109,6 +109,8 @@ pub struct Report {
     pub prepared: Option<Prepared>,
     /// What a store has no good copy of. It is `None` until the store knows.
     pub missing: Option<Box<Missing>>,
+    /// What a store has of records that ledgers have lately lost.
+    pub remnants: Vec<crate::loss::Remnant>,
     pub detail: Detail,
 }
 

@@ -4,6 +4,7 @@ use causal::{LedgerId, Time};
 use lattice::Span;
 use serde::{Deserialize, Serialize};
 
+use super::replicate::Stretch;
 pub use super::shipment::Shipment;
 
 /// A leader stops sending records while this much (by `Record::weight`) is sent and not taken.
@@ -27,4 +28,6 @@ pub enum Publish {
     NotLeader { ledger: LedgerId, stream: u64 },
     /// The records that the follower needs next are gone.
     Trimmed { ledger: LedgerId, stream: u64 },
+    /// The stream has come to records that an operator has given up, and ends. Another may begin after them.
+    Lost { ledger: LedgerId, stream: u64, loss: Stretch },
 }

@@ -101,6 +101,12 @@ pub enum Step {
     Copy(Option<Piece>, Horizon),
     /// Goes with a piece of receipts.
     Ages(Vec<Age>),
+    /// Comes before a copy of nothing. Of the stretch that was asked for, the node holds none after `through`.
+    Holds {
+        part: Part,
+        asked: Stretch,
+        through: Time,
+    },
 }
 
 /// What it takes for an epoch to go on while proposals to end it may yet land.

@@ -1,0 +1,82 @@
+//! Settles how much of a ledger's lost records each span keeps: as much as any store that is up has (rule 92).
+
+use causal::Time;
+use lattice::{Place, Span};
+use wire::Moment;
+use wire::loss::{Kept, Remnant, Settlement};
+use wire::map::{Map, Role};
+use wire::message::replicate::Stretch;
+
+use crate::census::Census;
+
+/// The map with one settlement made or added to, or without those that no store can need, if there is such a change.
+pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Moment) -> Option<Map> {
+    let is_needed = |settlement: &Settlement| trim <= settlement.changed.max(settlement.loss.through);
+    if !map.settlements.iter().all(is_needed) {
+        return Some(Map {
+            settlements: map.settlements.iter().filter(|it| is_needed(it)).cloned().collect(),
+            ..map.clone()
+        });
+    }
+    let stores = || map.with_role(Role::Store);
+    let reports = || census.present(Role::Store, now).map(|store| &store.heartbeat.report.remnants);
+    let settlement = map.lost_records().find_map(|(ledger, loss)| {
+        let remnants =
+            Vec::from_iter(reports().flatten().filter(|it| (it.ledger, it.loss) == (ledger, loss)));
+        let is_awaited = remnants.iter().any(|remnant| remnant.prefix.frontier < loss.through);
+        if !is_awaited
+            || remnants.len() < stores().filter(|&(node, _)| census.is_up(node, Role::Store, now)).count()
+        {
+            return None;
+        }
+        let old = map.settlement(ledger, loss);
+        let mut new = old.cloned().unwrap_or_else(|| {
+            let floor = floor(map, &remnants, remnants.len() < stores().count());
+            Settlement { ledger, loss, floor, changed: frontier, kept: Vec::new() }
+        });
+        add(&mut new, remnants, map.version + 1);
+        (old != Some(&new)).then_some(Settlement { changed: frontier, ..new })
+    })?;
+    let mut draft = map.clone();
+    let key = |it: &Settlement| -> (_, Stretch) { (it.ledger, it.loss) };
+    draft.settlements.retain(|old| key(old) != key(&settlement));
+    draft.settlements.push(settlement);
+    Some(draft)
+}
+
+/// An empty disk must not pass for the last copy of anything. Nor may one that is far behind, if a store that is down
+/// could have better: a replica that was at work has folded all but the last half of its history.
+fn floor(map: &Map, remnants: &[&Remnant], is_any_down: bool) -> Time {
+    let newest = remnants.iter().map(|remnant| remnant.prefix.newest).max().unwrap_or_default();
+    match is_any_down {
+        true => (newest - 2 * map.settings.history).max(Time(1)),
+        false => newest.min(Time(1)),
+    }
+}
+
+/// Gives each place that has no prefix yet the longest that a store has there.
+fn add(settlement: &mut Settlement, mut remnants: Vec<&Remnant>, version: u64) {
+    remnants.retain(|remnant| remnant.prefix.frontier >= settlement.floor);
+    remnants.sort_by_key(|remnant| (std::cmp::Reverse(remnant.prefix.frontier), remnant.prefix.newest));
+    for Remnant { prefix, spans, .. } in remnants {
+        let mut settled = Vec::from_iter(settlement.kept.iter().flat_map(|kept| &kept.spans).copied());
+        settled.sort_unstable();
+        let spans = Vec::from_iter(spans.iter().flat_map(|&span| outside(span, &settled)));
+        if !spans.is_empty() {
+            settlement.kept.push(Kept { spans, prefix: *prefix, version });
+        }
+    }
+}
+
+/// The parts of `span` that are in none of `others`, which are in order and do not overlap.
+fn outside(span: Span, others: &[Span]) -> Vec<Span> {
+    let (mut parts, mut next) = (Vec::new(), Some(span.first));
+    let onward = &others[others.partition_point(|other| other.last < span.first)..];
+    for other in onward.iter().take_while(|other| other.first <= span.last) {
+        let before = next.filter(|&first| first < other.first);
+        parts.extend(before.map(|first| Span { first, last: Place(other.first.0 - 1) }));
+        next = other.last.0.checked_add(1).map(Place);
+    }
+    parts.extend(next.filter(|&first| first <= span.last).map(|first| Span { first, last: span.last }));
+    parts
+}

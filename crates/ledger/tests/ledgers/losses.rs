@@ -1,0 +1,73 @@
+//! What is left after an operator has given up some of a ledger's history.
+
+use causal::Time;
+use hence_ledger::{Disk, Tuning};
+use lattice::Span;
+use wire::message::append::{Issued, Verdict};
+use wire::message::publish::Publish;
+
+use crate::cluster::{millis, seconds};
+use crate::script::{Published, Script, small};
+
+fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
+    let mut attempt = script.attempt(key);
+    attempt.claim.issued = Issued::Dated(date);
+    script.ask(attempt)
+}
+
+fn replay_after(script: &mut Script, after: Time) -> Published {
+    let follow = Publish::Follow { ledger: 0, stream: 0, after: Some(after), spans: vec![Span::ALL] };
+    script.tell(script.members()[0], follow);
+    script.wait(millis(100));
+    script.published()
+}
+
+#[test]
+fn a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new() {
+    let mut script = Script::new(6, Tuning::default());
+    let date = script.wall();
+    assert!(matches!(dated(&mut script, 1, date), Verdict::Saved(_)));
+    script.members().into_iter().for_each(|node| script.destroy(node));
+    script.wait(seconds(2));
+    script.recover();
+    assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
+    let date = script.wall();
+    assert!(matches!(dated(&mut script, 2, date), Verdict::Saved(_)));
+
+    let loss = script.replay().lost.expect("a follower is told");
+    assert_eq!((loss.after, replay_after(&mut script, loss.through).keys), (Time::ZERO, vec![2]));
+}
+
+#[test]
+fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
+    for survivor in 0..3 {
+        let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, ..small() });
+        let stamps = Vec::from_iter((0..9).map(|key| {
+            script.wait(millis(500));
+            script.write(if key == 4 { 123_456_789 } else { key })
+        }));
+        script.wait(millis(200));
+        (0..3).for_each(|node| script.kill(node));
+        (0..3).filter(|&node| node != survivor).for_each(|node| script.destroy(node));
+        let mut disk = script.disk(survivor).clone();
+        for file in disk.list().unwrap() {
+            let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == b"123456789");
+            at.into_iter().for_each(|at| disk.commit(&file, at as u64, b"0").unwrap());
+        }
+        (0..3).for_each(|node| script.start(node));
+        script.wait(seconds(4));
+        assert!(script.waiting_for()[0].contains("no running node has"), "{:?}", script.waiting_for());
+        script.recover();
+
+        for _ in 0..2 {
+            (0..9).filter(|&key| key != 4).for_each(|key| script.expect_receipt(key, stamps[key as usize]));
+            assert!(matches!(dated(&mut script, 123_456_789, stamps[4].time()), Verdict::KeyExpired));
+            let Published { keys, lost, .. } = script.replay();
+            assert_eq!(keys, [0, 1, 2, 3]);
+            assert_eq!(replay_after(&mut script, lost.unwrap().through).keys, [5, 6, 7, 8]);
+            assert!(script.audit().is_empty());
+            (0..3).for_each(|node| script.kill(node));
+            (0..3).for_each(|node| script.start(node));
+        }
+    }
+}

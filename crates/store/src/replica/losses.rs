@@ -1,0 +1,113 @@
+//! Going past records that a ledger has lost. See [`wire::loss`].
+//!
+//! The frontier stops where the ledger's stream does. The store says what it has, once that is on its disk, and
+//! waits for the map to say what is kept. Its spans that hold more or less than that stop being whole (rule 92).
+
+use causal::{LedgerId, Time};
+use wire::loss::{Kept, Prefix, Remnant, Settlement};
+use wire::message::replicate::Stretch;
+
+use super::Replica;
+use crate::history::History;
+use crate::spans::Spans;
+
+/// The spans of those entries that `wanted` picks.
+pub fn kept_spans(settlement: &Settlement, wanted: impl Fn(&Kept) -> bool) -> Spans {
+    settlement.kept.iter().filter(|kept| wanted(kept)).flat_map(|kept| kept.spans.iter().copied()).collect()
+}
+
+impl Replica {
+    /// What it has of a loss that its frontier stands in.
+    fn prefix(&self, history: &History, ledger: LedgerId) -> Prefix {
+        let (newest, frontier) = (&history.newest, history.frontier());
+        if newest.whole.is_empty() {
+            return Prefix { frontier, newest: Time::ZERO };
+        }
+        let mut stamps = newest.records(newest.base, frontier).iter().map(|record| record.stamp());
+        let unfolded = stamps.rfind(|stamp| stamp.ledger() == ledger).map(|stamp| stamp.time());
+        Prefix {
+            frontier,
+            newest: unfolded.unwrap_or_else(|| self.engine.version().newest.of(ledger).min(frontier)),
+        }
+    }
+
+    /// The losses that its frontier stands in, and cannot leave.
+    fn stopping_losses(&self) -> Vec<(LedgerId, Stretch)> {
+        let follower = self.follower.as_ref().filter(|_| self.bulk.is_none());
+        follower.map(|follower| follower.stopping_losses().collect()).unwrap_or_default()
+    }
+
+    /// Whether its frontier is within a loss. A peer's rows at that time may have records that it will never be sent.
+    pub(super) fn is_within_a_loss(&self, frontier: Time) -> bool {
+        let mut known = self.map.lost_records().chain(self.stopping_losses());
+        known.any(|(_, loss)| (loss.after..loss.through).contains(&frontier))
+    }
+
+    /// Goes past each loss that has been settled. Returns whether a fold up to the frontier is awaited.
+    pub(super) fn pass_losses(&mut self) -> bool {
+        if self.bulk.is_none()
+            && self.follower.as_ref().is_some_and(|follower| follower.must_restart(self.history.is_some()))
+        {
+            self.follow();
+        }
+        let (map, mut awaits_fold) = (self.map.clone(), false);
+        for (ledger, loss) in self.stopping_losses() {
+            self.copies.clear();
+            let Some(history) = self.history.as_ref().filter(|_| !self.writer.is_busy()) else { continue };
+            let (prefix, whole) = (self.prefix(history, ledger), history.newest.whole.clone());
+            let is_decided = |settlement: &&Settlement| {
+                prefix.frontier < settlement.floor
+                    || whole.difference(&kept_spans(settlement, |_| true)).is_empty()
+            };
+            let Some(settlement) = map.settlement(ledger, loss).filter(is_decided) else {
+                awaits_fold |= prefix.newest > loss.after;
+                continue;
+            };
+            self.give_way(&whole.difference(&kept_spans(settlement, |kept| kept.prefix.equals(prefix))));
+            self.follower.iter_mut().for_each(|follower| follower.pass(ledger));
+        }
+        let Some(History { newest, .. }) = &self.history else { return false };
+        awaits_fold
+            || map.lost_records().any(|(_, loss)| newest.base < loss.through && loss.through <= newest.end)
+    }
+
+    /// Heeds what has been settled since a version of the map. A store that was down may have all of a hole, which
+    /// the others have had to go on without. No stream stops it there.
+    pub(super) fn heed_settlements(&mut self, since: u64) {
+        let (map, frontier) = (self.map.clone(), self.history.as_ref().map(History::frontier));
+        for settlement in map.settlements.iter().filter(|it| Some(it.loss.through) <= frontier) {
+            let differs =
+                |kept: &Kept| kept.version > since && !kept.prefix.equals(Prefix::all_of(settlement.loss));
+            self.give_way(&kept_spans(settlement, differs).intersection(&self.whole()));
+        }
+    }
+
+    fn give_way(&mut self, spans: &Spans) {
+        if !spans.is_empty() {
+            tracing::warn!(
+                "a ledger has lost records, and this store has more or fewer than are kept, so it copies those ranges"
+            );
+            self.history.iter_mut().for_each(|history| history.restrict(&spans.complement()));
+            self.writer.exclude(spans);
+        }
+    }
+
+    /// What it has of each loss that the ledgers have not trimmed, where that can no longer change.
+    pub fn remnants(&self, trim: Time) -> Vec<Remnant> {
+        let (stopping, whole) = (self.stopping_losses(), self.whole());
+        let remnant = |(ledger, loss): (LedgerId, Stretch)| {
+            let prefix = match &self.history {
+                Some(history) if stopping.contains(&(ledger, loss)) => {
+                    let prefix = self.prefix(history, ledger);
+                    let is_synced = prefix.newest <= loss.after || history.newest.base == prefix.frontier;
+                    Some(prefix).filter(|_| is_synced && !self.writer.is_busy())?
+                }
+                Some(history) if history.newest.base >= loss.through => Prefix::all_of(loss),
+                _ if whole.is_empty() => Prefix { frontier: loss.through, newest: Time::ZERO },
+                _ => return None,
+            };
+            Some(Remnant { ledger, loss, prefix, spans: whole.iter().collect() })
+        };
+        self.map.lost_records().filter(|(_, loss)| trim < loss.through).filter_map(remnant).collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! A ledger that loses records, of which each store has taken in a different amount.
+
+use std::time::Duration;
+
+use causal::Time;
+use lattice::{Place, Write};
+use wire::message::replicate::Stretch;
+
+use super::cluster::Cluster;
+use super::damage::{assert_whole, corrupt, has_value, put_extra, restart, seconds, start_all};
+use super::rows::open;
+use crate::Lost;
+use crate::spans::Spans;
+
+/// Stops every store, one after another. Returns how far each has folded, and what it has whole.
+fn cut_power(cluster: &mut Cluster) -> Vec<(Time, Spans)> {
+    let stores = 0..cluster.stores.len();
+    let stop = |store: usize| {
+        let (host, disk) = cluster.stores[store].clone();
+        cluster.world.kill(host);
+        let pause = cluster.world.random().millis(0..200);
+        cluster.world.run_for(pause);
+        open(&disk.fork())
+            .version()
+            .checkpoint
+            .clone()
+            .map(|saved| (saved.base, saved.whole))
+            .unwrap_or_default()
+    };
+    Vec::from_iter(stores.map(stop))
+}
+
+/// Has the model forget what none of `disks` had folded.
+fn forget_what_had_no_copy(cluster: &mut Cluster, loss: Stretch, disks: Vec<(Time, Spans)>) {
+    let is_lost = |place: Place, time: Time| {
+        loss.contains(time) && !disks.iter().any(|(base, whole)| time <= *base && whole.contains(place))
+    };
+    cluster.with_ledger(|ledger| ledger.model.forget(is_lost));
+}
+
+/// The ledger loses its whole log, its end, or a stretch in the middle. Some stores lose their disks too, one may be
+/// down until the others have gone on, and they restart meanwhile. Each read is then checked against a model that lacks
+/// only what no store that was up had folded.
+#[test]
+fn a_ledgers_loss_costs_only_what_no_store_had_and_leaves_the_replicas_alike() {
+    for seed in super::faults::seeds(12) {
+        println!("seed {seed}");
+        let stores = 3 + seed as usize % 4;
+        let mut cluster = Cluster::new(seed, stores, stores);
+        let mut random = cluster.world.random().fork();
+        cluster.run(seconds(3));
+        let mut disks = cut_power(&mut cluster);
+        let (wiped, late) = (random.below(2 * stores), random.below(2 * stores));
+        if wiped < stores {
+            cluster.stores[wiped].1.wipe();
+        }
+        let (trimmed, closed) = (cluster.ledger().trimmed, cluster.ledger().closed);
+        let middle = disks.iter().map(|(base, _)| *base).max().unwrap() - random.millis(0..100);
+        let end = closed + Duration::from_millis(1);
+        let loss = match seed % 3 {
+            0 => Stretch { after: Time::ZERO, through: end },
+            1 => Stretch { after: trimmed, through: end },
+            _ => Stretch { after: middle - Duration::from_millis(400), through: middle },
+        };
+        cluster.with_ledger(|ledger| {
+            ledger.lose(loss);
+            ledger.trimmed = ledger.trimmed.min(loss.after);
+        });
+        cluster.world.run_for(seconds(2));
+        (0..stores).filter(|&store| store != late).for_each(|store| cluster.start(store));
+        for _ in 0..200 {
+            cluster.world.run_for(Duration::from_millis(10));
+            if !cluster.map().settlements.is_empty() && random.one_in(30) {
+                let store = random.below(stores);
+                (store != late).then(|| restart(&mut cluster, store, |_| {}));
+            }
+        }
+        start_all(&mut cluster);
+        for store in [wiped, late].into_iter().filter(|&store| store < stores) {
+            disks[store] = Default::default();
+        }
+        forget_what_had_no_copy(&mut cluster, loss, disks);
+        cluster.run(seconds(8));
+        assert_whole(&mut cluster);
+        assert_eq!(cluster.map().settlements, []);
+    }
+}
+
+#[test]
+fn a_loss_of_which_no_store_had_anything_makes_none_copy() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(2));
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    let after = cluster.ledger().closed;
+    cluster.run(seconds(1));
+    cut_power(&mut cluster);
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed }));
+    cluster.world.set_filter(|envelope| {
+        let is_copy =
+            matches!(envelope.message, wire::Message::Survey(wire::message::survey::Survey::Begin { .. }));
+        assert!(!is_copy, "a store copies");
+        world::Fate::Deliver
+    });
+    start_all(&mut cluster);
+    cluster.run(seconds(3));
+    cluster.world.clear_filter();
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn empty_disks_do_not_pass_for_replicas_after_a_ledger_has_lost_everything() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["old"]);
+    let disks = cut_power(&mut cluster);
+    (1..3).for_each(|store| cluster.stores[store].1.wipe());
+    let loss = Stretch { after: Time::ZERO, through: cluster.ledger().closed };
+    cluster.with_ledger(|ledger| {
+        ledger.lose(loss);
+        ledger.trimmed = Time::ZERO;
+    });
+    forget_what_had_no_copy(&mut cluster, loss, disks[..1].into());
+    (1..3).for_each(|store| cluster.start(store));
+    cluster.run(seconds(4));
+    assert_eq!(has_value(&mut cluster, "old"), None);
+    cluster.start(0);
+    cluster.run(seconds(6));
+    assert_eq!(has_value(&mut cluster, "old"), Some(true));
+    assert_whole(&mut cluster);
+}
+
+/// An id is lost, and then the ledger's end. Its rows come back, or are given up with the writes since kept.
+#[test]
+fn rows_that_are_set_aside_outlast_a_loss_of_which_no_store_had_anything() {
+    for is_mended in [true, false] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        put_extra(&mut cluster, &["lost"]);
+        (0..3).for_each(|store| corrupt(&mut cluster, store, "lost"));
+        cluster.run(seconds(2));
+        cluster.with_ledger(|ledger| ledger.is_idle = true);
+        let after = cluster.ledger().closed;
+        cluster.run(seconds(1));
+        cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed + seconds(1) }));
+        cluster.world.run_for(seconds(3));
+        if is_mended {
+            assert!(cluster.stores[0].1.corrupt_text(b"walue of lost.") > 0);
+        } else {
+            put_extra(&mut cluster, &["lost"]);
+            let spans = Lost::of(&cluster.status()).spans().into();
+            cluster.with_ledger(|ledger| {
+                ledger.extra_writes = vec![Write::discard_through(ledger.trimmed, spans)]
+            });
+        }
+        cluster.run(seconds(5));
+        assert_eq!(has_value(&mut cluster, "lost"), Some(true));
+        assert_whole(&mut cluster);
+    }
+}
