@@ -23,7 +23,7 @@ export const page = query(async (ctx, { user }: { user: string }) => {
 });
 
 export const cards = query(async (ctx, { user, ids }: { user: string; ids: string[] }) =>
-  visible(...(await Promise.all([postCards.getMany(ctx, ids), timelineFilters(ctx, user)]))),
+  visible(ctx, user, ...(await Promise.all([postCards.getMany(ctx, ids), timelineFilters(ctx, user)]))),
 );
 
 export const profile = query(async (ctx, { user }: { user: string }) => {

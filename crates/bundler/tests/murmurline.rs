@@ -230,3 +230,29 @@ fn no_texts_or_names_make_a_page_too_large() {
     assert_eq!(thread["replies"].as_array().map(Vec::len), Some(50));
     assert_eq!(app.timeline("cat").len(), 20);
 }
+
+#[test]
+fn a_stranger_who_hides_very_many_posts_from_a_user_breaks_none_of_their_pages() {
+    let mut app = Murmurline::new();
+    app.follow("cat", &["ann", "bob", "dan"]);
+    let [shown, hidden, blocked] = ["ann", "bob", "dan"].map(|user| app.post(user, user));
+    let reply = app.call("reply", json!({ "user": "ann", "parent": hidden, "text": "reply" }))["id"].take();
+    app.call("hide", json!({ "user": "bob", "post": hidden, "from": "cat" }));
+    app.call("block", json!({ "user": "dan", "target": "cat" }));
+    // These sort before the real ones.
+    for (name, count) in [("hiddenPosts", 250_001), ("blockingAuthors", 2000)] {
+        let family = Family::new("app", name, Kind::Set);
+        for number in 0..count {
+            let op = Op::Insert(format!("!{number:06}").into());
+            app.0.host.write(0, Write { family, op, ids: [Text::from("cat")].into() }).unwrap();
+        }
+    }
+    assert_eq!(app.timeline("cat"), ["reply", "ann"]);
+    let thread = |post| json!({ "user": "cat", "post": post });
+    assert_eq!(app.call("thread", thread(&reply))["post"]["parent"], json!({ "id": hidden, "hidden": true }));
+    assert_eq!(app.call("react", thread(&shown)), Value::Null);
+    for post in [&hidden, &blocked] {
+        assert_eq!(app.call("thread", thread(post)), json!({ "post": null, "replies": [] }));
+        assert!(app.call("react", thread(post)).is_string());
+    }
+}
