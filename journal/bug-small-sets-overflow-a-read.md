@@ -6,9 +6,11 @@
 
 **Fix.** Such a read is cut short, and is no error. The function takes what has come, and the executor asks for the rest. One that keeps too much meets its own limit on memory, as it does when all is cached.
 An executor drops a job's old copies once they weigh 64 MiB, and never counts them as a broken limit. Only a single value of over 32 MiB is still "too large", and a cache no longer keeps one that grows to that.
-A read is also cut short if the stores' rations have given it only some of its large values in 3 s. Without that, 90 MB through a cache of 16 got a 503 each time.
+A read is also cut short if the stores' rations have given it only some of its large values in 3 s.
+
+With that much, 90 MB through a cache of 16 got a 503 nearly each time: 60 MiB of copies took so long to arrive that the executor took its server for frozen. So a large answer now comes in messages of 2 MiB.
 
 **Test.** `a_read_that_finds_too_much_for_one_answer_is_cut_short_and_does_not_fail` in `crates/sim/tests/read_path/costs.rs`.
 Two end-to-end tests had pinned the old limit. In `reads_that_can_never_fit_are_not_retryable`, 72 MB in four feeds is now answered, and one feed of 36 MB gets the 422. In `hostile.rs`, `readOften` meets the limit on memory.
 
-**Cost.** A read of gigabytes now fetches up to its function's 128 MiB, and one answer more, before its 422. In `Miss::Filled`, a missing value may now also mean "ask again".
+**Cost.** A read of gigabytes now fetches up to its function's 128 MiB, and one answer more, before its 422. In `Miss::Filled`, a missing value may now also mean "ask again", and `Miss::Filling` is new.

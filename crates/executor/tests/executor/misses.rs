@@ -74,3 +74,19 @@ fn what_is_missed_many_times_is_asked_for_once() {
     });
     assert_eq!(replies, [Ok(Outcome::Returned("1000".into()))]);
 }
+
+#[test]
+fn an_answer_may_come_in_several_messages() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    request(&mut executor, 0, "few", io);
+    connect_cache(&mut executor, io);
+    let Some((server, Miss::Read { id, query, .. })) = io.misses.pop() else { panic!("nothing was missed") };
+    let values = |wants: &[Want]| Vec::from_iter(wants.iter().map(member));
+    executor.receive(server, Miss::Filling { id, values: values(&query.wants[..2]) }.into(), io);
+    let rest = Miss::Filled { id, values: Ok(values(&query.wants[2..])), timing: Default::default() };
+    executor.receive(server, rest.into(), io);
+    executor.poll(io);
+    let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
+    assert_eq!(answer.outcome, Outcome::Returned("3".into()));
+}

@@ -130,13 +130,20 @@ impl Cluster {
     /// Reads at the cache's frontier, from the cache if it can.
     pub fn read(&mut self, wants: &[(&Key, Selector)]) -> Result<Vec<Option<Value>>, Unable> {
         self.begin_read(self.reader.frontier(), wants);
+        let mut early = Vec::new();
         self.answer(|message| match message {
-            Message::Miss(Miss::Filled { values, .. }) => Some(values),
+            Message::Miss(Miss::Filling { mut values, .. }) => {
+                early.append(&mut values);
+                None
+            }
+            Message::Miss(Miss::Filled { values, .. }) => {
+                Some(values.map(|rest| early.drain(..).chain(rest).collect()))
+            }
             _ => None,
         })
     }
 
-    pub fn answer<T>(&mut self, pick: impl Fn(Message) -> Option<T>) -> T {
+    pub fn answer<T>(&mut self, mut pick: impl FnMut(Message) -> Option<T>) -> T {
         for _ in 0..5000 {
             self.world.run_for(Duration::from_millis(1));
             if let Some(answer) = self.world.received(self.executor).into_iter().find_map(|(_, it)| pick(it))

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lattice::{Count, Key, Kind, Op, Place, Selector, Value, Write};
-use wire::Message;
 use wire::message::read::{Read, Unable};
+use wire::{Message, codec};
 use world::Fate;
 
 use crate::cluster::{Cluster, key};
@@ -95,6 +95,11 @@ fn a_read_that_finds_too_much_for_one_answer_is_cut_short_and_does_not_fail() {
     cluster.submit(vec![Write { family, op, ids: keys.iter().map(|key| key.id.clone()).collect() }]);
     cluster.world.run_for(Duration::from_millis(200));
     let mut wants = Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)));
+    cluster.world.set_filter(|envelope| {
+        let is_huge = matches!(envelope.message, Message::Miss(_)) && codec::size(envelope.message) > 8 << 20;
+        assert!(!is_huge, "an executor would take its server for frozen while that message arrived");
+        Fate::Deliver
+    });
     while !wants.is_empty() {
         let (before, mut values) = (wants.len(), cluster.read(&wants).unwrap().into_iter());
         wants.retain(|_| values.next().unwrap().is_none());

@@ -39,4 +39,10 @@ pub enum Miss {
         values: Result<Vec<Option<Value>>, Unable>,
         timing: Timing,
     },
+    /// The next values of a large answer, which its `Filled` then leaves out. A server would seem to be silent for
+    /// as long as one huge message took to arrive.
+    Filling {
+        id: u64,
+        values: Vec<Option<Value>>,
+    },
 }
