@@ -2,7 +2,8 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::num::NonZeroU64;
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -131,6 +132,49 @@ fn another_cluster_is_not_heard_even_with_the_same_certificate() {
         // It would have halted on a pong.
         round_trips(&mut Client::new(address, of(1, 1)).unwrap(), &[1]);
         round_trips(&mut Client::new(address, of(1, 0)).unwrap(), &[1]);
+    }
+}
+
+/// Ends each turn by saying so, and waiting to be let go on.
+struct Stepped(mpsc::SyncSender<()>);
+
+impl Machine for Stepped {
+    fn receive(&mut self, _: Peer, _: Message, _: &mut dyn Io) {}
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        if self.0.send(()).and_then(|()| self.0.send(())).is_err() {
+            io.halt("the test is over".into());
+        }
+        Moment(0)
+    }
+}
+
+#[test]
+fn strangers_handshakes_take_only_a_part_of_each_turn() {
+    const CALLERS: usize = 24;
+    let tls = member(&Authority::generate().unwrap()).unwrap();
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut callers = [(); CALLERS].map(|()| std::net::TcpStream::connect(listener.address()).unwrap());
+    let (mut driver, (sender, steps)) = (Driver::coalescing(Duration::ZERO).unwrap(), mpsc::sync_channel(0));
+    let counters = driver.add(Some(listener), Some(tls.clone())).unwrap().counters();
+    std::thread::spawn(move || driver.run(&mut Stepped(sender)));
+    let take_a_turn = || (0..2).for_each(|_| steps.recv().unwrap());
+    steps.recv().unwrap();
+    while counters.connections.load(Relaxed) < CALLERS as u64 {
+        take_a_turn();
+    }
+
+    for caller in &mut callers {
+        tls.dial().write_tls(caller).unwrap();
+        caller.set_nonblocking(true).unwrap();
+    }
+    let answered = || callers.iter().filter(|caller| caller.peek(&mut [0]).is_ok()).count();
+    take_a_turn();
+    assert!(answered() <= CALLERS / 3, "{} were answered in one turn", answered());
+    while answered() < CALLERS {
+        take_a_turn();
     }
 }
 

@@ -31,12 +31,14 @@ impl Credentials {
             (MEMBER, member.certificate),
             (MEMBER_KEY, member.key),
         ];
-        // They appear all at once, as a folder with some of them could be neither used nor completed.
-        let draft = tempfile::tempdir_in(self.folder.parent().expect("it is in a cluster's folder"))?;
-        files.iter().try_for_each(|(name, text)| write_file(&draft.path().join(name), text))?;
+        let write =
+            |folder: &Path| files.iter().try_for_each(|(name, text)| write_file(&folder.join(name), text));
         if self.exist() {
-            std::fs::remove_dir_all(&self.folder)?;
+            return write(&self.folder);
         }
+        // They appear all at once, as `hence up` would neither use nor complete a folder with some of them.
+        let draft = tempfile::tempdir_in(self.folder.parent().expect("it is in a cluster's folder"))?;
+        write(draft.path())?;
         std::fs::rename(draft.path(), &self.folder)
             .with_context(|| format!("cannot make {}", self.folder.display()))
     }

@@ -69,7 +69,13 @@ impl Etcd {
             crate::cluster::make_private(&self.data)?;
             let members = Members::new(&cluster.etcd_config(etcd))?;
             let founder_name = format!("{}-{}", own.name(), crate::random_hex::<8>());
-            Newcomer { cluster, members, planned: &planned, own, founder_name }.enter()?
+            let identity = Newcomer { cluster, members, planned: &planned, own, founder_name }.enter()?;
+            // A database that has lost its log is the old member's, and etcd would build on it.
+            let remains = self.data.join("member");
+            if remains.exists() {
+                std::fs::rename(&remains, remains.with_extension(crate::random_hex::<4>()))?;
+            }
+            identity
         };
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
