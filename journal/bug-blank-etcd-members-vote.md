@@ -16,5 +16,9 @@ until a majority has removed the old member and added a new one. A folder with a
 
 **Test.** `registry::two_empty_disks_and_a_stale_one_are_no_majority`, on real etcd. Before the fix the three answered with the old value.
 
+**A bug in the first fix.** A founder that asked the others just as they were starting, and found a majority a moment later, had itself replaced.
+A new registry was then short of a member or two for five seconds, and `machines_join_in_any_order_and_outlive_the_loss_of_two` failed about once in
+forty runs. The list from which a member would be removed is now checked for its own name (`a_founder_that_is_late_does_not_have_itself_removed`).
+
 **Cost.** A new registry needs all its members once, where a majority did. If most founders die between agreeing and writing their logs, all
 must be emptied and started again. A new reply, `Reply::EmptyDisk`. The tests need `etcdctl`.

@@ -173,7 +173,9 @@ impl Newcomer<'_> {
                 Ok(founders) => return Ok(self.as_founder(founders)),
                 Err(absent) => absent.join(", "),
             };
-            let error = match self.members.replace(&self.own.peer_url()) {
+            let error = match self.members.replace(&self.own.peer_url(), &self.founder_name) {
+                // The others have founded it since they were asked.
+                Ok(members) if self.founds(&members) => return Ok(self.as_founder(members)),
                 Ok(members) => return Ok(self.as_replacement(members)),
                 Err(error) => error.to_string(),
             };

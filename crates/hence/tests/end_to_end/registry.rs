@@ -112,6 +112,27 @@ fn two_members_that_an_operator_has_removed_come_back_one_by_one() {
     assert_eq!(fleet.etcd_members(4).len(), 5);
 }
 
+/// A founder can miss the others as they start, and then find that they have a majority. If it had itself removed, the new
+/// registry would be short of a member for the five seconds in which etcd adds none.
+#[test]
+fn a_founder_that_is_late_does_not_have_itself_removed() {
+    let (fleet, mut running) = Fleet::five_members();
+    let before = fleet.etcd_members(0);
+    let peer_url = format!("https://{}:{}", host(4), fleet.etcd_port + 1);
+    let name =
+        before.iter().find(|member| member["peerURLs"][0] == json!(peer_url)).unwrap()["name"].as_str();
+    running[4] = None;
+    let [ca, certificate, key] = ["authority.pem", "member.pem", "member.key"]
+        .map(|name| fleet.cluster.dir().join("credentials").join(name));
+    let (endpoints, tls) =
+        (vec![format!("{}:{}", host(0), fleet.etcd_port)], registry::Tls { ca, certificate, key });
+    let members =
+        registry::Members::new(&registry::EtcdConfig { endpoints, cluster: String::new(), tls: Some(tls) });
+    eventually("etcd answers", || members.as_ref().unwrap().replace(&peer_url, name.unwrap()).ok());
+    let ids = |members: &[Value]| Vec::from_iter(members.iter().map(|member| member["ID"].as_u64()));
+    assert_eq!(ids(&fleet.etcd_members(0)), ids(&before));
+}
+
 fn orders(keep: u32) -> String {
     format!(
         r#"import {{ feed, mutation, query }} from "hence";

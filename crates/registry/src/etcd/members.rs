@@ -32,11 +32,14 @@ impl Members {
     }
 
     /// Removes the member at this URL, if there is one, and adds one there that has never voted. Each step takes a
-    /// majority of the others. Returns the new list.
-    pub fn replace(&self, peer_url: &str) -> io::Result<Vec<Member>> {
+    /// majority of the others. One that has the name `own` is the caller itself, and stays. Returns the new list.
+    pub fn replace(&self, peer_url: &str, own: &str) -> io::Result<Vec<Member>> {
         let list = self.0.call("cluster/member/list", &json!({}), MAP_PATIENCE)?;
         let mut members = list["members"].as_array().into_iter().flatten();
         if let Some(old) = members.find(|member| member["peerURLs"][0] == peer_url) {
+            if old["name"] == own {
+                return Ok(listed(&list["members"]));
+            }
             self.0.call("cluster/member/remove", &json!({ "ID": old["ID"] }), CODE_PATIENCE)?;
         }
         let added = self.0.call("cluster/member/add", &json!({ "peerURLs": [peer_url] }), CODE_PATIENCE)?;

@@ -199,6 +199,18 @@ impl Drop for Cluster {
                 let output = command.output().unwrap();
                 eprintln!("{}", transcript(&command, &output));
             }
+            // The logs of processes that the test ran in the foreground.
+            for entry in self.scratch.path().read_dir().unwrap().flatten() {
+                if entry.path().extension().is_some_and(|it| it == "log") {
+                    let log = std::fs::read_to_string(entry.path()).unwrap_or_default();
+                    let lines = Vec::from_iter(log.lines());
+                    eprintln!(
+                        "{:?}:\n{}",
+                        entry.file_name(),
+                        lines[lines.len().saturating_sub(15)..].join("\n")
+                    );
+                }
+            }
         }
         let _ = self.command("down").output();
     }
