@@ -14,7 +14,7 @@ asking any other node.
 - `hence ledger recover` then starts from that whole epoch, ends included, so a member that had yet to hear of it keeps its last batch. It waits
   for every node that is running, however slow.
 
-**Tests.** `restores.rs` in the ledger's tests.
+**Tests.** `restores.rs` in the ledger's tests. End to end, with `etcdctl` and the guide's steps: `a_restored_snapshot_whose_members_have_all_left_loses_no_write`.
 
 **Cost.** One small file is written on every ledger node for each epoch, off the path of commits; not measured. After a restart of all three members, a ledger
 waits 1 s for up to two silent nodes or a zone, and 5 s for more. It waits for an operator if a member's disk is empty or old, and the silent nodes and such members

@@ -153,6 +153,72 @@ fn recover(cluster: &Cluster) {
     });
 }
 
+/// Makes three members' folders anew from the file `snapshot`, as the guide says.
+fn restore_snapshot(fleet: &Fleet) {
+    let member = |machine| {
+        let (host, port) = (host(machine), fleet.etcd_port);
+        (format!("{host}-{port}"), format!("https://{host}:{}", port + 1))
+    };
+    let members = Vec::from_iter((0..3).map(member).map(|(name, url)| format!("{name}={url}"))).join(",");
+    for machine in 0..3 {
+        fleet.wipe(&format!("etcd-{machine}"));
+        let (name, url) = member(machine);
+        succeeds(&mut fleet.etcdctl(
+            machine,
+            &format!(
+                "snapshot restore snapshot --data-dir etcd-{machine} --name {name} --initial-advertise-peer-urls {url} \
+                 --initial-cluster {members} --initial-cluster-token restored"
+            ),
+        ));
+    }
+}
+
+#[test]
+fn a_restored_snapshot_whose_members_have_all_left_loses_no_write() {
+    let fleet = Fleet::init("etcds", 3);
+    let cluster = &fleet.cluster;
+    let start_first_machines = || {
+        let nodes = (0..3).map(|machine| fleet.join(machine, EVERYTHING));
+        Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)).chain(nodes))
+    };
+    let start_later_machines = || Vec::from_iter((3..6).map(|machine| fleet.join(machine, "storage")));
+    let first = start_first_machines();
+    fleet.wait_until_serving(3);
+    let mut client = fleet.client();
+    cluster.run("settings --request-limit-s 3 --history-s 4");
+    fleet.ask_etcd(0, "snapshot save snapshot");
+
+    let drained = cluster.nodes("ledger");
+    let later = start_later_machines();
+    fleet.wait_until_serving(6);
+    cluster
+        .run(&format!("storage drain --keep {}", Vec::from_iter(drained.iter().map(|it| &*it.id)).join(" ")));
+    eventually("the first members drop their logs", || {
+        let files =
+            drained.iter().flat_map(|it| std::fs::read_dir(it.dir.as_ref().unwrap().join("ledger")).unwrap());
+        files.flatten().all(|file| file.path().extension().is_none_or(|it| it != "log")).then_some(())
+    });
+    let add = json!({"steps": [["counter.add", "orders", 1]]});
+    (0..20).for_each(|order| drop(client.send("write", &format!("order {order}"), add.clone()).ok()));
+
+    drop((first, later));
+    restore_snapshot(&fleet);
+    // The only copies are on the machines that the snapshot does not know, and those are late.
+    let _first = start_first_machines();
+    let status = eventually("the ledgers wait, or go on", || {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        (status.contains("restored from an old copy") || status.contains("Serving at")).then_some(status)
+    });
+    assert!(!status.contains("Serving at"), "{status}");
+    let _later = start_later_machines();
+    eventually("they have joined again", || (cluster.nodes("ledger").len() == 6).then_some(()));
+    recover(cluster);
+
+    client.send("write", "order 0", add).ok();
+    assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([20]));
+    cluster.wait_until_whole();
+}
+
 /// By the guide's steps. The controllers' machines lose their disks, as they are etcd's too.
 #[test]
 fn a_restored_snapshot_destroys_no_entry_of_a_feed() {
@@ -174,23 +240,8 @@ fn a_restored_snapshot_destroys_no_entry_of_a_feed() {
     client.call("add", json!(50)).ok();
 
     drop(running);
-    let member = |machine| {
-        let (host, port) = (host(machine), fleet.etcd_port);
-        (format!("{host}-{port}"), format!("https://{host}:{}", port + 1))
-    };
-    let members = Vec::from_iter((0..3).map(member).map(|(name, url)| format!("{name}={url}"))).join(",");
-    for machine in 0..3 {
-        fleet.wipe(&format!("etcd-{machine}"));
-        fleet.wipe(&format!("join-{machine}"));
-        let (name, url) = member(machine);
-        succeeds(&mut fleet.etcdctl(
-            machine,
-            &format!(
-                "snapshot restore snapshot --data-dir etcd-{machine} --name {name} --initial-advertise-peer-urls {url} \
-                 --initial-cluster {members} --initial-cluster-token restored"
-            ),
-        ));
-    }
+    (0..3).for_each(|machine| fleet.wipe(&format!("join-{machine}")));
+    restore_snapshot(&fleet);
     let _running = start();
     recover(cluster);
 
