@@ -145,10 +145,8 @@ impl Replica {
         let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.log.epoch);
         let end = forced.fold(end, |end, &(_, forced)| end.min(forced));
         if end < self.marks().saved {
-            tracing::warn!("ledger {} was recovered without this node's copy, which must go", cx.ledger);
-            self.discard(cx)?;
-            // Beside a newer log, whatever a crash left of it would pass for saved.
-            cx.files.finish_chores()?;
+            tracing::warn!("ledger {} was recovered without this node's copy, which is set aside", cx.ledger);
+            self.set_aside(cx)?;
         }
         if self.log.is_empty() {
             self.log.epoch = epoch.number;
@@ -291,12 +289,13 @@ impl Replica {
         Ok(())
     }
 
-    /// Leaves a branch that an operator has given up. Its files are kept, as they may be the last copies.
+    /// Gives up a copy that the ledger has gone on without. Its files are kept, as they may be the last of their kind.
     pub fn set_aside(&mut self, cx: &mut Context) -> io::Result<()> {
         let tables = self.receipts.tables().map(|(_, name)| name);
         self.log.lengths().keys().copied().chain(tables).for_each(|name| cx.files.keep(name));
         self.discard(cx)?;
         *self = Replica::default();
+        // Beside a newer log, whatever a crash left of it would pass for saved.
         cx.files.finish_chores()
     }
 }

@@ -343,3 +343,22 @@ fn an_epoch_that_has_rotted_is_written_again_before_it_is_needed() {
     script.wait(seconds(10));
     assert_eq!(script.epoch().number, 0);
 }
+
+#[test]
+fn members_that_an_operator_did_not_wait_for_keep_their_files() {
+    let mut script = Script::new(6, Tuning::default());
+    let (snapshot, first) = (script.map(), script.members());
+    drain(&mut script, &first);
+    script.write(0);
+    script.wait(seconds(1));
+    let members = script.members();
+    restore(&mut script, snapshot);
+    start(&mut script, &first);
+    script.wait(seconds(2));
+    script.recover();
+    start(&mut script, &members);
+    script.wait(seconds(1));
+    for node in members {
+        assert!(files(&script, node).iter().any(|name| name.ends_with(".log.damaged")));
+    }
+}

@@ -8,9 +8,10 @@ use std::rc::Rc;
 
 use causal::Time;
 use hence_ledger::{Image, Tuning};
-use wire::Message;
 use wire::map::NodeId;
+use wire::message::oversee::Oversee;
 use wire::message::replicate::{Replicate, Step};
+use wire::{Message, Peer};
 use world::{Fate, Host, Random};
 
 use crate::client::{Client, History};
@@ -267,6 +268,46 @@ fn run_with_any_proposal(seed: u64) {
     run.cluster.world.clear_filter();
     run.mend();
     run.finish();
+}
+
+/// The registry goes back to some moment among the faults, and the nodes then start in any order, some much later.
+fn run_with_a_restore(seed: u64) {
+    let mut run = Run::new(seed);
+    let (taken_at, mut snapshot) = (run.random.below(20), run.cluster.map());
+    for step in 0..25 {
+        if step == taken_at {
+            snapshot = run.cluster.map();
+        }
+        let pause = run.random.millis(0..800);
+        run.wait(pause);
+        run.fault();
+    }
+    run.nodes().for_each(|node| run.cluster.kill(node));
+    run.cluster.world.heal();
+    run.wait(seconds(1));
+    run.cluster.edit(|map| map.ledgers = snapshot.ledgers);
+    for _ in run.nodes() {
+        let (node, pause) = (run.random.below(run.cluster.hosts.len()), run.random.millis(0..4000));
+        run.revive(node as NodeId);
+        run.wait(pause);
+    }
+    run.nodes().for_each(|node| run.revive(node));
+    run.wait(seconds(3));
+    let (operator, advice) = (run.cluster.world.add_probe("operator"), run.cluster.waiting_for().concat());
+    for (ledger, epoch) in (0..).zip(run.cluster.map().ledgers) {
+        for node in run.nodes().filter(|_| advice.contains(&format!("`hence ledger recover {ledger}`"))) {
+            let to = Peer::At(run.cluster.address(node));
+            run.cluster.world.send(operator, to, Oversee::Recover { ledger, epoch: epoch.number });
+        }
+    }
+    run.wait(seconds(5));
+    run.mend();
+    run.finish();
+}
+
+#[test]
+fn every_request_is_applied_once_through_a_restore_of_the_registry() {
+    for_each_seed(run_with_a_restore);
 }
 
 #[test]
