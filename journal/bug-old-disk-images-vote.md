@@ -23,3 +23,4 @@ the registry's branch, and the other's files are set aside.
 **Cost.** See [the restored registry](bug-restored-registry-empties-ledger.md). Epochs in the map have a new field, of at most about 700 bytes.
 
 **Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that stays away for 16 branches cannot tell that it was on another.
+After `hence ledger recover`, a store that had folded writes of the other branch differs from its peers until its folder is emptied.

@@ -12,10 +12,10 @@ asking any other node.
 - A node that drops its copy takes a new disk id for that ledger.
 - Members that have all restarted ask every ledger node (`roll_call`), and a later epoch on any of them stops the recovery until an operator says.
 - `hence ledger recover` then starts from that whole epoch, ends included, so a member that had yet to hear of it keeps its last batch. It waits
-  for every node that is running, however slow.
+  for every node that is running, however slow. If all three members' disks are there it records no loss. A node that it did not wait for keeps its files.
 
-**Tests.** `restores.rs` in the ledger's tests. End to end, with `etcdctl` and the guide's steps: `a_restored_snapshot_whose_members_have_all_left_loses_no_write`.
+**Tests.** `restores.rs` and `every_request_is_applied_once_through_a_restore_of_the_registry` in the ledger's tests. End to end, with `etcdctl` and the guide's steps: `a_restored_snapshot_whose_members_have_all_left_loses_no_write`.
 
 **Cost.** One small file is written on every ledger node for each epoch, off the path of commits; not measured. After a restart of all three members, a ledger
 waits 1 s for up to two silent nodes or a zone, and 5 s for more. It waits for an operator if a member's disk is empty or old, and the silent nodes and such members
-are at least three, in two zones. `Standing` has a new field, and `Objection` is a new step. The folder's format is as it was.
+are at least three, in two zones. `Standing` has two new fields, and `Objection` is a new step. The folder's format is as it was.

@@ -28,13 +28,15 @@ const SHORT_WAIT: Duration = Duration::from_secs(1);
 const LONG_WAIT: Duration = Duration::from_secs(5);
 
 /// Whether a member's disk is not as the member left it: another, an emptied one, or an old copy.
-///
-/// `confirmed` is a reservation that some member knows to have been on all three disks. A leader reserves
-/// several times a second, so a copy shows unless it was made just as that member stopped.
 pub fn has_lost_something(epoch: &Epoch, was: &Member, is: &Standing, confirmed: Time) -> bool {
+    is.member.disk != was.disk || is_old(epoch, is, confirmed)
+}
+
+/// `confirmed` is a reservation that some member knows to have been on all three disks. A leader reserves
+/// several times a second, so an old copy shows unless it was made just as that member stopped.
+pub fn is_old(epoch: &Epoch, is: &Standing, confirmed: Time) -> bool {
     // What was reserved in earlier epochs need not have reached this one's newcomers.
-    let is_behind = confirmed > epoch.start && is.reserved < confirmed;
-    is.member.disk != was.disk || is.reserved == Time::ZERO || is_behind
+    is.reserved == Time::ZERO || (confirmed > epoch.start && is.reserved < confirmed)
 }
 
 /// What one recovery has heard from all the ledger nodes.

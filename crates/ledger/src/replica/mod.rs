@@ -127,6 +127,10 @@ impl Replica {
     /// Takes up an epoch that is no earlier than the last.
     pub fn enter(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
         self.cut_for(epoch, cx)?;
+        // An operator's recovery leaves the members out of an epoch that the registry has lost.
+        if epoch.members.is_empty() && epoch.number == self.entered.number {
+            return Ok(());
+        }
         if self.entered != *epoch && rules::holds(71) {
             cx.files.write_epoch(cx.ledger, epoch);
         }

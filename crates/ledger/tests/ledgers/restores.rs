@@ -66,6 +66,7 @@ fn rule_71_members_that_have_dropped_their_copies_do_not_go_on_from_nothing() {
     script.recover();
     script.expect_receipt(1, stamp);
     assert_eq!(script.replay().keys, [1]);
+    assert_eq!(script.epoch().losses, [], "all three members were there, so no key need be refused");
 }
 
 #[test]

@@ -251,6 +251,8 @@ pub struct Stalls {
 pub struct Standing {
     pub epoch: u64,
     pub member: Member,
+    /// Its disk's own note of the epoch names that disk as a member's.
+    pub is_named: bool,
     /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
     /// Its log's last entry.
