@@ -123,6 +123,11 @@ impl Write {
         Write { family: Family(0), op: Op::DiscardThrough(through, spans), ids: SmallVec::new() }
     }
 
+    /// How much larger than its weight it is once each key has its own copy of the op, as in a store's rows.
+    pub fn spread(&self) -> usize {
+        self.op.weight() * self.ids.len().saturating_sub(1)
+    }
+
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
         8 + self.op.weight() + self.ids.iter().map(|id| 1 + id.len()).sum::<usize>()

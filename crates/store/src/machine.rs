@@ -4,7 +4,7 @@ use std::sync::Arc;
 use causal::Time;
 use follow::{Identity, Uplink};
 use wire::flow::Flow;
-use wire::map::Role;
+use wire::map::{Map, Role};
 use wire::message::control::{Detail, Effort, Report};
 use wire::message::read::{Read, Unable};
 use wire::message::survey::Survey;
@@ -216,6 +216,7 @@ impl Store {
         let settings = &self.uplink.map().expect("the engine was opened with one").settings;
         let space = self.space.update(self.replica.as_ref(), settings);
         let is_full = space.is_some_and(wire::Space::is_full);
+        let is_short = space.is_some_and(|space| space.share() >= wire::Space::CROWDED);
         let Some(replica) = &mut self.replica else { return Ok(next) };
         let next = next.min(replica.advance(io));
         let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
@@ -225,7 +226,7 @@ impl Store {
             self.damages += 1;
         }
         let next = next.min(self.scrub.poll(engine, &mut self.workers, now));
-        let pressure = Pressure { is_full, is_crowded: self.compactor.is_behind(engine) };
+        let pressure = Pressure { is_full, is_short, is_crowded: self.compactor.is_behind(engine) };
         let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));
         let situation = Situation {
             import: self.uplink.map().and_then(|map| map.import.as_ref()),
@@ -249,8 +250,15 @@ impl Store {
     /// Removes any folder that was set aside, once every range has been whole since this store opened.
     fn remove_set_aside(&mut self) {
         self.first_frontier = self.first_frontier.or(Some(self.frontier()).filter(|&time| time > Time::ZERO));
-        let is_whole = self.first_frontier.is_some_and(|first| self.uplink.pulse().synced > first);
-        if is_whole && !std::mem::replace(&mut self.has_removed_set_aside, true) {
+        let synced = self.uplink.pulse().synced;
+        // That may rest on the last process's heartbeat, while this one replays the ledgers from their start.
+        let is_synced =
+            |(replica, map): (&Replica, &Arc<Map>)| replica.is_synced(synced + map.settings.history);
+        if !self.has_removed_set_aside
+            && self.first_frontier.is_some_and(|first| synced > first)
+            && self.replica.as_ref().zip(self.uplink.map()).is_some_and(is_synced)
+        {
+            self.has_removed_set_aside = true;
             let engine = self.engine.clone();
             self.workers.run(Lane::Bulk, move || {
                 engine.inspect(|engine| engine.remove_set_aside());

@@ -31,6 +31,8 @@ impl Space {
     pub const COPY_LIMIT: f64 = 0.7;
     /// The share at which a store must grow no more.
     pub const FULL: f64 = 0.75;
+    /// Fan-outs that come between two heartbeats may take a store up to this share.
+    pub const BURST_LIMIT: f64 = 0.9;
 
     /// The share of its capacity that is used. With no capacity, it is one.
     pub fn share(self) -> f64 {

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use causal::Time;
 use planner::Planner;
-pub use room::{disk_warning, fullest, room};
+pub use room::{disk_warning, fullest, headroom, room};
 use sightings::Sightings;
 use wire::Space;
 use wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range};
@@ -113,6 +113,17 @@ pub fn trim(map: &Map, stores: &Stores) -> Time {
 /// A time up to which every replica of every range is whole and synced, or zero.
 pub fn synced(map: &Map, stores: &Stores) -> Time {
     lowest(map, stores, |seen, node, range| seen.durable(node, range))
+}
+
+/// A time up to which two replicas of every range are whole and synced, or zero.
+pub fn synced_twice(map: &Map, stores: &Stores) -> Time {
+    let seen = Sightings::new(map, stores);
+    let second_highest = |range: &Range| {
+        let mut times = Vec::from_iter(range.replicas.iter().filter_map(|&node| seen.durable(node, range)));
+        times.sort_unstable();
+        times.iter().rev().nth(1).copied()
+    };
+    map.ranges.iter().map(second_highest).min().flatten().unwrap_or_default()
 }
 
 /// The lowest of the times that the replicas of all ranges report, less the history that is kept.

@@ -38,6 +38,18 @@ pub fn room(map: &Map, stores: &Stores) -> Room {
     if map.ranges.iter().any(is_at_risk) || is_any_stuck() { Room::ForDeletes } else { Room::Ample }
 }
 
+/// How many more bytes of rows, spread over all places, would leave every store room to fold. It leaves out those that
+/// are full, whose ranges are moving away or which [`room`] answers for.
+pub fn headroom(map: &Map, stores: &Stores) -> Option<u64> {
+    let with_room =
+        stores.values().filter(|store| store.silent <= map.settings.repair_after).filter_map(|store| {
+            let space = store.space.filter(|space| !space.is_full() && !store.ranges.is_empty())?;
+            let share: f64 = store.ranges.iter().map(|range| range.span.fraction()).sum();
+            Some(((Space::BURST_LIMIT * space.capacity as f64 - space.used as f64) / share) as u64)
+        });
+    with_room.min()
+}
+
 /// The store that uses the most of its disk, among those that are up and in use, and that share.
 pub fn fullest(map: &Map, stores: &Stores) -> Option<(NodeId, f64)> {
     let seen = Sightings::new(map, stores);

@@ -29,6 +29,7 @@ pub struct Registry {
     pub down: bool,
     /// Which mutations the stores have room for.
     pub room: Room,
+    pub headroom: Option<u64>,
     pub reports: BTreeMap<NodeId, Report>,
     /// While there is a shelf, proposals go on it, and land only when a test says so.
     pub shelf: Option<Vec<(LedgerId, Epoch)>>,
@@ -54,7 +55,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, down, room, reports, shelf } = &mut *self.registry.borrow_mut();
+        let Registry { map, trim, down, room, headroom, reports, shelf } = &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 self.listeners.insert(from);
@@ -68,6 +69,7 @@ impl Machine for Controller {
                     date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
                     room: *room,
+                    headroom: *headroom,
                     ..Pulse::default()
                 };
                 io.send(from, Control::Pulse(pulse).into());
@@ -139,6 +141,7 @@ impl Cluster {
             trim: Time::ZERO,
             down: false,
             room: Room::Ample,
+            headroom: None,
             reports: BTreeMap::new(),
             shelf: None,
         }));

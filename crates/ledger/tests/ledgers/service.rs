@@ -197,3 +197,20 @@ fn copies_do_not_begin_a_receipts_life_again() {
         }
     });
 }
+
+#[test]
+fn a_burst_of_fan_outs_is_cut_off_before_the_stores_can_report_it() {
+    let mut script = Script::new(3, Tuning::default());
+    script.registry.borrow_mut().headroom = Some(250_000);
+    script.wait(seconds(1));
+    let fan_out = |script: &mut Script, key| {
+        let mut attempt = script.attempt(key);
+        attempt.writes[0].op = lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
+        attempt.writes[0].ids.extend((0..100).map(|id| id.to_string().into()));
+        matches!(script.ask(attempt), Verdict::Saved(_))
+    };
+    assert_eq!([1, 2, 3].map(|key| fan_out(&mut script, key)), [true, true, false]);
+    script.write(4);
+    script.wait(seconds(4));
+    assert!(fan_out(&mut script, 3));
+}

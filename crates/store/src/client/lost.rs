@@ -37,6 +37,7 @@ impl Lost {
                 rereads.insert(store.node, report.rereads);
                 files.extend(report.files.iter().map(|file| (store.node, file)));
                 unusable.extend(report.unusable.iter().map(|&span| (store.node, span)));
+                whole.extend(&report.strays);
                 whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
             }
         }

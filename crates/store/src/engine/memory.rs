@@ -101,6 +101,8 @@ struct Device {
     /// How many of the next reads fail.
     failing_reads: u64,
     fails_to_open_data: bool,
+    /// Whether a real disk would have an old folder.
+    has_set_aside: bool,
     cache_probes: u64,
     hook: Option<Hook>,
 }
@@ -299,6 +301,7 @@ impl Disk for MemoryDisk {
     fn set_aside(&self) -> Result<()> {
         let successor = lock(&self.folder().directory).successor();
         self.mount(successor);
+        lock(&self.folder().device).has_set_aside = true;
         Ok(())
     }
 }
@@ -410,10 +413,12 @@ impl Folder for MemoryFolder {
     }
 
     fn has_set_aside(&self) -> bool {
-        false
+        lock(&self.device).has_set_aside
     }
 
-    fn remove_set_aside(&self) {}
+    fn remove_set_aside(&self) {
+        lock(&self.device).has_set_aside = false;
+    }
 }
 
 struct MemoryFile {

@@ -69,6 +69,10 @@ impl SetAside {
         self.files.retain(|file| !unneeded.contains(&file.number));
     }
 
+    pub(super) fn has_files_from_before(&self, time: Time) -> bool {
+        !self.files.is_empty() && self.base.unwrap_or_default() < time
+    }
+
     fn tables(&self) -> BTreeSet<u64> {
         self.runs.iter().flatten().map(|(table, _)| table.number).collect()
     }

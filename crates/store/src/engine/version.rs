@@ -296,6 +296,18 @@ impl Version {
         self.set_aside.push(SetAside { given_up: Some(time), ..empty });
     }
 
+    /// Whether it keeps files for rows that were set aside before `time`.
+    pub fn has_set_aside_files(&self, time: Time) -> bool {
+        self.set_aside.iter().any(|kept| kept.has_files_from_before(time))
+    }
+
+    /// Lets go of those files. The spans are still known to be damaged, and only a peer's copy can make them whole.
+    pub fn drop_set_aside_files(&mut self, time: Time) {
+        for kept in self.set_aside.iter_mut().filter(|kept| kept.has_files_from_before(time)) {
+            *kept = SetAside::new(kept.spans.clone(), None, &[]);
+        }
+    }
+
     pub(super) fn cut(&mut self, spans: &Spans) {
         let mut now = Time::ZERO;
         if let Some(checkpoint) = &mut self.checkpoint {

@@ -27,6 +27,7 @@ pub struct Ledger {
     pub model: Model,
     pub closed: Time,
     pub trimmed: Time,
+    pub trims: bool,
     pub stalled: bool,
     /// It closes times, but makes up no records.
     pub is_idle: bool,
@@ -91,7 +92,7 @@ impl Machine for Ledger {
             }
             // A log that has been lost forgets how far it was trimmed, and an old pulse must not remind it.
             let trim = self.uplink.pulse().trim;
-            if !self.losses.iter().any(|loss| loss.stretch.contains(trim)) {
+            if self.trims && !self.losses.iter().any(|loss| loss.stretch.contains(trim)) {
                 self.trimmed = self.trimmed.max(trim);
             }
             self.records.retain(|record| record.stamp().time() > self.trimmed);
@@ -202,6 +203,7 @@ impl Cluster {
             model: Model::new(cluster.world.random().fork(), 90),
             closed: world::GENESIS,
             trimmed: Time::ZERO,
+            trims: true,
             stalled: false,
             is_idle: false,
             extra_writes: Vec::new(),

@@ -15,5 +15,6 @@ mod model;
 mod races;
 mod reads;
 mod restore;
+mod room;
 mod rows;
 mod serving;

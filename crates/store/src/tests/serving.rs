@@ -11,12 +11,13 @@ use follow::Identity;
 use lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
 use wire::flow::Flow;
 use wire::map::{Epoch, Member, Node, Role};
-use wire::message::control::Control;
+use wire::message::control::{Control, Pulse};
 use wire::message::publish::Publish;
 use wire::message::read::{Fill, Query, Read, Unable, Want};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 use super::model::family;
+use crate::engine::Disk;
 use crate::{MemoryDisk, Store};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -296,4 +297,21 @@ fn a_long_read_refuses_what_is_given_up_between_its_time_slices() {
         rig.store.receive(PEER, Publish::Trimmed { ledger: 0, stream: rig.io.stream }.into(), &mut rig.io);
     });
     assert!((100..1000).all(|id| refused.contains(&id)));
+}
+
+#[test]
+fn an_old_folder_stays_until_the_store_itself_is_synced_whatever_its_last_process_reported() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.disk.set_aside().unwrap();
+    let is_kept = |rig: &mut Rig| {
+        (0..9).for_each(|_| _ = rig.turn());
+        rig.disk.open().unwrap().0.has_set_aside()
+    };
+    rig.publish([assign(0..1, "replayed")]);
+    let synced = rig.closed + Duration::from_secs(1);
+    rig.store.receive(PEER, Control::Pulse(Pulse { synced, ..Pulse::default() }).into(), &mut rig.io);
+    assert!(is_kept(&mut rig));
+    (0..Settings::default().history.as_secs() + 3).for_each(|_| rig.publish([]));
+    rig.fold();
+    assert!(!is_kept(&mut rig));
 }

@@ -131,6 +131,8 @@ pub struct Missing {
     pub files: Vec<MissingFile>,
     /// Those of the spans that are wider than an id, and in which its disk has rows that it cannot use.
     pub unusable: Vec<Span>,
+    /// What it has whole though the map gives it to others. Its reports of ranges leave out what borders on damage.
+    pub strays: Vec<Span>,
 }
 
 /// A table that does not open, or has lost a piece of its index. Nothing says which ids it had, so the store can
@@ -235,6 +237,10 @@ pub struct Pulse {
     pub synced: Time,
     /// Which mutations the stores have room for.
     pub room: Room,
+    /// How many more bytes of rows they have room for, if that is known.
+    pub headroom: Option<u64>,
+    /// Every range has two replicas that are up, whole and synced up to here. Zero if one has not.
+    pub synced_twice: Time,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

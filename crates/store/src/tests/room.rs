@@ -1,0 +1,102 @@
+//! Repairs and fan-outs on disks that have little to spare.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Stamp, Time, View};
+use lattice::{Kind, Op, Origin, Record, Span, Write};
+use medium::Volume;
+use wire::Settings;
+
+use super::cluster::Cluster;
+use super::damage::{assert_whole, put_extra, restart, seconds};
+use super::model::family;
+use super::rows::open;
+use crate::MemoryDisk;
+use crate::engine::Disk;
+use crate::export::Export;
+use crate::fold::Backlog;
+
+/// Three idle stores, whose rows are mostly large values, each on a disk that is this many hundredths full.
+fn with_large_values(percent: u64) -> Cluster {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.set(Settings { disk_reserve_bytes: 0, ..cluster.map().settings });
+    let large = Op::Assign(Some("1".repeat(20_000).as_str().into()));
+    let family = lattice::Family::new("test", "large", Kind::Register);
+    let put = |id: u32| Write { family, op: large.clone(), ids: [id.to_string().into()].into() };
+    cluster.with_ledger(|ledger| {
+        ledger.is_idle = true;
+        ledger.extra_writes = (0..100).map(put).collect();
+    });
+    cluster.run(seconds(4));
+    put_extra(&mut cluster, &["recent", "newer", "newest", "last"]);
+    for store in 0..3 {
+        let volume = Volume::default();
+        let disk = MemoryDisk::on(volume.clone());
+        cluster.world.kill(cluster.stores[store].0);
+        disk.restore(cluster.stores[store].1.image());
+        volume.resize(disk.bytes() * 100 / percent);
+        cluster.stores[store].1 = disk;
+        cluster.start(store);
+    }
+    cluster.run(seconds(1));
+    cluster
+}
+
+#[test]
+fn read_errors_on_every_store_need_no_room_for_a_second_copy() {
+    let mut cluster = with_large_values(70);
+    (0..3).for_each(|store| restart(&mut cluster, store, |disk| disk.fail_opens(true)));
+    cluster.run(seconds(1));
+    cluster.stores.iter().for_each(|(_, disk)| disk.fail_opens(false));
+    cluster.run(seconds(10));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_store_that_has_lost_a_table_needs_no_room_for_a_second_copy() {
+    let mut cluster = with_large_values(70);
+    restart(&mut cluster, 0, |disk| {
+        // One of the widest of each run.
+        for run in &open(&disk.fork()).version().runs {
+            let widest =
+                run.slices.iter().max_by_key(|slice| slice.span.last.0 - slice.span.first.0).unwrap();
+            disk.open().unwrap().0.remove(&widest.table.file.name());
+        }
+    });
+    cluster.run(seconds(15));
+    assert_whole(&mut cluster);
+}
+
+/// It takes a megabyte in rows, and a hundredth of that as a record.
+fn fan_out() -> Write {
+    let op = Op::Append { entry: "1".repeat(2000).as_str().into(), keep: u64::MAX };
+    let family = lattice::Family::new("test", "large", Kind::Feed);
+    Write { family, op, ids: (0..500).map(|id| id.to_string().into()).collect() }
+}
+
+#[test]
+fn a_fan_out_that_has_yet_to_be_folded_counts_as_the_rows_that_it_will_be() {
+    let mut cluster = with_large_values(95);
+    let used =
+        |cluster: &mut Cluster| cluster.status().roles.iter().find_map(|it| it.report.space).unwrap().used;
+    let before = used(&mut cluster);
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![fan_out()]);
+    cluster.world.run_for(Duration::from_millis(1500));
+    assert!(used(&mut cluster) > before + 900_000);
+}
+
+#[test]
+fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
+    let (disk, origin) =
+        (MemoryDisk::default(), Origin { stamp: Stamp::new(Time(1), 0), view: View::default() });
+    let (engine, write) = (open(&disk), Write { family: family(Kind::Feed), ..fan_out() });
+    let backlog = Backlog {
+        spans: Span::ALL.into(),
+        records: vec![Arc::new(Record { origin, writes: vec![write; 10] })],
+    };
+    let export = Export::new(&engine, engine.version().rows(), backlog).unwrap();
+    assert!(disk.bytes() > 10_000_000);
+    drop(export);
+    assert!(disk.bytes() < 10_000);
+}
