@@ -9,7 +9,7 @@ then looked long, and shed. And it was judged only at the end of a round in whic
 **Fix.** The newest call goes first only if the queue has gained 0.7 calls for each that it sent, and its oldest has waited 75 ms. A growing queue sheds as soon as that call has waited 150 ms.
 The tests' limits, load and seed are unchanged. `HENCE_OVERLOAD_SEED` runs them with another.
 
-**Tests.** `a_mild_excess_is_served_in_order` and `a_queue_is_judged_as_soon_as_it_is_long…` in `crates/gateway/src/queue.rs`. The first scenario now passes with seeds 1 to 90, and the second with 1 to 150.
+**Tests.** `a_mild_excess_is_served_in_order` and `a_queue_is_judged_as_soon_as_it_is_long…` in `crates/gateway/src/queue.rs`. Both scenarios now pass with seeds 1 to 60, and all the others with 1 to 12. A prototype with the same constants passed 90 and 150 seeds.
 The first's longest wait is about 188 ms, and was 198 at worst: 150 in the queue, and up to 50 in flight. So about one seed in a hundred may still fail it.
 
 **Cost.** In the first six seconds at twice the capacity, answers' p99 rose from about 45 ms to 65, against a limit of 100.
