@@ -6,10 +6,13 @@ session's last write. The guarantees assumed that no token was so old.
 **The cause.** Stores keep one of a member's old concurrent inserts, so an old reference cannot single one out. The executor traded such references for a
 higher snapshot, which [covers more](what-a-function-is-promised.md#covering-only-what-the-client-saw).
 
-**The fix.** It drops them, and keeps the token's snapshot. The assumption is gone from the guarantees. The simulation's judge used to allow the
-trade, and now fails any remove that covers more than its token. `hence-check` never allowed it.
+**The fix** (`executor/src/old_tokens.rs`). The executor reads the member's inserts, and gives the remove the highest plain snapshot in which the token has seen
+them all. Every replica applies that alike. A store marks a stamp that stands in for several, so that no reference passes for having seen those. The assumption is
+gone from the guarantees. The simulation's judge used to allow whatever the trade covered, and its model now lets a remove cover only what its token holds.
 
-**Test.** `a_remove_never_covers_more_than_its_token_saw`, in `executor/tests/executor/late_writes.rs`.
+We first just dropped the references. A session's own add then survived its late remove, with a 200, which `hence-check` rightly failed after a long outage.
+
+**Tests.** `a_remove_never_covers_more_than_its_token_saw` and `an_old_token_still_removes_its_sessions_own_add`, in `executor/tests/executor/late_writes.rs`.
 
 **The same trade was made in two more places** (rule 68). A token has sixteen references at most, so a session's seventeenth quick write, or a join of
 more than sixteen parallel ones, raised the snapshot over adds that nobody had read. A mutation now makes room before it runs, and so reads
@@ -20,5 +23,7 @@ While the frontier stands still, a session's mutations can now read after fiftee
 **What is left.** One token that must stand for more than sixteen records above its snapshot still raises that: the answer of a gateway that is asked only to join
 tokens, or of a retry whose token has gained many writes since its first attempt. To mend that, tokens and receipts would need a second snapshot.
 
-**The cost.** It errs towards the add. If a session adds a member, makes no request for 20 s and then removes it with `onlySeen`, the member stays
-until it removes it again. To refuse would fail every such remove, most of which do not concern the session's own write.
+Stamps that an earlier build collapsed have no mark, so a token from before then can still cover what they stand for.
+
+**The cost.** Such a remove reads its member, and its function runs again if that was not cached. Where an unseen add came just before the session's own, it
+errs towards the add and leaves both. A collapsed stamp has the highest ledger's number, and is no larger. Speed was not measured.

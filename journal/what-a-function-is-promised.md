@@ -38,7 +38,7 @@ Dropping old references would stop a user from undoing their own hide a minute l
 up small metadata. So, for sets only, references older than half the history are traded for a snapshot at the same
 time, as already happens in a token with too many. The price: such a token also covers an add that it had not seen
 but that was stamped before its session's last write, normally a window of a tick or two. Versions are exact.
-(Old references are [now dropped](bug-old-token-undoes-unseen-hide.md) instead.)
+(That price is [no longer paid](bug-old-token-undoes-unseen-hide.md).)
 
 ## Requests that can never succeed
 

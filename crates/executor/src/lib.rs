@@ -26,6 +26,7 @@ mod job;
 mod memory;
 mod memos;
 mod misses;
+mod old_tokens;
 mod overlay;
 mod programs;
 mod references;

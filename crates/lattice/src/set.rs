@@ -1,8 +1,11 @@
-use causal::{Stamp, Time};
+use causal::{LedgerId, Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{Op, Origin};
+
+/// In place of the ledger in a stamp that stands in for several inserts.
+const SEVERAL: LedgerId = Stamp::MAX_LEDGERS as LedgerId - 1;
 
 /// Why a member is in an add-wins set: its inserts that no later op has seen. Usually there is one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,13 +30,28 @@ impl Adds {
         }
     }
 
-    /// Lets the newest insert up to `horizon` stand in for those before it. No later remove can tell,
+    /// Lets the newest insert up to `horizon` stand in for those before it, and marks it so. No later remove can tell,
     /// if what each covers has a snapshot above `horizon`, or no references (rule 8).
     /// Returns the horizon that would leave one insert, if there still are several.
     pub fn collapse(&mut self, horizon: Time) -> Option<Time> {
         let old = self.0.partition_point(|stamp| stamp.time() <= horizon);
-        self.0.drain(..old.saturating_sub(1));
+        if old > 1 {
+            self.0.drain(..old - 1);
+            self.0[0] = Stamp::new(self.0[0].time(), SEVERAL);
+        }
         self.0.get(1..)?.last().map(|stamp| stamp.time())
+    }
+
+    /// The highest snapshot, up to `limit`, in which `token` has seen every one of these inserts. That may be
+    /// below some that it has seen. They must be the member's inserts at `limit`.
+    pub fn seen_through(&self, token: &View, limit: Time) -> Time {
+        let is_seen = |stamp: Stamp| {
+            stamp.time() <= token.snapshot() || stamp.ledger() != SEVERAL && token.contains(stamp)
+        };
+        let first_unseen = self.0.iter().find(|&&stamp| !is_seen(stamp)).map(|stamp| stamp.time());
+        let times = self.0.iter().map(|stamp| stamp.time());
+        let seen = times.filter(|&time| time <= limit && first_unseen.is_none_or(|unseen| time < unseen));
+        seen.fold(token.snapshot(), Time::max)
     }
 
     /// The stamps of the inserts, oldest first.

@@ -72,10 +72,17 @@ pub struct RunId {
     pub nonce: u64,
 }
 
+/// What a run's writes with `onlySeen` go by, if it has any.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Seen {
+    pub token: View,
+    /// What each remove says that it covers, by id and member.
+    pub removes: BTreeMap<(Text, Text), View>,
+}
+
 pub struct Run {
     pub view: View,
-    /// What its writes with `onlySeen` say that the client had seen, for each family that has any.
-    pub seen: BTreeMap<Family, View>,
+    pub seen: Seen,
     pub outcome: Outcome,
 }
 
@@ -198,23 +205,40 @@ impl History {
         }
     }
 
-    /// Each write with `onlySeen` must go by the tokens of some send of its request (rule 19). For a set,
-    /// their references may have been dropped, but it never covers more than they do.
-    fn note_seen(&mut self, run: RunId, writes: &[Write]) -> BTreeMap<Family, View> {
-        let mut claimed = BTreeMap::new();
-        for (op, seen) in writes.iter().filter_map(|write| Some((&write.op, write.op.seen()?))) {
-            let family = if let Op::RemoveSeen(..) = op { Family::Set } else { Family::Versions };
-            let sends = &self.sends[self.requests[run.request].first_send..];
-            let was_sent = sends.iter().filter(|send| send.request == run.request).any(|send| {
-                let mut token = View::default();
-                send.tokens.iter().for_each(|&answer| token.unite(&self.answers[answer].token));
-                token == *seen || family == Family::Set && View::at(token.snapshot()) == *seen
-            });
-            if !was_sent || claimed.entry(family).or_insert_with(|| seen.clone()) != seen {
-                self.complaints.push(format!("{run:?} covers {seen:?}, which is not its client's token"));
+    /// Each write with `onlySeen` must go by the tokens of some send of its request (rule 19). A remove may have
+    /// traded their references for a snapshot. The model then lets it cover only what is in both.
+    fn note_seen(&mut self, run: RunId, writes: &[Write]) -> Seen {
+        let confined = || writes.iter().filter_map(|write| Some((write, write.op.seen()?)));
+        let mut seen = Seen::default();
+        if confined().next().is_none() {
+            return seen;
+        }
+        let mut was_sent = false;
+        let sends = &self.sends[self.requests[run.request].first_send..];
+        for send in sends.iter().filter(|send| send.request == run.request) {
+            let mut token = View::default();
+            send.tokens.iter().for_each(|&answer| token.unite(&self.answers[answer].token));
+            let is_trade = |view: &View| {
+                view.references().is_empty()
+                    && (token.snapshot()..=token.ceiling()).contains(&view.snapshot())
+            };
+            if confined()
+                .all(|(write, view)| *view == token || write.op.element().is_some() && is_trade(view))
+            {
+                was_sent = true;
+                seen.token.unite(&token);
             }
         }
-        claimed
+        if !was_sent {
+            let views = Vec::from_iter(confined().map(|(_, view)| view));
+            self.complaints.push(format!("{run:?} covers {views:?}, which is not its client's token"));
+        }
+        for (write, view) in confined() {
+            if let Op::RemoveSeen(member, _) = &write.op {
+                seen.removes.insert((write.ids[0].clone(), member.clone()), view.clone());
+            }
+        }
+        seen
     }
 
     /// An import counts from its first record, and comes after all other records of that time.

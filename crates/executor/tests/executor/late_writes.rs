@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{MAX_REFERENCES, Stamp, Time, View};
-use lattice::{Origin, Record};
+use lattice::{Adds, Elements, Origin, Record, Value};
 use runtime::Limits;
 use wire::message::append::Append;
 use wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
@@ -25,7 +25,8 @@ fn token() -> View {
     token
 }
 
-fn covered(age: Duration, settings: Settings) -> View {
+/// `adds` are the member's inserts, which are not cached.
+fn covered(age: Duration, settings: Settings, adds: &Adds) -> View {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);
     let view = View::at(token().snapshot() + age);
@@ -55,15 +56,40 @@ fn covered(age: Duration, settings: Settings) -> View {
     // By then it has stopped waiting for its cache to reach the snapshot.
     io.now = io.now + Duration::from_millis(25);
     executor.poll(io);
+    for (server, message) in std::mem::take(&mut io.misses) {
+        if let Miss::Read { id, .. } = message {
+            let value = Value::Set(Arc::new(Elements::one("eve", Some(adds.clone()))));
+            let filled = Miss::Filled { id, values: Ok(vec![Some(value)]), timing: Default::default() };
+            executor.receive(server, filled.into(), io);
+        }
+    }
+    executor.poll(io);
     let [(_, Invoke::Return { returned: Ok(returned), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
     returned.writes[0].op.seen().unwrap().clone()
 }
 
+fn adds(millis: &[u64]) -> Adds {
+    millis.iter().map(|&millis| Stamp::new(Time::from_millis(millis), 0)).collect()
+}
+
 #[test]
 fn a_remove_never_covers_more_than_its_token_saw() {
-    assert_eq!(covered(Duration::from_secs(19), Settings::default()), token());
-    for millis in [20_050, 21_000, 86_400_000] {
-        assert_eq!(covered(Duration::from_millis(millis), Settings::default()), View::at(token().snapshot()));
+    let mut collapsed = adds(&[1050, 1100]);
+    collapsed.collapse(Time::from_millis(2000));
+    for adds in [adds(&[1050]), adds(&[1050, 1100]), collapsed] {
+        assert_eq!(covered(Duration::from_secs(19), Settings::default(), &adds), token());
+        for millis in [20_050, 21_000, 86_400_000] {
+            let covered = covered(Duration::from_millis(millis), Settings::default(), &adds);
+            assert_eq!(covered, View::at(token().snapshot()));
+        }
+    }
+}
+
+#[test]
+fn an_old_token_still_removes_its_sessions_own_add() {
+    for adds in [adds(&[1100]), adds(&[900, 1100, 1200])] {
+        let covered = covered(Duration::from_secs(3600), Settings::default(), &adds);
+        assert_eq!(covered, View::at(Time::from_millis(1100)));
     }
 }
 
@@ -71,7 +97,10 @@ fn a_remove_never_covers_more_than_its_token_saw() {
 fn a_longer_history_does_not_make_old_references_usable() {
     let (first_history, history) = (Some(Duration::from_secs(6)), Duration::from_secs(120));
     let settings = Settings { first_history, history, ..Settings::default() };
-    assert_eq!(covered(Duration::from_secs(10), settings), View::at(token().snapshot()));
+    assert_eq!(
+        covered(Duration::from_secs(10), settings, &adds(&[1050, 1100])),
+        View::at(token().snapshot())
+    );
 }
 
 #[test]

@@ -96,7 +96,7 @@ impl PendingBatch {
             return Ok(Ruling::Now(Verdict::Behind(View::at(oldest))));
         }
 
-        // So would one that is confined to an old token. The executor drops the references of a token
+        // So would one that is confined to an old token. The executor trades the references of a token
         // that is half that age older than its snapshot, so a newer snapshot puts this right too.
         let is_stale = |seen: &View| seen.snapshot() < oldest && !seen.references().is_empty();
         if rules::holds(8)

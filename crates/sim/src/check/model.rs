@@ -184,8 +184,12 @@ impl<'a> Model<'a> {
         let only_seen = matches!(later.change, Change::PutSeen | Change::RemoveSeen { .. });
         match (later.record, earlier.record) {
             (_, Some(earlier)) if only_seen && later.record != Some(earlier) => {
-                let seen = self.history.runs[&later.run].seen.get(&later.family);
-                seen.is_some_and(|seen| seen.contains(self.saved[earlier].stamp))
+                let (seen, stamp) = (&self.history.runs[&later.run].seen, self.saved[earlier].stamp);
+                let covered = match later.change {
+                    Change::RemoveSeen { name } => seen.removes.get(&(later.id.into(), name.clone())),
+                    _ => None,
+                };
+                seen.token.contains(stamp) && covered.is_none_or(|view| view.contains(stamp))
             }
             (Some(later), Some(earlier)) => later == earlier || self.saved[later].saw.contains(earlier),
             _ => true,

@@ -145,7 +145,12 @@ impl Model {
                 // Inserts that no remove can tell apart may have been collapsed, but never the newest.
                 (Value::Set(part), Value::Set(all)) => is_part_of(part, all, |adds| {
                     let mut adds = adds.clone();
-                    adds.collapse(Time(fill.through.0.saturating_sub(130)));
+                    let horizon = Time(fill.through.0.saturating_sub(130));
+                    adds.collapse(horizon);
+                    // It is marked if others were there when it was collapsed, which depends on when that was.
+                    adds.restamp_oldest(|it| {
+                        if it.time() <= horizon { causal::Stamp::new(it.time(), 0) } else { it }
+                    });
                     adds
                 }),
                 (Value::Map(part), Value::Map(all)) => is_part_of(part, all, Json::clone),

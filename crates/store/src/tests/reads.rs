@@ -109,7 +109,10 @@ fn concurrent_inserts_shrink_to_the_size_of_one() {
     };
     let [crowded, alone] = [(); 2].map(|()| open(&MemoryDisk::default()));
     let contested = fold_into(&crowded, &Vec::from_iter((1..=9).map(insert))).unwrap();
-    assert!(fold_into(&alone, &[insert(9)]).is_none());
+    // The stamp that is left is marked with the last ledger's number.
+    let mut last = Record::clone(&insert(9));
+    last.origin.stamp = Stamp::new(Time(9), Stamp::MAX_LEDGERS as u16 - 1);
+    assert!(fold_into(&alone, &[Arc::new(last)]).is_none());
 
     assert!(fold_with_horizon(&crowded, &[contested.record], Time(9), contested.due).is_none());
     assert_eq!(exported(&crowded, Span::ALL.into()).unwrap(), exported(&alone, Span::ALL.into()).unwrap());
