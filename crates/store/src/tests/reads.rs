@@ -10,7 +10,7 @@ use wire::message::read::Want;
 use world::Random;
 
 use super::model::{Model, family};
-use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open};
+use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open, write};
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk};
 use crate::export::{Export, Ingest};
@@ -165,4 +165,28 @@ fn a_record_that_puts_over_and_over_beside_many_versions_takes_linear_time() {
     let op = |_| Op::ReviseSeen("1".into(), Box::default());
     let value = repeat_in_one_record(Kind::Versions, 50_000, Selector::Whole, op);
     assert!(matches!(value, Value::Versions(versions) if versions.values().len() == 50_001));
+}
+
+#[test]
+fn a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker() {
+    let (engine, member) = (open(&MemoryDisk::default()), |index: u32| format!("{index:05}").into());
+    write(&engine, Kind::Set, (0..6000).map(|index| ("id".into(), Op::Insert(member(index)))));
+    write(&engine, Kind::Set, (0..5000).map(|index| ("id".into(), Op::Remove(member(index)))));
+    let key = Key { family: lattice::Family(Kind::Set as u64), id: "id".into() };
+    let want = Want { key, selector: Selector::Page { after: None, limit: 1 } };
+    let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
+    let mut read =
+        |reader: &Reader| history.newest.read(reader, &want, Place::of("id"), Time::ZERO, &mut (1 << 20));
+    let mut reader = Reader::new(engine.version().rows(), Mode::Cached);
+    loop {
+        assert!(
+            matches!(read(&reader), Err(Unread::Fault(Fault::Cold))),
+            "the serving thread went through them all"
+        );
+        if !reader.fetch().unwrap() {
+            break;
+        }
+    }
+    reader.mode = Mode::Waiting;
+    assert!(matches!(read(&reader).unwrap().value, Value::Set(set) if set.get("05000").is_some()));
 }

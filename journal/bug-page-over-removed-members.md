@@ -1,0 +1,14 @@
+# A page over removed members held up a store's other reads
+
+**How it showed.** A review found that after 3 million removes, a page of that set took about 0.4 s of the serving thread.
+
+**Cause.** A page is bounded by what it returns, and tombstones return nothing.
+
+**Fix.** After 1,000 tombstones the read counts as cold, so a worker does it.
+
+**What stays.** The worker still goes through them all, until a merge drops them. Removes that are not folded yet are still passed on
+the serving thread, and are bounded only by the store's memory.
+
+**Test.** `a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker`.
+
+**Cost.** Such a page goes over its first 1,000 tombstones up to four times. Not measured.
