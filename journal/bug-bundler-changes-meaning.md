@@ -10,6 +10,10 @@ a file that threw. A seventh turned up on reading: `require` of an ES module gav
 Templates keep their raw text. Only the global `process` is replaced. CommonJS is compiled as a script, and so is strict only if it
 says so. A file that threw is forgotten, and `require` of an ES module gives getters.
 
+**An independent check** found that a `.js` file with no imports or exports had become sloppy in a `"type": "module"` package; it is now
+a module. A `require` of a plain template was not bundled, which a `try` hid, and now is. One of a computed name still throws
+`MODULE_NOT_FOUND`, which a package can take for an optional part that is absent.
+
 **Test.** One for each, from `namespaces_that_would_change_their_meaning_are_refused` on, in `bundler/tests/bundling.rs`.
 
 **Cost.** Those namespaces no longer deploy. A CommonJS file is now two modules of the bundle, and is parsed when it is first required.

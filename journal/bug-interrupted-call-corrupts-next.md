@@ -25,3 +25,7 @@ now started again, and must give its answer; before, it could also end as `OverS
 **Cost.** Each cut-off costs a run of the top level, a second one if calls were waiting, and those calls' work so far. Decoded values are
 made again. An app that changes its modules' state pays a load after a cancellation too. Each engine keeps a list of what its top
 level made. None of this was measured. No format or message changed.
+
+**An independent check** ran 921 mutations on two executors, each with four guarded callees at two depths, some remote, beside
+calls that ran out of stack (caught or not) or over their slice, and 534 that timed out. Every result and counter was exact. It found only that
+the runtime kept a count for an evicted call that went on in the slow lane, which is now dropped.

@@ -13,6 +13,7 @@ that test262 has in staging (which quickjs-ng does not run), and about ninety pr
 | `{ ..."ab" }` was `{}` | Only objects were spread |
 | In `{ [key]: value }`, a key that is an object became a string after `value` had changed it | The order of two steps |
 | `pop` on a proxy with a `defineProperty` trap threw | Two checks took "does not say writable" and "says writable" for "not writable" |
+| `sort` on a frozen array did not throw if it was in order | An element that stayed in its place was not written |
 | Three more [chains](bug-iterator-chain-kills-executors.md) killed the process | No check of the stack |
 
 **The fixes** are in `runtime/engine/edits.rs` and `faults.c`, and each has a test in `runtime/tests/language.rs`. The first fix for
@@ -20,8 +21,11 @@ that test262 has in staging (which quickjs-ng does not run), and about ninety pr
 standard says. With them all, test262's `language` and `built-ins` fail nothing that the stock engine passes,
 and 9,000 generated programs of loops, closures, `try`, `for await` and async generators agree with Node.
 
+An independent check compared 36 more programs with Node: closures in generators, `finally`, `switch` and classes, ropes and big integers
+under every operator, dates and regular expressions. They differed only as below, or where the standard leaves it to the engine.
+
 **Left as they are.** These fail loudly: `continue` to the outer of two labels on one loop, a field named `get` before a generator, and
-joining an array that holds itself. `sort` on a frozen array that is in order does not throw. The rest of the 81 staging tests that fail are
+joining an array that holds itself. The rest of the 81 staging tests that fail are
 about sloppy mode, error types, or the order in which getters, traps and callbacks that change their own input are run.
 
 **Cost.** Not measured. No format or message changed.

@@ -6,9 +6,9 @@
 
 **The fix.** Every write, and `ctx.call` for its argument, throws a `TypeError` that names the kind, at any depth and through proxies.
 So it does for errors, regular expressions, buffers, iterators and objects with only private fields.
-An object with a `toJSON` is still stored as that says. The results
-of functions and memos are still exactly what `JSON.stringify` makes.
+An object with a `toJSON` is still stored as that says. An independent check stored a `{}` that a callee or a memo had
+returned, so their results and a memo's argument are now refused too. A result for a client is still exactly what `JSON.stringify` makes.
 
-**Test.** `what_json_would_empty_is_not_stored`, in `runtime/tests/values.rs`.
+**Test.** The two `what_json_would_empty_...` in `runtime/tests/values.rs`, and `executor/tests/executor/results.rs`.
 
 **Cost.** An app that stored such a value now gets a 422. Plain objects and arrays take no new step.

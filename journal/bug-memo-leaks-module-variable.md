@@ -9,6 +9,9 @@ search (`runtime/engine/closures.c`) follows the closures and objects that the t
 and wrappers hide nothing. Packages' own assignments are left out, since nearly all are tables built on first use, which an app cannot
 change. An object that is changed is not caught either. [The guarantees](../docs/guarantees.md#not-promised) list all that is not.
 
+**An independent check** got past it by handing an `import * as` to a helper, spreading it, or indexing it. A memo that does anything
+with one but read properties by name now reaches all of it.
+
 **Test.** `a_memo_that_uses_a_variable_which_a_function_assigns_is_refused`, in `bundler/tests/bundling.rs`.
 
 **Cost.** Some harmless apps are refused: one whose memo uses a `let` that is filled on first use, or an object of which another method

@@ -9,12 +9,20 @@ locale.
 
 **The fix.** Rule 56: a call that uses a missing global which programs take for granted fails with a 422 that names it, even if it
 catches the error. Neither a memo nor a module's state keeps what it made of the error. A locale or options count as a use of `Intl`.
-`localeCompare` without them now has the three levels of Unicode's collation, exactly for ASCII; other letters go by their code points,
-so `ß` and `ø` come after `z`. An app that never reaches such code is not affected. At the top level, where packages try globals in
-order to fall back or to supply them, only `URL` and `Intl` fail the deploy, and only if they stay missing. `new globalThis.URL(...)`
-in a `try` is still not noticed, as reading that property is how programs ask whether it is there.
+An app that never reaches such code is not affected. A package may try a global while it loads, since it then has no input to judge.
+A deploy fails if the app's own top level used one, even through a package, and left it missing. `localeCompare` is ICU4X's root
+collation.
+
+**An independent check** ran forty uses of npm packages against Node. The first fix refused core-js's `URLSearchParams`, which tries `URL`
+as it loads, and let an app's top level swallow any other global's error. It did not notice `new globalThis.URL(...)` in a `try`: now the
+engine looks at the code that called, constructed or read from `undefined`. Its own collation was wrong outside ASCII; ICU4X agrees with
+Node on 20,000 random pairs, but takes quadratic time over a run of marks, so such runs are broken up.
+
+**Still not noticed:** a global that was put in a variable and is then called or read from, as in `const { crypto } = globalThis`, or that is
+constructed under another name in CommonJS.
 
 **Test.** `runtime/tests/globals.rs`.
 
 **Cost.** A call that caught such an error and had a sound fallback now fails too. Lists that are sorted with `localeCompare` come in
-another order. Not measured.
+another order. ICU4X and its tables are a new dependency, and a
+comparison is charged 32 to 256 bytes of memory a character. Not measured.

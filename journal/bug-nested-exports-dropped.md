@@ -11,3 +11,5 @@ six levels and 5,000 objects. It fails if it finds one, and says where. A functi
 **Test.** `a_function_that_is_exported_without_a_name_is_refused`, in `bundler/tests/bundling.rs`.
 
 **Cost.** Such an app no longer deploys.
+
+**An independent check** tried arrays, frozen objects and a class's instance, which are refused. A function in an exported `Map` is not found.

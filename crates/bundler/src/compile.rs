@@ -106,6 +106,15 @@ fn script(
     let analysed = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     source.check(&analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
+    // A file with no imports or exports of either kind is what its package says.
+    let is_commonjs = |name: &str| ["module", "exports", "require"].contains(&name);
+    if format == Format::CommonJs
+        && source.name.ends_with(".js")
+        && !scoping.root_unresolved_references().keys().any(|name| is_commonjs(name))
+        && resolver.is_in_module_package(source.name)
+    {
+        return script(resolver, source, SourceType::mjs(), literals);
+    }
     if source_type.is_typescript() {
         namespaces::check(&program, &scoping, source)?;
         let transformer = Transformer::new(&allocator, Path::new(source.name), &TransformOptions::default());

@@ -41,6 +41,16 @@ impl Resolver {
         self.folder.join(name)
     }
 
+    /// Whether the nearest `package.json` above a file says that its `.js` files are ES modules.
+    pub fn is_in_module_package(&self, name: &str) -> bool {
+        let file = self.path(name);
+        let file = file.canonicalize().unwrap_or(file);
+        let mut folders = file.ancestors().skip(1).take_while(|folder| !folder.ends_with("node_modules"));
+        let package = folders.find_map(|folder| std::fs::read(folder.join("package.json")).ok());
+        let package = package.and_then(|text| serde_json::from_slice::<serde_json::Value>(&text).ok());
+        package.is_some_and(|package| package["type"] == "module")
+    }
+
     pub fn import(&self, importer: &str, specifier: &str) -> Result<String, String> {
         self.resolve(&self.for_import, importer, specifier)
     }

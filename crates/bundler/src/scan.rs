@@ -163,9 +163,16 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
     fn visit_call_expression(&mut self, call: &mut CallExpression<'a>) {
         match &call.arguments[..] {
             _ if self.format == Format::Module => {}
-            [Argument::StringLiteral(specifier)] if call.callee.is_specific_id("require") => {
-                if let Ok(module) = self.resolver.require(self.source.name, &specifier.value) {
-                    self.links.requires.insert(specifier.value.to_string(), module);
+            [argument] if call.callee.is_specific_id("require") => {
+                let specifier = match argument {
+                    Argument::StringLiteral(literal) => Some(literal.value),
+                    Argument::TemplateLiteral(template) => template.single_quasi(),
+                    _ => None,
+                };
+                if let Some(specifier) = specifier
+                    && let Ok(module) = self.resolver.require(self.source.name, &specifier)
+                {
+                    self.links.requires.insert(specifier.to_string(), module);
                 }
             }
             [object, Argument::StringLiteral(name), _]

@@ -57,19 +57,29 @@ static void note_assignments(struct Search *search, JSFunctionBytecode *code, JS
     }
 }
 
-/* Not a top level, nor a package's function, nor one that the bundler wrote. */
-static bool is_apps_function(JSContext *ctx, JSObject *object) {
-    if (!js_class_has_bytecode(object->class_id) || !object->u.func.var_refs)
-        return false;
+static bool is_top_level(JSContext *ctx, JSObject *function) {
     struct list_head *link;
     list_for_each(link, &ctx->loaded_modules) {
-        if (is_object(list_entry(link, JSModuleDef, link)->func_obj, object))
-            return false;
+        if (is_object(list_entry(link, JSModuleDef, link)->func_obj, function))
+            return true;
     }
-    const char *file = JS_AtomToCString(ctx, object->u.func.function_bytecode->filename);
-    bool is_apps = file && !strstr(file, "node_modules/") && !strstr(file, "?require");
+    return false;
+}
+
+/* Whether the name of the code's file does. */
+static bool file_contains(JSContext *ctx, JSFunctionBytecode *code, const char *part) {
+    const char *file = JS_AtomToCString(ctx, code->filename);
+    bool contains = file && strstr(file, part);
     JS_FreeCString(ctx, file);
-    return is_apps;
+    return contains;
+}
+
+/* Not a top level, nor a package's function, nor one that the bundler wrote. */
+static bool is_apps_function(JSContext *ctx, JSObject *object) {
+    if (!js_class_has_bytecode(object->class_id) || !object->u.func.var_refs || is_top_level(ctx, object))
+        return false;
+    JSFunctionBytecode *code = object->u.func.function_bytecode;
+    return !file_contains(ctx, code, "node_modules/") && !file_contains(ctx, code, "?require");
 }
 
 static bool mentions(JSFunctionBytecode *code, JSAtom name) {
@@ -82,6 +92,39 @@ static bool mentions(JSFunctionBytecode *code, JSAtom name) {
             return true;
     }
     return false;
+}
+
+/* Which of the function's captured variables an instruction reads, or -1. */
+static int read_by(const uint8_t *instruction) {
+    switch (*instruction) {
+    case OP_get_var_ref:
+    case OP_get_var_ref_check:
+        return get_u16(instruction + 1);
+    case OP_get_var_ref0 ... OP_get_var_ref3:
+        return *instruction - OP_get_var_ref0;
+    default:
+        return -1;
+    }
+}
+
+/* Whether all that the code does with a captured variable is to take properties from it by their names. */
+static bool only_names_properties(JSFunctionBytecode *code, int variable) {
+    FOR_EACH_INSTRUCTION(instruction, code) {
+        if (read_by(instruction) != variable)
+            continue;
+        int next = instruction[short_opcode_info(*instruction).size];
+        if (next != OP_get_field && next != OP_get_field2)
+            return false;
+    }
+    for (int index = 0; index < code->cpool_count; index++) {
+        JSFunctionBytecode *inner = inner_function(code, index);
+        for (int at = 0; inner && at < inner->closure_var_count; at++) {
+            bool is_it = inner->closure_var[at].closure_type == JS_CLOSURE_REF && inner->closure_var[at].var_idx == variable;
+            if (is_it && !only_names_properties(inner, at))
+                return false;
+        }
+    }
+    return true;
 }
 
 static void reach_object(struct Search *search, JSObject *object) {
@@ -100,7 +143,7 @@ static void reach_variable(struct Search *search, JSVarRef *variable, JSAtom nam
         if (*(JSVarRef **)(search->assigned.buf + at) == variable && search->found == JS_ATOM_NULL)
             search->found = name;
     }
-    if (user && JS_GetClassID(*variable->pvalue) == JS_CLASS_MODULE_NS)
+    if (user)
         reach_properties(search, JS_VALUE_GET_OBJ(*variable->pvalue), user);
     else
         reach(search, *variable->pvalue);
@@ -141,8 +184,11 @@ static void reach_contents(struct Search *search, JSObject *object) {
     struct list_head *link;
     if (js_class_has_bytecode(object->class_id) && object->u.func.var_refs) {
         JSFunctionBytecode *code = object->u.func.function_bytecode;
-        for (int index = 0; index < code->closure_var_count; index++)
-            reach_variable(search, object->u.func.var_refs[index], code->closure_var[index].var_name, code);
+        for (int index = 0; index < code->closure_var_count; index++) {
+            JSVarRef *variable = object->u.func.var_refs[index];
+            bool is_selective = JS_GetClassID(*variable->pvalue) == JS_CLASS_MODULE_NS && only_names_properties(code, index);
+            reach_variable(search, variable, code->closure_var[index].var_name, is_selective ? code : NULL);
+        }
     } else if (object->class_id == JS_CLASS_BOUND_FUNCTION) {
         reach(search, object->u.bound_function->func_obj);
         reach(search, object->u.bound_function->this_val);

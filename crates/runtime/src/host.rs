@@ -56,6 +56,11 @@ pub trait Host {
     /// Offers the host a result that depends on nothing but its argument and the keys that it read.
     fn remember(&mut self, _question: MemoQuestion, _memo: hence_memo::Memo) {}
 
+    /// Whether a `ctx.call` began it, here or elsewhere.
+    fn is_callee(&self, _call: CallId) -> bool {
+        false
+    }
+
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;
 

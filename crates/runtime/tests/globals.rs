@@ -2,8 +2,11 @@
 
 mod support;
 
+use std::time::Duration;
+
 use runtime::{Limits, Runtime};
 use support::{App, bundle, evaluate, with_main};
+use wire::message::invoke::{Bundle, Module};
 
 const IS_URL: &str = "const isUrl = (text) => { try { new URL(text); return true } catch { return false } };";
 
@@ -48,13 +51,72 @@ fn what_a_call_made_of_the_error_is_not_kept() {
 }
 
 #[test]
-fn a_top_level_may_try_a_global_in_order_to_do_without() {
-    let load =
-        |code: &str| Runtime::load("app", &bundle(&format!("{IS_URL} {code}")), Limits::default()).err();
-    assert!(load("const isWell = isUrl('https://a')").is_some_and(|error| error.contains("no URL")));
+fn so_does_its_use_as_a_property_of_the_global_object() {
+    for (before, code, name) in [
+        ("", "new globalThis.URL('https://a')", "URL"),
+        ("", "new globalThis['URL']('https://a')", "URL"),
+        ("", "new window.URL('https://a')", "URL"),
+        ("", "globalThis.URL.canParse('https://a')", "URL"),
+        ("", "globalThis.crypto.subtle", "crypto"),
+        ("", "globalThis.structuredClone(1)", "structuredClone"),
+        ("const root = globalThis;", "new root.TextDecoder()", "TextDecoder"),
+        ("const { Blob, URL } = globalThis;", "new URL('https://a')", "URL"),
+        ("const Link = globalThis.URL;", "new Link('https://a')", "URL"),
+    ] {
+        let main = with_main(&format!("try {{ {code} }} catch {{}} return 1"));
+        let answer = App::new(&format!("{before} {main}")).call("main", "{}");
+        assert!(
+            answer.starts_with(&format!("threw: ReferenceError: {name} is not defined")),
+            "{code}: {answer}"
+        );
+    }
+    for code in [
+        "globalThis.crypto?.subtle; globalThis.structuredClone?.(1); args.a.b",
+        "globalThis.crypto && globalThis.crypto.subtle; args.a()",
+        "args.performance.score",
+        "args.fetch()",
+        "args.fetch; new args.a()",
+        "globalThis.URL = class {}; new globalThis.URL(); new args.a()",
+    ] {
+        assert_eq!(evaluate(&format!("try {{ {code} }} catch {{}} return 1")), "1", "{code}");
+    }
+}
+
+/// An app that can import `package`.
+fn with_package(code: &str, package: &str) -> Bundle {
+    let mut bundle = bundle(code);
+    let name = "node_modules/it.js".into();
+    bundle.modules.push(Module { name, code: package.into(), ..bundle.modules[0].clone() });
+    bundle
+}
+
+#[test]
+fn an_apps_top_level_may_try_a_global_only_in_order_to_supply_it() {
+    let package = "export const copy = (it) => { try { return structuredClone(it) } catch {} }";
+    let load = |code: &str| {
+        let code = format!("import {{ copy }} from 'node_modules/it.js'; {IS_URL} {code}");
+        Runtime::load("app", &with_package(&code, package), Limits::default()).err()
+    };
+    for (code, name) in [
+        ("const isWell = isUrl('https://a')", "URL"),
+        ("const defaults = copy({})", "structuredClone"),
+        ("await 0; try { new TextDecoder() } catch {}", "TextDecoder"),
+    ] {
+        assert!(load(code).is_some_and(|error| error.contains(&format!("no {name}"))), "{code}");
+    }
     assert_eq!(load("if (!isUrl('https://a')) globalThis.URL = class {}"), None);
-    let mut app = App::new(&format!("try {{ new TextDecoder() }} catch {{}} {}", with_main("return 1")));
-    assert_eq!(app.call("main", "{}"), "1");
+}
+
+#[test]
+fn a_package_may_try_a_global_as_it_loads_in_order_to_do_without() {
+    let package =
+        format!("{IS_URL} try {{ new TextDecoder() }} catch {{}} export const has = isUrl('https://a')");
+    for code in [
+        format!("import {{ has }} from 'node_modules/it.js'; {}", with_main("return has")),
+        with_main("return (await import('node_modules/it.js')).has"),
+    ] {
+        assert_eq!(App::load(&with_package(&code, &package), Limits::default()).call("main", "{}"), "false");
+    }
 }
 
 /// The order is V8's.
@@ -67,4 +129,20 @@ fn locale_compare_goes_by_letters_then_accents_then_case() {
          return all.flatMap((a, i) => all.filter((b, j) => a.localeCompare(b) !== Math.sign(i - j)).map((b) => [a, b]))"
     );
     assert_eq!(evaluate(&code), "[]");
+}
+
+#[test]
+fn locale_compare_knows_all_of_unicode() {
+    let code = "const sorted = '— « 😀 € 1 ½ ² 3 Ærø af Đà e ﬁ g Łódź m œuf Øl p ss ß st z þ е ё ж і й 가 あ ア い 中'.split(' ');
+                const wrong = sorted.flatMap((a, i) => sorted.filter((b, j) => a.localeCompare(b) !== Math.sign(i - j)));
+                return [wrong, 'a\\u00adb'.localeCompare('ab'), 'e\\u0301'.localeCompare('é'), '\\ud800'.localeCompare('a')]";
+    assert_eq!(evaluate(code), "[[],0,0,1]");
+}
+
+/// Without a bound on runs of marks this takes many minutes, and nothing can stop it.
+#[test]
+fn locale_compare_takes_linear_time() {
+    let code = "const marks = '\\u0306\\u0f71'.repeat(5e4); return ('и' + marks).localeCompare('И' + marks)";
+    let limits = Limits { cpu: Duration::from_secs(30), ..Limits::default() };
+    assert_eq!(App::load(&bundle(&with_main(code)), limits).call("main", "{}"), "-1");
 }

@@ -140,3 +140,9 @@ fn a_date_has_one_year() {
     let code = "return ['2020-01-31 10:00:00-0500', '2020-01-31 10:00:00.5-05', '2020/1/32', '2020-01-00'].map((it) => new Date(it))";
     assert_eq!(evaluate(code), r#"["2020-01-31T15:00:00.000Z","2020-01-31T15:00:00.500Z",null,null]"#);
 }
+
+/// What is read is frozen, so such a sort passed its tests, and threw once the data were out of order.
+#[test]
+fn a_frozen_array_cannot_be_sorted_even_if_it_is_in_order() {
+    assert!(evaluate("return Object.freeze([1, 2]).sort()").starts_with("threw: TypeError"));
+}

@@ -8,4 +8,5 @@ mod evictions;
 mod late_writes;
 mod misses;
 mod refusals;
+mod results;
 mod rig;
