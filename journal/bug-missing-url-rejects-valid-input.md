@@ -18,8 +18,8 @@ as it loads, and let an app's top level swallow any other global's error. It did
 engine looks at the code that called, constructed or read from `undefined`. Its own collation was wrong outside ASCII; ICU4X agrees with
 Node on 20,000 random pairs, but takes quadratic time over a run of marks, so such runs are broken up.
 
-**Still not noticed:** a global that was put in a variable and is then called or read from, as in `const { crypto } = globalThis`, or that is
-constructed under another name in CommonJS.
+**Still not noticed:** `globalThis.structuredClone` or the like that is put in a local variable or under another name, and is then called or
+read from. `undefined` carries no trace of where it came from. A `known_issue_` test shows it.
 
 **Test.** `runtime/tests/globals.rs`.
 

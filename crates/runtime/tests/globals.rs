@@ -61,6 +61,8 @@ fn so_does_its_use_as_a_property_of_the_global_object() {
         ("", "globalThis.structuredClone(1)", "structuredClone"),
         ("const root = globalThis;", "new root.TextDecoder()", "TextDecoder"),
         ("const { Blob, URL } = globalThis;", "new URL('https://a')", "URL"),
+        ("const { crypto } = globalThis;", "crypto.randomUUID()", "crypto"),
+        ("const structuredClone = globalThis.structuredClone;", "structuredClone(1)", "structuredClone"),
         ("const Link = globalThis.URL;", "new Link('https://a')", "URL"),
     ] {
         let main = with_main(&format!("try {{ {code} }} catch {{}} return 1"));
@@ -75,11 +77,20 @@ fn so_does_its_use_as_a_property_of_the_global_object() {
         "globalThis.crypto && globalThis.crypto.subtle; args.a()",
         "args.performance.score",
         "args.fetch()",
+        "const performance = args.a; (() => performance.score)()",
         "args.fetch; new args.a()",
         "globalThis.URL = class {}; new globalThis.URL(); new args.a()",
     ] {
         assert_eq!(evaluate(&format!("try {{ {code} }} catch {{}} return 1")), "1", "{code}");
     }
+}
+
+#[test]
+#[should_panic(expected = "was swallowed")]
+fn known_issue_a_missing_global_that_is_called_by_another_name_is_not_noticed() {
+    let answer =
+        evaluate("const copy = globalThis.structuredClone; try { return copy(1) } catch { return 0 }");
+    assert!(answer.contains("no structuredClone"), "the error was swallowed: {answer}");
 }
 
 /// An app that can import `package`.
