@@ -9,4 +9,7 @@ Larger patches would have cured only changes up to their size, and every read of
 
 **Test.** `a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick` in `crates/cache/tests/costs.rs`.
 
-**Cost.** A cached collection of over 4 MB is missed again after each 4 KB of changes. Not measured. A feed's row is still copied for each change, which is far cheaper but has no such bound.
+**Cost.** A cached collection of over 4 MB is missed again after each 4 KB of changes. Not measured.
+
+**An independent check** found the same in feeds, whose rows are copied for each change: one `appendMany` a tick could have a whole cache copied each time. Feeds of 256 KB or more now
+draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick`). Shorter ones still have no bound but the cache's size.

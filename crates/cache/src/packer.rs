@@ -16,6 +16,10 @@ const MAX_PARTIAL_BYTES: usize = 128 << 10;
 const REWRITTEN_BYTES_A_SECOND: usize = 4 << 20;
 /// One that is no larger than a few patches does not count.
 const MIN_REWRITTEN_BYTES: usize = 16 << 10;
+/// A feed is copied for each change, which is about this many times as fast. Only long ones count, since one post
+/// may rightly reach thousands of others.
+const COPYING_SPEEDUP: usize = 32;
+const MIN_COPIED_BYTES: usize = 256 << 10;
 const WHOLE: &str = "the writer's own rows are whole";
 
 /// Packs payloads, in buffers that it keeps.
@@ -64,12 +68,21 @@ impl Packer {
         self.rewritten_bytes = self.rewritten_bytes.saturating_sub(earned as usize);
     }
 
+    /// Counts bytes that are to be written again, if they may be.
+    fn spend(&mut self, bytes: usize) -> Option<()> {
+        let total = self.rewritten_bytes + bytes;
+        (total <= REWRITTEN_BYTES_A_SECOND).then(|| self.rewritten_bytes = total)
+    }
+
     /// Packs the version that a change makes of `row`, unless that would be too much work.
     pub fn change(&mut self, row: &Row, change: &Change) -> Option<Head> {
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
         self.payload.clear();
         if change.key.family.kind() == Kind::Feed {
+            if row.payload().len() >= MIN_COPIED_BYTES {
+                self.spend(row.payload().len() / COPYING_SPEEDUP)?;
+            }
             payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
             return Some(head);
         }
@@ -89,8 +102,7 @@ impl Packer {
                 return Some(Head { base: row.head().base.or(Some(row.link())), ..head });
             }
             if held.base_bytes() >= MIN_REWRITTEN_BYTES {
-                let total = self.rewritten_bytes + held.base_bytes();
-                self.rewritten_bytes = Some(total).filter(|&total| total <= REWRITTEN_BYTES_A_SECOND)?;
+                self.spend(held.base_bytes())?;
             }
         }
         let value = changed(None, &mut self.buffer);

@@ -1,6 +1,6 @@
 //! What large values cost a cache, in the kernel's memory and in work.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
@@ -9,6 +9,7 @@ use lattice::{Change, Family, Key, Kind, Op, Origin, Selector, Value};
 use wire::message::read::{Fill, Want};
 
 const START: Time = Time(1);
+static TURN: Mutex<()> = Mutex::new(());
 
 fn cache(bytes: usize) -> Cache {
     let mut cache = Cache::new(1);
@@ -22,7 +23,7 @@ fn fill(cache: &mut Cache, key: &Key, value: Value) {
     cache.fill(key, Some((Fill { value, since: START, through: START }, START)));
 }
 
-/// That of every cache in the process. The other test's has a few megabytes.
+/// That of every cache in the process, so the tests take [turns](TURN).
 fn shared_bytes() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("RssShmem:")).unwrap();
@@ -32,6 +33,7 @@ fn shared_bytes() -> usize {
 #[test]
 fn the_kernel_gives_it_little_more_than_its_limit_whatever_the_sizes_of_values() {
     const LIMIT: usize = 64 << 20;
+    let _turn = TURN.lock();
     for large in [66_000, 132_000, 270_000] {
         let (mut cache, family) = (cache(LIMIT), Family::new("app", "documents", Kind::Register));
         let values =
@@ -45,6 +47,7 @@ fn the_kernel_gives_it_little_more_than_its_limit_whatever_the_sizes_of_values()
 
 #[test]
 fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
+    let _turn = TURN.lock();
     let key = Key { family: Family::new("app", "catalogue", Kind::Map), id: "all".into() };
     let put = |field: &str, bytes| Op::AssignField(field.into(), Some("1".repeat(bytes).as_str().into()));
     let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
@@ -59,4 +62,28 @@ fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
     };
     let (tick, second) = (Duration::from_millis(50), Duration::from_secs(1));
     assert_eq!([is_kept(5000, tick), is_kept(5000, second), is_kept(50, tick)], [false, true, true]);
+}
+
+#[test]
+fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
+    let _turn = TURN.lock();
+    let key =
+        |id: usize| Key { family: Family::new("app", "threads", Kind::Feed), id: id.to_string().into() };
+    let append = |bytes| Op::Append { entry: "1".repeat(bytes).as_str().into(), keep: 100 };
+    let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
+    let kept = |feeds, bytes| {
+        let (mut cache, mut value) = (cache(32 << 20), Value::empty(Kind::Feed));
+        let Value::Feed(feed) = &mut value else { unreachable!() };
+        feed.widen(100);
+        value.apply(&append(bytes), &origin(START));
+        (0..feeds).for_each(|id| fill(&mut cache, &key(id), value.clone()));
+        for time in (1..=40).map(|tick| START + Duration::from_millis(25) * tick) {
+            let change = |id| Arc::new(Change::new(key(id), &append(1), &origin(time)));
+            cache.advance(time, &Vec::from_iter((0..feeds).map(change)));
+            (0..feeds).for_each(|id| _ = cache.share(&Want { key: key(id), selector: Selector::Size }, time));
+        }
+        cache.keys()
+    };
+    assert_eq!([kept(1, 1_000_000), kept(200, 50_000)], [1, 200]);
+    assert!(kept(10, 1_000_000) < 5);
 }
