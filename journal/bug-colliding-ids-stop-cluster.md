@@ -12,3 +12,5 @@ A relay looks up each tag once for a replay. A cache's index must go by tag, so 
 
 **Cost.** One SipHash for each key that a store takes in or reads, and that an executor reads under an overlay. A relay's watches of one id's keys no longer lie side by side. Not measured.
 Chosen ids can still crowd one range, as one hot key can.
+
+**An independent check** went through every hash table again. One more had keys that users choose, a merge's set of distinct entries, and now has a secret seed. It could only have cost its own call's CPU time, and has no test.

@@ -14,3 +14,6 @@ With that much, 90 MB through a cache of 16 got a 503 nearly each time: 60 MiB o
 Two end-to-end tests had pinned the old limit. In `reads_that_can_never_fit_are_not_retryable`, 72 MB in four feeds is now answered, and one feed of 36 MB gets the 422. In `hostile.rs`, `readOften` meets the limit on memory.
 
 **Cost.** A read of gigabytes now fetches up to its function's 128 MiB, and one answer more, before its 422. In `Miss::Filled`, a missing value may now also mean "ask again", and `Miss::Filling` is new.
+
+**An independent check** found that no test showed any longer that a cache server stops *fetching*, as `readOften` is now one want. `a_read_stops_fetching_once_it_has_an_answers_worth` does, and `hostile.rs` asks
+for 10 GB in 10,000 distinct pages and then looks at every node's peak memory.

@@ -34,7 +34,7 @@ impl Memory {
 struct Weight {
     own: usize,
     /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
-    /// Nor do its copies of what the cache lacked.
+    /// Nor do its names and copies of what the cache lacked.
     incidental: usize,
 }
 
@@ -78,7 +78,8 @@ impl Executor {
         let mut weights = Table::default();
         for (&id, call) in &self.work.calls {
             let Some(job) = self.work.jobs.get(&call.job) else { continue };
-            let first = Weight { own: size_of::<Job>(), incidental: job.run.fetched_bytes };
+            let incidental = job.run.wants.weight() + job.run.asking_bytes + job.run.fetched_bytes;
+            let first = Weight { own: size_of::<Job>(), incidental };
             let weight = weights.entry(call.job).or_insert(first);
             weight.own += size_of::<Call>() + call.arguments.len() + call.writes.bytes(call.caller.is_some());
             if let Some(runtime) = self.programs.runtime(job.scope.code) {

@@ -3,10 +3,13 @@
 mod support;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use proptest::prelude::*;
+use runtime::{Limits, Step};
 use serde_json::{Value, json};
 use support::App;
+use wire::message::invoke::Outcome;
 
 const APP: &str = "
     const long = feed('long');
@@ -154,4 +157,37 @@ fn a_long_run_of_repeats_takes_few_trips_and_one_too_long_is_an_error() {
 
     let answer = merge(&mut filled(feed(250_001)), 1, 2, Value::Null);
     assert!(answer.as_str().is_some_and(|it| it.contains("at most 250000 entries")), "{answer}");
+}
+
+/// A read of more than an answer holds is cut short, and the feeds that came earlier may be gone again.
+#[test]
+fn feeds_that_come_one_at_a_time_are_each_taken_once() {
+    let mut app = filled(json!(Vec::from_iter((0..20).map(|id| [id, 100 + id]))));
+    app.host.cached = Some(Default::default());
+    let (call, mut step) = app.start("merge", &json!([Vec::from_iter(0..20), 22, null]).to_string());
+    for _ in 0..40 {
+        assert_eq!(step, Step::Waiting);
+        app.host.cached = Some(app.host.missed.drain(..).take(1).collect());
+        step = app.runtime.resume(call, &mut app.host);
+        if step != Step::Waiting {
+            break;
+        }
+    }
+    let expected = json!(Vec::from_iter((100..120).rev().chain([19, 18]))).to_string();
+    assert_eq!(step, Step::Done(Outcome::Returned(expected.as_str().into())));
+}
+
+#[test]
+fn feeds_that_hit_are_billed_once_though_another_misses() {
+    let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 16 << 20, ..Limits::default() };
+    let mut app = App::load(&support::bundle(APP), limits);
+    for id in 0..14 {
+        let mut feeds = vec![json!([]); id];
+        feeds.push(json!([format!("{id}{}", "x".repeat(1_000_000))]));
+        app.call("fill", &json!(feeds).to_string());
+    }
+    let warm = merge(&mut app, 15, 1, Value::Null);
+    app.host.cached = Some(app.host.values.keys().filter(|(_, id)| id != "14").cloned().collect());
+    let cold = merge(&mut app, 15, 1, Value::Null);
+    assert!(warm.is_array() && cold == warm, "{:.100}", cold.to_string());
 }

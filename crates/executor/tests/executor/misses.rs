@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use lattice::{Adds, Elements, Selector, Value};
 use runtime::Limits;
-use wire::Machine;
 use wire::message::invoke::{Invoke, Outcome, Refusal};
 use wire::message::miss::Miss;
 use wire::message::read::{Unable, Want};
+use wire::{Machine, Peer, codec};
 
 use crate::rig::{Outbox, connect_cache, request, start};
 
@@ -19,6 +19,8 @@ const APP: &str = "import { query, set } from 'hence';
       return (await Promise.all(all)).filter((has, n) => has === (n % 5 === 0)).length;
     };
     export const same = query(async (ctx) => (await sets.hasMany(ctx, Array(1000).fill('0'), '0')).length);
+    const ids = (length) => Array.from({ length }, (_, n) => `${n}`);
+    export const long = query(async (ctx) => (await sets.hasMany(ctx, ids(70_000), 'x'.repeat(1024))).length);
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -89,4 +91,45 @@ fn an_answer_may_come_in_several_messages() {
     executor.poll(io);
     let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
     assert_eq!(answer.outcome, Outcome::Returned("3".into()));
+}
+
+/// Takes the one read that has been sent, if there is one.
+fn next_read(io: &mut Outbox) -> Option<(Peer, u64, Arc<[Want]>)> {
+    io.misses.drain(..).find_map(|(server, message)| match message {
+        Miss::Read { id, query, .. } => Some((server, id, query.wants)),
+        _ => None,
+    })
+}
+
+#[test]
+fn more_than_a_frame_of_names_is_asked_for_in_several_reads() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    request(&mut executor, 0, "long", io);
+    connect_cache(&mut executor, io);
+    while let Some((server, id, wants)) = next_read(io) {
+        assert!(codec::size(&wants) < codec::MAX_FRAME / 2);
+        let (values, timing) = (Ok(wants.iter().map(member).collect()), Default::default());
+        executor.receive(server, Miss::Filled { id, values, timing }.into(), io);
+        executor.poll(io);
+    }
+    let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
+    assert_eq!(answer.outcome, Outcome::Returned("70000".into()));
+}
+
+/// No call is billed for them, as that would make its outcome depend on the cache.
+#[test]
+fn the_names_that_jobs_wait_for_count_towards_the_executors_bound() {
+    let io = &mut Outbox::default();
+    let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 12 << 20, ..Limits::default() };
+    let mut executor = start(APP, limits, io);
+    (0..6).for_each(|id| request(&mut executor, id, "long", io));
+    connect_cache(&mut executor, io);
+    for _ in 0..4 {
+        io.now = io.now + Duration::from_millis(25);
+        executor.poll(io);
+    }
+    let is_refusal = |it: &Invoke| matches!(it, Invoke::Reply { reply: Err(Refusal::Overloaded(_)), .. });
+    let replies = Vec::from_iter(io.sent.iter().filter(|(_, it)| matches!(it, Invoke::Reply { .. })));
+    assert!(!replies.is_empty() && replies.iter().all(|(_, it)| is_refusal(it)), "{replies:?}");
 }

@@ -9,14 +9,18 @@ use serde_json::json;
 use crate::harness::{Client, Cluster};
 
 const HOSTILE: &str = r#"
-import { feed, mutation, query, register, set } from "hence";
-const values = register("values"), feeds = feed("feeds", { keep: 5 }), sets = set("sets");
+import { feed, map, mutation, query, register, set } from "hence";
+const values = register("values"), feeds = feed("feeds", { keep: 5 }), sets = set("sets"), maps = map("maps");
 const ids = (count) => Array.from({ length: count }, (_, id) => `${id}`);
 
-export const put = mutation((ctx) => values.put(ctx, "a", "x".repeat(1e6)));
+export const put = mutation((ctx) => {
+  values.put(ctx, "a", "x".repeat(1e6));
+  maps.put(ctx, "a", "z", "x".repeat(1e6));
+});
 export const get = query(async (ctx) => (await values.get(ctx, "a")).length);
 export const readOften = query(async (ctx) => (await values.getMany(ctx, Array(1e4).fill("a"))).length);
-export const askAtLength = query((ctx) => sets.hasMany(ctx, Array(2e5).fill("a"), "x".repeat(1024)));
+export const readEach = query((ctx) => Promise.all(ids(1e4).map((after) => maps.entries(ctx, "a", { after, limit: 1 }))));
+export const askAtLength = query(async (ctx) => (await sets.hasMany(ctx, Array(2e5).fill("a"), "x".repeat(1024))).length);
 export const spread = mutation((ctx) => feeds.appendMany(ctx, ids(1e4), "x".repeat(1e6)));
 export const shout = query(() => { for (;;) console.log("x".repeat(4000)) });
 export const hoard = query(async (ctx) => {
@@ -49,6 +53,12 @@ fn withstands(cluster: &Cluster, mut bystander: Client, attack: impl FnOnce()) {
     assert!(cluster.status().nodes.iter().all(|node| node.up || is_executor(&node.roles)));
 }
 
+fn peak_memory(pid: i32) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.split_whitespace().next().unwrap().parse::<usize>().unwrap() << 10
+}
+
 #[test]
 fn a_function_cannot_fill_the_memory_of_other_nodes() {
     let (cluster, bystander) = Cluster::serving();
@@ -59,7 +69,7 @@ fn a_function_cannot_fill_the_memory_of_other_nodes() {
         cluster.wait_until_whole();
         for (function, complaint) in [
             ("readOften", "128 MiB"),
-            ("askAtLength", "128 MiB"),
+            ("readEach", "128 MiB"),
             ("spread", "64 MiB"),
             ("shout", "CPU time"),
             ("hoardTogether", "1024 MiB"),
@@ -67,8 +77,14 @@ fn a_function_cannot_fill_the_memory_of_other_nodes() {
             let answer = hostile.call(function, json!({}));
             assert!(answer.thrown().contains(complaint), "{function}: {}", answer.body);
         }
+        assert_eq!(hostile.call("askAtLength", json!({})).ok(), 200_000);
         assert_eq!(hostile.call("get", json!({})).ok(), 1_000_000);
     });
+    // Three of those each asked for 10 GB.
+    for node in cluster.status().nodes.iter().filter(|node| node.roles != ["executor"]) {
+        let peak = peak_memory(node.pid.unwrap());
+        assert!(peak < 768 << 20, "{} took {peak} bytes", node.id);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Reads. One that hits is answered with a promise that is already fulfilled. One that misses is
 //! put aside with what it has found so far, and the host is asked again when the call is resumed.
+//! The call is billed for that, so it is kept small: whether a call fits should not depend on the cache.
 
 use lattice::{Family, Kind, Part, Selector, Text};
 use smallvec::SmallVec;
@@ -7,9 +8,6 @@ use smallvec::SmallVec;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Pending, Ref};
 use crate::{BATCH, CallId, DecodedSlot, Question};
-
-/// Roughly what the host spends on a key that it is fetching.
-const BYTES_A_MISS: usize = 128;
 
 /// The most members, fields or entries that one read may give. Far more could not be fetched before
 /// storage is given up on, and that would look like a fault that is worth a retry.
@@ -26,8 +24,9 @@ pub enum Method {
     Newest,
 }
 
-/// Ids, each with its place among the answers.
-type Missing = SmallVec<[(u32, Text); 1]>;
+/// An id as the function gave it, with its place among the answers.
+type Miss = (u32, Js);
+type Missing = SmallVec<[Miss; 1]>;
 
 pub struct Waiting {
     question: Question,
@@ -35,6 +34,17 @@ pub struct Waiting {
     answers: Option<Js>,
     missing: Missing,
     promise: Pending,
+}
+
+impl Waiting {
+    /// What it holds outside the engine, apart from its misses.
+    fn weight(&self) -> usize {
+        let name = match &self.question.selector {
+            Selector::Element(name) | Selector::Page { after: Some(name), .. } => name.len(),
+            _ => 0,
+        };
+        size_of::<Waiting>() + 2 * name
+    }
 }
 
 impl Engine {
@@ -56,7 +66,7 @@ impl Engine {
             false => {
                 let id = self.name("an id", ids)?;
                 self.depend_on(family, &id)?;
-                self.ask_or_note(&question, (0, &id), &mut missing)?
+                self.ask_or_note(&question, (0, ids), &id, &mut missing)?
             }
         };
         if missing.is_empty() {
@@ -64,21 +74,23 @@ impl Engine {
         }
         let (promise, pending) = self.vm.promise()?;
         let waiting = Waiting { question, answers: many.then_some(answer), missing, promise: pending };
+        self.vm.charge(waiting.weight())?;
         self.waits.borrow_mut().reads.push(waiting);
         Ok(promise)
     }
 
     fn ask_many(&self, question: &Question, ids: Ref, missing: &mut Missing) -> Attempt<Js> {
         let mut answers = self.vm.array();
-        let plain = ids.elements().and_then(|ids| {
+        let elements = ids.elements();
+        let plain = elements.and_then(|ids| {
             let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= lattice::MAX_NAME_BYTES));
             let checked = plain.map(|id| id.map(|id| self.vm.check_time().map(|()| id)));
             checked.collect::<Option<Attempt<SmallVec<[&str; BATCH]>>>>()
         });
-        let Some(plain) = plain.transpose()? else {
-            self.for_each_id(ids, |id| {
+        let Some((plain, elements)) = plain.transpose()?.zip(elements) else {
+            self.for_each_id(ids, |id, given| {
                 self.depend_on(question.family, id)?;
-                let answer = self.ask_or_note(question, (answers.len(), id), missing);
+                let answer = self.ask_or_note(question, (answers.len(), given), id, missing);
                 answer.map(|answer| answers.push(answer))
             })?;
             return answers.finish();
@@ -97,8 +109,8 @@ impl Engine {
             })?;
             for (id, found) in batch.iter().zip(&mut found) {
                 let place = answers.len();
-                answers
-                    .push(found.take().map_or_else(|| self.ask_or_note(question, (place, id), missing), Ok)?);
+                let ask = || self.ask_or_note(question, (place, elements[place]), id, missing);
+                answers.push(found.take().map_or_else(ask, Ok)?);
             }
         }
         answers.finish()
@@ -108,21 +120,25 @@ impl Engine {
     fn ask_or_note(
         &self,
         question: &Question,
-        (place, id): (usize, &str),
+        (place, given): (usize, Ref),
+        id: &str,
         missing: &mut Missing,
     ) -> Attempt<Js> {
         if let Some(answer) = self.ask(question, id)? {
             return Ok(answer);
         }
-        missing.push((place as u32, Text::from(id)));
-        self.vm.charge(miss_weight(id, &question.selector)).map(|()| Js::UNDEFINED)
+        missing.push((place as u32, self.vm.keep(given)));
+        self.vm.charge(size_of::<Miss>()).map(|()| Js::UNDEFINED)
     }
 
     pub fn retry_reads(&self) -> Attempt<()> {
         let reads = std::mem::take(&mut self.waits.borrow_mut().reads);
         for mut read in reads {
             match self.retry(&mut read)? {
-                Some(answer) => self.vm.settle(read.promise, Ok(answer)),
+                Some(answer) => {
+                    self.vm.refund(read.weight());
+                    self.vm.settle(read.promise, Ok(answer));
+                }
                 None => self.waits.borrow_mut().reads.push(read),
             }
         }
@@ -131,11 +147,11 @@ impl Engine {
 
     fn retry(&self, read: &mut Waiting) -> Attempt<Option<Js>> {
         for (index, id) in std::mem::take(&mut read.missing) {
-            let Some(answer) = self.ask(&read.question, &id)? else {
+            let Some(answer) = self.ask(&read.question, &self.name("an id", id.get())?)? else {
                 read.missing.push((index, id));
                 continue;
             };
-            self.vm.refund(miss_weight(&id, &read.question.selector));
+            self.vm.refund(size_of::<Miss>());
             match &read.answers {
                 Some(answers) => self.vm.set_element(answers.get(), index, answer)?,
                 None => return Ok(Some(answer)),
@@ -207,12 +223,4 @@ impl Engine {
             ),
         }
     }
-}
-
-fn miss_weight(id: &str, selector: &Selector) -> usize {
-    let element = match selector {
-        Selector::Element(name) | Selector::Page { after: Some(name), .. } => name.len(),
-        _ => 0,
-    };
-    BYTES_A_MISS + 2 * (id.len() + element)
 }

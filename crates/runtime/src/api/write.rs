@@ -39,7 +39,7 @@ impl Engine {
         let mut ids = SmallVec::new();
         if let Method::AppendMany { .. } = method {
             let mut bytes = 0;
-            self.for_each_id(target, |id| {
+            self.for_each_id(target, |id, _| {
                 ids.push(Text::from(id));
                 bytes += 1 + id.len();
                 let too_many = || format!("at most {} in all", size(MAX_WRITE_BYTES));

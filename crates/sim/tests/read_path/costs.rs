@@ -124,3 +124,25 @@ fn so_is_one_that_has_had_only_some_of_its_large_values_in_time() {
     let values = cluster.read(&Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)))).unwrap();
     assert!((1..60).contains(&values.iter().flatten().count()));
 }
+
+/// Neither within a piece, nor from one piece to the next.
+#[test]
+fn a_read_stops_fetching_once_it_has_an_answers_worth() {
+    for (count, bytes) in [(300, 1 << 20), (40_000, 5 << 10)] {
+        let mut cluster = Cluster::found(1, &[("pages", Kind::Register)]);
+        let keys = Vec::from_iter((0..count).map(|number| key("pages", Kind::Register, &number.to_string())));
+        let (family, op) = (keys[0].family, Op::Assign(Some("1".repeat(bytes).as_str().into())));
+        cluster.submit(vec![Write { family, op, ids: keys.iter().map(|key| key.id.clone()).collect() }]);
+        cluster.world.run_for(Duration::from_millis(200));
+        let fetched = Rc::new(Cell::new(0));
+        let seen = fetched.clone();
+        cluster.world.set_filter(move |envelope| {
+            if matches!(envelope.message, Message::Read(Read::Got { .. })) {
+                seen.update(|bytes| bytes + codec::size(envelope.message));
+            }
+            Fate::Deliver
+        });
+        cluster.read(&Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)))).unwrap();
+        assert!(fetched.get() < 130 << 20, "{fetched:?} of {count} values");
+    }
+}
