@@ -157,6 +157,7 @@ impl Executor {
             }
             // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
             Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
+            Verdict::Late(time) => return self.refuse(id, Refusal::Late(time), io),
             Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };

@@ -1,5 +1,6 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
+use causal::Time;
 use lattice::Text;
 use wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use wire::{Address, Io, Moment, Peer};
@@ -22,12 +23,21 @@ pub struct Job {
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     pub arrived: Moment,
+    /// Since when it may have been waiting, in a socket too.
+    pub waiting_since: Moment,
     /// When the client's first attempt came, if this gateway has refused the call before.
     pub first_attempt: Option<Moment>,
     pub deadline: Moment,
 }
 
 impl Job {
+    /// Notes when a client's call came (rule 85), by counting back from a cluster time that has come by `now`.
+    pub fn date_from(&mut self, time: Time, now: Moment) {
+        if let Some(IdempotencyKey::Client { sent, .. }) = &mut self.request.key {
+            *sent = time - now.since(self.waiting_since);
+        }
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let key = match &self.request.key {
@@ -62,6 +72,8 @@ pub struct Pending {
     pub attempts: u32,
     /// Whether an attempt other than the one that it counts on may have reached a ledger, or may yet.
     pub has_stray_attempt: bool,
+    /// Whether its call has been dated by its ledger's time, and not by the floor.
+    pub is_redated: bool,
     /// How many executors have died with it.
     pub losses: u32,
     /// How many executors have frozen while they had it, before the one that it is on.
@@ -85,6 +97,7 @@ impl Pending {
             needless_hedges: 0,
             attempts: 0,
             has_stray_attempt: false,
+            is_redated: false,
             losses: 0,
             freezes: 0,
             failures: 0,

@@ -7,7 +7,8 @@
 //! **No attempt outlives its receipt (rule 85).** Any other key counts as new in a call that comes after its
 //! receipt's life. But a call that came within it may reach the leader much later, by way of a frozen process.
 //! So such a key's attempt says when its call came, and is refused if that is more than [`max_delay`] ago; and
-//! its receipt is held for that much longer. A jump of cluster time can only make an attempt look older.
+//! its receipt is held for that much longer. A jump of cluster time, or a floor that stands still, can only make an
+//! attempt look older. The refusal therefore tells this ledger's time, from which its gateway counts back once more.
 //!
 //! Wall clocks serve only to keep that from hurting new keys. A date that has been forgotten is
 //! refused to everyone, so the ledger takes no key from far ahead, and forgets no date that new keys

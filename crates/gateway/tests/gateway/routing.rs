@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hence_gateway::{Call, Gateway};
-use wire::message::invoke::{Invoke, Refusal};
+use wire::message::invoke::{IdempotencyKey, Invoke, Refusal};
 use wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
@@ -353,6 +353,32 @@ fn a_flood_of_misdated_keys_holds_up_no_other_call_and_few_are_kept() {
     rig.run(5500);
     assert!(good.into_iter().all(|tickets| rig.slowest(tickets) < 10 * MILLISECOND));
     assert!(misdated.iter().all(|&ticket| rig.calls[ticket].status == Some(503)));
+}
+
+#[test]
+fn a_call_that_seems_late_is_dated_once_more_by_its_ledgers_time_and_is_no_younger_for_it() {
+    let (ledgers_time, lain) = (causal::Time::from_millis(9_000_000), 50 * MILLISECOND);
+    for refusals in [1, 2] {
+        let mut rig = Rig::new(1, Duration::ZERO);
+        let executor = rig.executors[0];
+        let refuse = |rig: &mut Rig, refusal| {
+            rig.world.drive(executor, |executor: &mut Executor, _| executor.refusal = refusal);
+        };
+        refuse(&mut rig, Some(Refusal::Late(ledgers_time)));
+        let now = rig.world.drive(rig.gateway, |_: &mut hence_gateway::Gateway, io| io.now()).unwrap();
+        let waiting_since = Some(wire::Moment(now.0 - lain.as_micros() as u64));
+        let ticket = rig.send(Call { key: Some("k"), waiting_since, ..call("key", None) });
+        let has_refused =
+            |world: &mut world::World| world.inspect::<Executor>(executor).unwrap().refusals == refusals;
+        assert!(rig.world.run_until(100 * MILLISECOND, has_refused));
+        refuse(&mut rig, None);
+        rig.run(100);
+        assert_eq!(rig.calls[ticket].status, Some(if refusals == 1 { 200 } else { 504 }));
+        for request in rig.seen(0) {
+            let Some(IdempotencyKey::Client { sent, .. }) = request.key else { panic!("{request:?}") };
+            assert!((lain..2 * lain).contains(&ledgers_time.since(sent)), "{sent:?}");
+        }
+    }
 }
 
 #[test]

@@ -70,9 +70,12 @@ impl PendingBatch {
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        let may_be_lost = replica.entered.losses.iter().any(|loss| loss.may_have_had(claim.issued));
-        if may_be_lost || expiry::may_be_forgotten(claim.issued, &horizon, cx) {
+        if replica.entered.losses.iter().any(|loss| loss.may_have_had(claim.issued)) {
             return Ok(Ruling::Now(Verdict::KeyExpired));
+        }
+        if expiry::may_be_forgotten(claim.issued, &horizon, cx) {
+            let is_undated = matches!(claim.issued, Issued::Undated { .. });
+            return Ok(Ruling::Now(if is_undated { Verdict::Late(cx.time()) } else { Verdict::KeyExpired }));
         }
         if attempt.only_asks {
             return Ok(Ruling::Now(Verdict::NoReceipt));

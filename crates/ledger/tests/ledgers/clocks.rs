@@ -173,12 +173,22 @@ fn a_retry_that_came_within_the_life_is_not_applied_however_late_it_is_judged() 
             verdicts.push(undated(&mut script, 0, sent));
             script.wait(millis(100));
         }
-        assert!(verdicts.iter().all(|it| matches!(it, Verdict::Earlier { .. } | Verdict::KeyExpired)));
-        assert!(matches!(verdicts[..], [Verdict::Earlier { .. }, .., Verdict::KeyExpired]));
+        assert!(verdicts.iter().all(|it| matches!(it, Verdict::Earlier { .. } | Verdict::Late(_))));
+        assert!(matches!(verdicts[..], [Verdict::Earlier { .. }, .., Verdict::Late(_)]));
         // In a call that comes now, the key is new.
         let sent = script.wall();
         stamp_of(undated(&mut script, 0, sent));
     }
+}
+
+#[test]
+fn a_new_call_from_a_gateway_whose_floor_stands_still_is_told_a_time_by_which_it_is_served() {
+    let mut script = script();
+    let floor = script.wall();
+    stamp_of(undated(&mut script, 0, floor));
+    script.wait(seconds(3 * LIFE));
+    let Verdict::Late(time) = undated(&mut script, 1, floor) else { panic!("it is not refused") };
+    assert!(stamp_of(undated(&mut script, 1, time)).time() > time);
 }
 
 #[test]

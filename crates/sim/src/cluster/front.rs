@@ -14,8 +14,8 @@ use crate::workload::{APP, Call};
 
 pub struct Front {
     gateway: Gateway,
-    /// They wait here for a turn, as they would in a frozen gateway's sockets.
-    calls: Vec<Call>,
+    /// They wait here for a turn, as they would in a frozen gateway's sockets. Each has the moment that it came.
+    calls: Vec<(Call, Moment)>,
     mailbox: Rc<RefCell<Mailbox>>,
 }
 
@@ -35,7 +35,7 @@ impl Machine for Front {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        for Call { send, function, arguments, session, key, affinity, .. } in self.calls.drain(..) {
+        for (Call { send, function, arguments, session, key, affinity, .. }, came) in self.calls.drain(..) {
             let call = gateway::Call {
                 app: APP,
                 function: &function,
@@ -44,6 +44,7 @@ impl Machine for Front {
                 session: Some(&session),
                 key: key.as_deref(),
                 affinity: affinity.as_deref(),
+                waiting_since: Some(came),
                 ..gateway::Call::default()
             };
             self.gateway.call(send as u64, call, io);
@@ -66,7 +67,7 @@ impl Cluster {
         let (send, gateways) = (call.send, addresses(&self.nodes, Role::Gateway));
         let gateway = gateways[call.gateway % gateways.len()];
         self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
-        if self.world.drive(gateway, |front: &mut Front, _| front.calls.push(call)).is_none() {
+        if self.world.drive(gateway, |front: &mut Front, io| front.calls.push((call, io.now()))).is_none() {
             let notice = Notice::Response { send, response: Err(503), shortage: None };
             self.mailbox.borrow_mut().notices.push_back(notice);
         }

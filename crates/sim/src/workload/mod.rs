@@ -34,8 +34,10 @@ pub struct Habits {
     pub pause: Range<Duration>,
     /// How long a client waits for an answer before it sends again.
     pub patience: Range<Duration>,
-    /// Whether receipts expire during the run. If so only a UUIDv7 key is safe, and may get a 410.
+    /// Whether receipts expire during the run. If so a UUIDv7 key may get a 410.
     pub keys_expire: bool,
+    /// Any other key is sent only for this long.
+    pub receipt_life: Duration,
     pub mix: Mix,
 }
 
@@ -151,7 +153,7 @@ impl Workload {
     pub fn receive(&mut self, send: usize, response: Response, now: Duration, history: &mut History) {
         let request = history.sends[send].request;
         let Request { key, first_send, .. } = &history.requests[request];
-        let is_dated = key.as_ref().is_some_and(|key| !key.starts_with("key-"));
+        let is_dated = key.as_deref().is_some_and(is_dated);
         let made = history.sends[*first_send].at;
         // A key that has a receipt gets it, whatever the wall clocks say.
         let had_receipt = || {
@@ -226,7 +228,7 @@ impl Workload {
         let program = self.habits.mix.program(history.requests.len(), &mut self.random);
         let key = match (program.function, self.random.below(20)) {
             (Function::Query, _) | (_, 0) => None,
-            (_, 1..8) if !self.habits.keys_expire => Some(format!("key-{}", program.request)),
+            (_, 1..8) => Some(format!("key-{}", program.request)),
             _ => {
                 let date = self.clocks.client_date(now);
                 self.dates.insert(date);
@@ -242,11 +244,10 @@ impl Workload {
         let age = self.random.pick(&[answers, answers.min(10)]);
         let request = history.answers[answers - 1 - self.random.below(age)].run.request;
         let Request { program, key: Some(key), .. } = &history.requests[request] else { return };
-        // A probe's key may have no date, and so count as new by now.
-        if self.probes.contains(&request) {
+        if self.probes.contains(&request) || self.may_count_as_new(request, now, history) {
             return;
         }
-        if self.random.one_in(5) {
+        if self.random.one_in(5) && (is_dated(key) || !self.habits.keys_expire) {
             let other = history.requests.len();
             let program = Program { request: other, ..program.clone() };
             self.open_request(Some(session), program, Some(key.clone()), now, history);
@@ -275,11 +276,19 @@ impl Workload {
         let request = history.sends[send].request;
         let Some(open) = self.open.get(&request).filter(|open| open.last_send == send) else { return };
         let Request { program, key, .. } = &history.requests[request];
-        if program.function == Function::Query || key.is_some() {
+        let is_safe = key.is_some() && !self.may_count_as_new(request, now, history);
+        if program.function == Function::Query || is_safe || self.probes.contains(&request) && key.is_some() {
             self.send(request, open.session, history.sends[send].tokens.clone(), now, history);
         } else {
             self.open.remove(&request);
         }
+    }
+
+    /// Whether a request's key has no date, and its receipt's life may be over by some node's clock.
+    fn may_count_as_new(&self, request: usize, now: Duration, history: &History) -> bool {
+        let Request { key, first_send, .. } = &history.requests[request];
+        let age = now - history.sends[*first_send].at;
+        key.as_deref().is_some_and(|key| !is_dated(key)) && age > self.habits.receipt_life * 7 / 8
     }
 
     fn send(
@@ -316,6 +325,10 @@ impl Workload {
         self.planned += 1;
         self.agenda.insert((at, self.planned), action);
     }
+}
+
+fn is_dated(key: &str) -> bool {
+    !key.starts_with("key-")
 }
 
 fn uuid_v7(date: Time, serial: usize) -> String {

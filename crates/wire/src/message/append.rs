@@ -88,6 +88,8 @@ pub enum Verdict {
     KeyReused,
     /// The key has no receipt, but may have had one. If the key has no date, that is said of this attempt alone.
     KeyExpired,
+    /// The key has neither a receipt nor a date, and its call seems too old at this cluster time (rule 85).
+    Late(Time),
     KeyFromFuture,
     /// The attempt only asks, and there has been no earlier one.
     NoReceipt,

@@ -76,7 +76,7 @@ pub struct Request {
 /// Names a mutation, in all its attempts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum IdempotencyKey {
-    /// The client sent this one. `sent` is the gateway's floor when it started the request, less the time for
+    /// The client sent this one. `sent` is a cluster time that had come at some moment, less the time for
     /// which the call may have waited until then. So the call's age is at most cluster time less this (rule 85).
     Client { key: Text, sent: Time },
     /// The client sent none. `floor` is the gateway's when it started the request, so every attempt
@@ -141,6 +141,8 @@ pub enum Refusal {
     /// The key was first used with other arguments.
     KeyReused,
     KeyExpired,
+    /// The key has no date, and its call seems too old to its ledger, which has reached this cluster time.
+    Late(Time),
     /// A UUIDv7 key whose time is far ahead of the cluster's.
     KeyFromFuture,
     /// The key's date cannot be judged until the wall clocks have been read again. It is to wait at its gateway.
