@@ -24,8 +24,14 @@ the receipt's stamp, and needs only two minutes in a socket. Closing all connect
 **What it cost.** Nothing changes for UUIDv7 keys, except that tables read from disk are held longer too. For other keys:
 
 - Receipts are held 7% longer by default, and take 8 more bytes. With a life of seconds it is up to 3 s and a quarter longer.
-- A call gets 504 if it takes over 225 s to reach its ledger, or if floors have stood still for that long, as when another ledger is down. With a life under four times the
+- A call gets 504 if it takes over 225 s to reach its ledger. If floors have stood still for that long, as when another ledger is down, its function runs twice. With a life under four times the
   request limit the bound is 1 s and a quarter of the life. After a longer pause than that, a gateway's fresh calls get 504 for 3 s.
-- `IdempotencyKey::Client` has a new field. `Issued`, which is on disk, has a new variant: old folders are read as they are.
+- `IdempotencyKey::Client` has a new field. `Issued`, which is on disk, has a new variant, so a ledger's folder has a new format. An older one is refused, and left as it was.
 
 Speed was not measured.
+
+**An independent check** froze gateways with 1,068 calls in their sockets: HTTP/1.1 and HTTP/2, with and without TLS and HTTP threads, pipelined, large and not yet accepted.
+None was applied again. It found [a socket that was not counted](bug-unread-stream-applied-again.md), and [a new refusal](bug-still-floor-refuses-undated-keys.md).
+The simulation's clients now use keys without dates while receipts expire, but its freezes are too short to need this rule: 700 seeds passed without it.
+
+Not covered: bytes that a partition keeps in the client's own socket, and a call that is held up while an operator raises the life just after its receipt has gone.

@@ -88,6 +88,12 @@ impl Pipe {
         !self.lock().unread.is_empty()
     }
 
+    /// Whether the crate may have stopped short of the last frame that was read.
+    pub fn is_stalled(&self) -> bool {
+        let shared = self.lock();
+        shared.is_blocked || !shared.unread.is_empty()
+    }
+
     /// Returns how many bytes wait for the socket.
     pub fn backlog(&self) -> usize {
         self.lock().stream.backlog()

@@ -8,7 +8,7 @@ use wire::message::invoke::UNNOTICED_WAIT;
 /// What has piled up in a pause, in sockets at either end and in the listener's queue, takes some time to read.
 const CATCHING_UP: Duration = Duration::from_secs(3);
 
-/// Notices when a worker has not been running, wherever in a turn it stopped.
+/// Notices when a worker has not been running, wherever in a turn it stopped, or one connection has not been read.
 #[derive(Default)]
 pub struct Pauses {
     last_ran: Option<Moment>,
@@ -24,6 +24,10 @@ impl Pauses {
         if let Some(last) = self.last_ran.replace(now) {
             self.note_wait(last, now);
         }
+        self.waiting_since(now)
+    }
+
+    pub fn waiting_since(&self, now: Moment) -> Moment {
         if now < self.caught_up { self.began } else { now }
     }
 

@@ -150,7 +150,7 @@ fn a_call_that_lay_in_a_frozen_gateways_socket_does_not_outlive_its_receipt() {
     accepted.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
     accepted.read_exact(&mut [0]).unwrap();
 
-    gateway.signal(libc::SIGSTOP);
+    gateway.freeze();
     let mut sockets = [("accepted", accepted), ("queued", connect())];
     for (id, socket) in &mut sockets {
         let (arguments, bearer) = (json!({ "id": id }), &client.key);

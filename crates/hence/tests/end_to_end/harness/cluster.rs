@@ -77,6 +77,16 @@ impl Node {
         unsafe { libc::kill(self.pid.unwrap(), signal) };
     }
 
+    /// Returns once every thread has stopped, which on a busy machine is some time after the signal.
+    pub fn freeze(&self) {
+        self.signal(libc::SIGSTOP);
+        eventually("the node has stopped", || {
+            let mut threads = std::fs::read_dir(format!("/proc/{}/task", self.pid.unwrap())).unwrap();
+            let stat = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat")).ok();
+            threads.all(|it| it.ok().and_then(stat).is_some_and(|stat| stat.contains(") T "))).then_some(())
+        });
+    }
+
     pub fn kill(&self) {
         self.signal(libc::SIGKILL);
     }
