@@ -13,3 +13,7 @@ gives the cluster's date, by which the client dates later keys.
 `a_retry_keeps_its_dated_key_and_cannot_say_that_nothing_was_applied` (HAProxy), and "a wrong clock never changes a call's key" (client).
 
 **What it cost.** During a fault these refusals take one more attempt. On a device whose clock is far out, a client's first mutation fails as "unknown", where it used to succeed with an undated key.
+
+**An independent check** found that the client and `hence call` had lost their way out when the cluster refuses the date that its own clocks show, as it does after they have
+been set back: every mutation would have failed until that date had passed. They now go on with keys that have no date. The tests are "later keys have no date if the cluster
+refuses its own" (client) and `a_refused_key_gives_way_to_one_with_the_clusters_date_unless_it_had_that`.

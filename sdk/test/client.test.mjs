@@ -111,6 +111,15 @@ test("a wrong clock never changes a call's key, and later keys are dated by the 
   assert.equal(keys(tried).size, 1);
 });
 
+test("later keys have no date if the cluster refuses its own", async (t) => {
+  const isDated = (request) => /^\w{8}-\w{4}-7/.test(request["idempotency-key"]);
+  const refuse = (response) => response.writeHead(410).end(JSON.stringify({ code: "key_expired", now: Date.now() }));
+  const one = await gateway(t, (response, count) => (isDated(one.seen[count - 1]) ? refuse(response) : ok(response, "t")));
+  const hence = client([one]);
+  await assert.rejects(hence.call("f"), { code: "key_expired", applied: "unknown" });
+  assert.deepEqual([await hence.call("f"), await hence.call("f"), keys(one).size], [7, 7, 3]);
+});
+
 test("a refusal says that nothing was applied only of a key that was never sent before", async (t) => {
   const hence = client([await gateway(t, (response) => problem(response, 401, "unauthorized"))]);
   await assert.rejects(hence.call("f"), { applied: "no" });

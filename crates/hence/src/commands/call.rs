@@ -14,6 +14,8 @@ use crate::cluster::{Cluster, app_named, write_file};
 use crate::terminal::{print, spinner};
 
 const GIVE_UP: Duration = Duration::from_secs(30);
+/// Clocks that differ by less than this agree.
+const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
 
 /// Calls a function and prints its result. Calls from one folder are one session
 #[derive(clap::Args, serde::Deserialize)]
@@ -61,8 +63,9 @@ impl Call {
         // A load balancer may have made attempts of its own, so only a gateway can say that a key was never used.
         let mut may_change_key = !may_be_retry && gateway.is_none();
         // A key that has no date would count as new once its receipt has gone.
-        let give_up = if may_be_retry { GIVE_UP.min(status.map.settings.receipt_life / 2) } else { GIVE_UP };
-        let mut idempotency_key = idempotency_key.unwrap_or_else(|| uuid_v7(net::wall()));
+        let give_up_undated = GIVE_UP.min(status.map.settings.receipt_life / 2);
+        let (date, mut give_up) = (net::wall(), if may_be_retry { give_up_undated } else { GIVE_UP });
+        let mut idempotency_key = idempotency_key.unwrap_or_else(|| uuid_v7(date));
         let session = cluster.dir.join("session");
         let (http, gateways) = match gateway {
             Some(url) => (http(authority)?, vec![url.trim_end_matches('/').to_owned()]),
@@ -92,9 +95,9 @@ impl Call {
                     }
                     let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
                     let detail = problem["detail"].as_str().unwrap_or(&body).to_owned();
-                    // This machine's clock is wrong.
                     if let Some(now) = problem["now"].as_u64().filter(|_| may_change_key && !is_in_doubt) {
-                        idempotency_key = uuid_v7(Time::from_millis(now));
+                        idempotency_key = key_after_refusal(date, Time::from_millis(now));
+                        give_up = give_up_undated;
                         may_change_key = false;
                         continue;
                     }
@@ -123,6 +126,12 @@ fn uuid_v7(date: Time) -> String {
     let (millis, noise) = (date.since(Time::ZERO).as_millis(), crate::random_hex::<9>());
     let time = format!("{:08x}-{:04x}", millis >> 16, millis & 0xffff);
     format!("{time}-7{}-8{}-{}", &noise[..3], &noise[3..6], &noise[6..])
+}
+
+/// Either this machine's clock is wrong, or the cluster's clocks have been set back and it refuses the date that they show.
+fn key_after_refusal(refused: Time, now: Time) -> String {
+    let agrees = refused.since(now).max(now.since(refused)) < MAX_DATE_ERROR;
+    if agrees { crate::random_hex::<16>() } else { uuid_v7(now) }
 }
 
 /// Puts an answer's token in place of those that its request `sent`. Other calls' tokens stay (rule 13).
@@ -154,4 +163,16 @@ fn http(authority: Option<PathBuf>) -> Result<ureq::Agent> {
     let config =
         ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls.build());
     Ok(config.timeout_connect(Some(Duration::from_secs(2))).timeout_global(Some(GIVE_UP)).build().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_key_gives_way_to_one_with_the_clusters_date_unless_it_had_that() {
+        let now = Time::from_millis(0x0123_4567_89ab);
+        assert!(key_after_refusal(now - Duration::from_secs(7200), now).starts_with("01234567-89ab-7"));
+        assert!(!key_after_refusal(now - Duration::from_secs(1), now).contains('-'));
+    }
 }
