@@ -53,6 +53,16 @@ fn a_folder_of_another_format_is_refused_unharmed() {
 }
 
 #[test]
+fn an_older_folder_that_is_refused_is_given_no_credentials() {
+    let (cluster, node) = stopped();
+    fs::remove_dir_all(cluster.dir().join("credentials")).unwrap();
+    fs::rename(file_in(&node.join("ledger"), "format-"), node.join("ledger/format-0")).unwrap();
+    let before = contents(&cluster.dir());
+    assert!(cluster.refuses("up --detach").contains("another version of hence"));
+    assert!(contents(&cluster.dir()) == before);
+}
+
+#[test]
 fn a_damaged_registry_is_named_and_left_as_it_is() {
     let (cluster, _) = stopped();
     let map = cluster.dir().join("registry/map");
