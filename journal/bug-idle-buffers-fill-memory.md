@@ -12,3 +12,5 @@ and for descriptors, and what TLS and HTTP/2 may hold for them counts too. Nothi
 **Tests.** `a_byte_that_follows_a_large_request_does_not_keep_its_buffer` (end to end), and `strangers_who_fill_the_buffers_end_no_users_upload` (gateway).
 
 **What it cost.** One more hash of the key for a connection's first call, and for a request that comes in pieces. A wrong key may get 503 at the moment that the map changes. Speed was not measured.
+
+**An independent check** tried eight floods over HTTPS, on a gateway with three HTTP threads. Its node grew by 390 MB at most, logged nothing, and answered every call of a user.

@@ -9,3 +9,5 @@
 **Tests.** `answers_to_pings_that_were_never_sent_are_not_logged` (end to end).
 
 **What it cost.** Nothing.
+
+**An independent check** tried eight floods over HTTPS, on a gateway with three HTTP threads. Its node grew by 390 MB at most, logged nothing, and answered every call of a user.

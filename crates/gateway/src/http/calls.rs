@@ -27,6 +27,18 @@ pub fn slot_of(ticket: Ticket) -> usize {
     (ticket % (1 << SLOT_BITS)) as usize
 }
 
+fn app_and_function(path: &str) -> Option<(&str, &str)> {
+    path.strip_prefix("/v1/apps/")?.split_once("/call/")
+}
+
+fn app_of_session(path: &str) -> Option<&str> {
+    path.strip_prefix("/v1/apps/")?.strip_suffix("/session")
+}
+
+fn needs_key(&Request { method, path, .. }: &Request) -> bool {
+    method == "POST" && (app_and_function(path).is_some() || app_of_session(path).is_some())
+}
+
 /// The gateway, as one connection sees it while it takes a step.
 pub struct Calls<'a> {
     pub outbox: &'a mut Outbox,
@@ -54,19 +66,27 @@ impl Calls<'_> {
         (!self.has_key).then_some(keys.map_version)
     }
 
+    /// Refuses a request by its head alone, if its key is no app's.
+    pub fn turn_away(&mut self, head: &Request) -> Option<Handled> {
+        let map_version = self.check_key(head.bearer)?;
+        Some(if needs_key(head) {
+            Handled::Started(self.outbox.refuse_stranger(self.slot, map_version))
+        } else if head.method == "POST" {
+            Handled::Answered(Reply::problem(&Problem::NoSuchPath))
+        } else {
+            Handled::Answered(Reply::problem(&Problem::BadRequest("only a POST has a body")))
+        })
+    }
+
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
-        let in_apps = request.path.strip_prefix("/v1/apps/");
-        let target = in_apps.and_then(|rest| rest.split_once("/call/"));
-        let joins_tokens_of = in_apps.and_then(|rest| rest.strip_suffix("/session"));
-        let needs_key = request.method == "POST" && (target.is_some() || joins_tokens_of.is_some());
-        if needs_key
+        if needs_key(&request)
             && !self.has_key
             && let Some(map_version) = self.check_key(request.bearer)
         {
             return Handled::Started(self.outbox.refuse_stranger(self.slot, map_version));
         }
-        let problem = match (request.method, request.path, target) {
+        let problem = match (request.method, request.path, app_and_function(request.path)) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
                     let call = Call {
@@ -85,7 +105,7 @@ impl Calls<'_> {
                 }
                 Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
             },
-            ("POST", ..) if let Some(app) = joins_tokens_of => {
+            ("POST", ..) if let Some(app) = app_of_session(request.path) => {
                 let (app, session) = (&*unescape(app), request.session.as_deref());
                 let call = Call { app, bearer: request.bearer, session, ..Call::default() };
                 return Handled::Started(self.outbox.join_tokens(self.slot, call));

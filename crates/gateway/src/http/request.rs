@@ -75,8 +75,8 @@ pub enum Parsed<'a> {
     Partial {
         /// The client may be waiting for a `100 Continue`.
         wants_continue: bool,
-        /// The request's key, if its head has just come.
-        bearer: Option<&'a str>,
+        /// The request without its body, if its head has just come.
+        head: Option<Request<'a>>,
     },
     Refused(Problem, Manner),
 }
@@ -113,7 +113,7 @@ impl Parser {
             }
             Ok(Status::Partial) => Parsed::Partial {
                 wants_continue: std::mem::take(&mut self.continued),
-                bearer: (!had_head && self.needs > 0).then_some(request.bearer),
+                head: (!had_head && self.needs > 0).then_some(request),
             },
             Err(problem) => Parsed::Refused(problem, Manner { keep_alive: false, ..request.manner }),
         }

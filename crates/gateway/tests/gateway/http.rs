@@ -265,6 +265,18 @@ fn an_empty_idempotency_key_is_refused() {
 }
 
 #[test]
+fn a_strangers_body_is_not_waited_for() {
+    for (target, status) in [("app/call/echo", 401), ("app/session", 401), ("nothing", 404)] {
+        // A load balancer may give a stranger a connection on which a user has been served.
+        let mut stranger = client();
+        stranger.ask(post("app/call/echo", "", ""));
+        let request = post(target, "Authorization: Bearer wrong\r\n", "[1]");
+        assert_eq!(stranger.ask(&request[..request.len() - 1]).status, status);
+        assert!(stranger.is_closed());
+    }
+}
+
+#[test]
 fn strangers_who_fill_the_buffers_end_no_users_upload() {
     let address = once_ready(start_gateway(None));
     let body = format!("\"{}\"", "x".repeat(3 << 20));

@@ -4,11 +4,12 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command};
 use std::sync::mpsc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde_json::json;
 
 use crate::harness::{Client, Cluster, Ports, eventually, uuid_v7};
+use crate::strangers_over_http::{PREFACE, frame};
 
 /// It is killed when this is dropped.
 struct Balancer {
@@ -64,6 +65,41 @@ fn a_strangers_malformed_header_ends_no_call_but_its_own_and_an_empty_key_is_ref
             (!line.contains(" 503 ")).then_some(line)
         });
         assert!(status_line.contains(" 400 "), "{status_line}");
+    }
+}
+
+#[test]
+fn a_strangers_slow_bodies_hold_none_of_the_balancers_connections() {
+    let (_cluster, direct) = Cluster::serving();
+    let balancer = Balancer::before(&direct.gateways[0]);
+    balancer.client("contract", &direct.key).call("nothing", json!({})).ok();
+    let descriptors = || std::fs::read_dir(format!("/proc/{}/fd", balancer.process.id())).unwrap().count();
+    let call = "/v1/apps/contract/call/nothing";
+    for (method, path, length, status) in [
+        ("POST", call, "9", 401),
+        ("POST", call, "9999999", 413),
+        ("POST", "/x", "9", 404),
+        ("GET", "/health", "9", 400),
+    ] {
+        // Each is a literal header, without indexing (RFC 7541).
+        let headers = [(":method", method), (":scheme", "http"), (":path", path), ("content-length", length)];
+        let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+        let head = headers.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat();
+        let (before, _stranger) = eventually("a stranger's requests are refused", || {
+            let (before, mut stranger) = (descriptors(), TcpStream::connect(&balancer.address).unwrap());
+            stranger.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+            stranger.write_all(PREFACE).unwrap();
+            (0..40).for_each(|number| _ = stranger.write_all(&frame(1, 0x04, 2 * number + 1, &head)));
+            let (mut seen, mut buffer) = (String::new(), [0; 4096]);
+            while seen.matches(&format!("{{\"status\":{status},")).count() < 40 {
+                let length = stranger.read(&mut buffer).ok().filter(|&length| length > 0)?;
+                seen += &String::from_utf8_lossy(&buffer[..length]);
+            }
+            Some((before, stranger))
+        });
+        // Its own time limits would free them after half a minute.
+        let mut tries = (0..400).inspect(|_| std::thread::sleep(Duration::from_millis(50)));
+        assert!(tries.any(|_| descriptors() < before + 30), "{method} {path}");
     }
 }
 
