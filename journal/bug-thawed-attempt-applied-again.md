@@ -26,7 +26,7 @@ the receipt's stamp, and needs only two minutes in a socket. Closing all connect
 - Receipts are held 7% longer by default, and take 8 more bytes. With a life of seconds it is up to 3 s and a quarter longer.
 - A call gets 504 if it takes over 225 s to reach its ledger. If floors have stood still for that long, as when another ledger is down, its function runs twice. With a life under four times the
   request limit the bound is 1 s and a quarter of the life. After a longer pause than that, a gateway's fresh calls get 504 for 3 s.
-- `IdempotencyKey::Client` has a new field. `Issued`, which is on disk, has a new variant, so a ledger's folder has a new format. An older one is refused, and left as it was.
+- `IdempotencyKey::Client` has a new field. `Issued`, which is on disk, has a new variant, so a ledger's folder has a new format.
 
 Speed was not measured.
 

@@ -286,3 +286,26 @@ fn a_flood_of_costly_frames_is_worked_off_in_small_parts() {
     acknowledgements.join().unwrap().unwrap();
     assert!(served_meanwhile > 20, "{served_meanwhile} calls were served during the flood");
 }
+
+#[tokio::test]
+async fn strangers_streams_that_fill_the_buffers_end_no_users_upload() {
+    let (address, body) = (start_gateway(None), json_of_length(3 << 20));
+    let mut user = Client::to(address).await;
+    let (response, mut sink) = user.open("POST", &path("echo"), &[]).await;
+    sink.send_data(body.clone().into(), false).unwrap();
+    user.echo("1").await;
+
+    let (flood, mut strangers) = (Bytes::from(json_of_length(2 << 20)), Vec::new());
+    for _ in 0..200 {
+        let mut stranger = Client::to(address).await;
+        let request = http::Request::post(format!("http://gateway{}", path("echo"))).body(()).unwrap();
+        let (unanswered, mut sink) = stranger.0.send_request(request, false).unwrap();
+        _ = sink.send_data(flood.clone(), false);
+        // The window widens only as the gateway reads.
+        sink.reserve_capacity(1);
+        std::future::poll_fn(|context| sink.poll_capacity(context)).await;
+        strangers.push((stranger, unanswered, sink));
+    }
+    sink.send_data(Bytes::new(), true).unwrap();
+    assert!(answer(response).await.unwrap().body == body);
+}

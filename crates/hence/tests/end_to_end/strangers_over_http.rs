@@ -49,13 +49,18 @@ fn memory_is_bounded_under(attack: impl FnOnce(&Client) -> Vec<TcpStream>) {
 #[test]
 fn a_byte_that_follows_a_large_request_does_not_keep_its_buffer() {
     let body = "x".repeat(4 << 20);
-    let request = format!("POST /nothing HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}G", body.len());
-    memory_is_bounded_under(|client| {
-        let ask = |mut socket: &TcpStream| {
-            _ = socket.write_all(request.as_bytes()).and_then(|()| socket.read(&mut [0]))
-        };
-        (0..250).map(|_| connect(client)).inspect(ask).collect()
-    });
+    // A body is read only if it comes with a key.
+    for has_key in [false, true] {
+        memory_is_bounded_under(|client| {
+            let key = if has_key { format!("Authorization: Bearer {}\r\n", client.key) } else { "".into() };
+            let request =
+                format!("POST /nothing HTTP/1.1\r\n{key}Content-Length: {}\r\n\r\n{body}G", body.len());
+            let ask = |mut socket: &TcpStream| {
+                _ = socket.write_all(request.as_bytes()).and_then(|()| socket.read(&mut [0]))
+            };
+            (0..250).map(|_| connect(client)).inspect(ask).collect()
+        });
+    }
 }
 
 #[test]
