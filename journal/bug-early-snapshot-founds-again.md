@@ -7,10 +7,13 @@
 **Fix.** Every ledger node keeps the latest epoch (rule 71), so any that has been in the cluster refuses. A founding needs a roll call like a recovery
 (rule 70): it waits while three nodes of the map, in two zones, are silent.
 
-**What is left.** Three nodes with empty disks that join such a map before any other cannot be told from a new cluster's. The first old node to
-join then stops the ledger, and keeps its files (rule 72).
+An independent check had three nodes with empty disks join first, and they founded it again. So each controller now notes every ledger's epoch in `epochs.json`, and
+tells the ledger nodes if its map is behind that (rule 100). This also covers any restore whose latest members joined after the snapshot.
+
+**What is left.** If the controllers' disks are empty too, nothing that is running has ever met the ledger. The first old node to
+join then stops it, and keeps its files (rule 72).
 
 **Tests.** `rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again`, `rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent`
-and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again`.
+and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again`. End to end: `rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore`.
 
-**Cost.** A founding waits a second for a node that has joined and does not answer.
+**Cost.** A founding waits a second for a node that has joined and does not answer. A controller writes a small file at each new epoch, on a thread of its own. `Pulse` has a new field.

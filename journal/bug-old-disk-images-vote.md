@@ -13,14 +13,17 @@ would break the promise of progress without any two machines.
 one reservation. Each says which was its last but one. A member that lacks that has an old disk, and counts as silent in the roll call. The ledger goes on only if the silent nodes
 could not have made an epoch between them, which holds whenever two machines or a zone are all that is lost.
 
-**Otherwise it stops** (rule 72). Each recovery that could fork the log begins a *branch*, and an epoch names the last 16. A node whose own epoch is on another
+**Otherwise it stops** (rule 72). Each recovery that could fork the log begins a *branch*, and an epoch names the last 16, and more while a node is away (rule 102). A node whose own epoch is on another
 branch takes no part, keeps its files, and tells the members, who seal the epoch. Controllers grant no leases, move no ranges and let no store drop stray rows. `hence status` says that the ledger has forked. `hence ledger recover` goes on with
 the registry's branch, and the other's files are set aside.
 
 **Tests.** `rule_70_two_old_disks_wait_for_the_nodes_that_know_better`, `rule_70_a_member_that_was_only_frozen_does_not_go_on_with_two_old_disks` and
 `rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files`; for controllers, `rule_72_no_lease_is_granted_while_a_ledger_has_forked`.
 
-**Cost.** See [the restored registry](bug-restored-registry-empties-ledger.md). Epochs in the map have a new field, of at most about 700 bytes.
+**Cost.** See [the restored registry](bug-restored-registry-empties-ledger.md). Epochs in the map have a new field, of about 700 bytes. While a node is down and not removed, that grows by 45 bytes with each restart of the whole cluster.
 
-**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that stays away for 16 branches cannot tell that it was on another.
+**An independent check** found that a fork went unnoticed after 16 restarts, and after a `hence ledger recover` that was run for another reason. Branches are now dropped only when every
+node is heard, and an epoch names those that an operator was told of and gave up. The tests are `rule_102_…` and `rule_72_a_recovery_for_another_reason_…`.
+
+**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that the map does not list, and that stays away for 16 branches, cannot tell that it was on another.
 After `hence ledger recover`, a store that had folded writes of the other branch differs from its peers until its folder is emptied.

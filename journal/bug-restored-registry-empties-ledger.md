@@ -19,3 +19,12 @@ asking any other node.
 **Cost.** One small file is written on every ledger node for each epoch, off the path of commits; not measured. After a restart of all three members, a ledger
 waits 1 s for up to two silent nodes or a zone, and 5 s for more. It waits for an operator if a member's disk is empty or old, and the silent nodes and such members
 are at least three, in two zones. `Standing` has two new fields, and `Objection` is a new step. The folder's format is as it was.
+
+**An independent check** found two ways round this, and both are closed.
+
+- `hence ledger recover`, run before the latest members had joined again, gave up their writes, although `hence status` could not show that they were missing. It now
+  refuses without `--without-latest-members` (rule 101). One member is enough, so if that one had left in a yet later epoch which no running node or controller knows, the cluster stops when it hears of that.
+- A node that was no member, and had lost its disk, counted as a witness. It is now in doubt, like a silent one (rule 103). That costs a wait for an operator if
+  a member's disk is empty too and another node is silent. It knows this only until it restarts again. `Standing` has a new field.
+
+The tests are `rule_101_…` and `rule_103_…` in `restores.rs`.

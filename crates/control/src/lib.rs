@@ -1,9 +1,9 @@
 //! What runs a cluster without being on any request's path.
 //!
 //! A [`Controller`] keeps the map, grants barrier leases and decides how many executors run where.
-//! An [`Agent`] runs its machine's share of them. Controllers have no disk and hold no election:
+//! An [`Agent`] runs its machine's share of them. Controllers need no disk and hold no election:
 //! whatever must be agreed goes through the registry's compare-and-swap, and everything else is
-//! rebuilt from what nodes keep saying about themselves.
+//! rebuilt from what nodes keep saying about themselves. They write only a note of the ledgers' epochs.
 
 mod agent;
 mod census;
@@ -19,6 +19,7 @@ mod keeper;
 mod leases;
 mod library;
 mod losses;
+mod milestones;
 mod news;
 mod office;
 mod placement;
@@ -26,3 +27,4 @@ mod placement;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
 pub use edits::{SETTINGS_CHANGED, code_id, found, join};
+pub use milestones::SaveMilestones;

@@ -6,18 +6,19 @@
 //!
 //! The nodes that know better may be down or slow. But a later epoch had three members in two zones. So there
 //! was none if the nodes that are **in doubt** could not have made one between them. Those are the ones that
-//! are silent, and the members whose disks are not as they left them: see [`has_lost_something`].
+//! are silent, those that have started on empty disks (rule 103), and the members whose disks are not as they left
+//! them: see [`has_lost_something`].
 //!
 //! That is a proof, short of harm to a disk that does not show. It can always be had while two machines or one
 //! zone are lost. With more nodes silent, as when dead ones have not been removed, the word of members whose
 //! disks are all intact is taken instead: they stopped together, so none of them outlived the epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causal::{Time, rules};
 use wire::Moment;
-use wire::map::{Epoch, Member, NodeId, Role};
+use wire::map::{Branch, Epoch, Member, NodeId, Role};
 use wire::message::replicate::Standing;
 
 use crate::context::Context;
@@ -46,28 +47,39 @@ pub struct RollCall {
     began: Option<Moment>,
     /// The nodes that have said that they know of no later epoch.
     present: BTreeSet<NodeId>,
+    /// Those of them that would not know, as their disks were empty.
+    blank: BTreeSet<NodeId>,
+    /// A controller remembers a later epoch (rule 100).
+    pub is_behind_a_controller: bool,
     /// The last node to say that it has a later epoch, and when.
     later: Option<(NodeId, Moment)>,
-    /// The nodes whose epochs are on another branch.
-    diverged: BTreeSet<NodeId>,
+    /// The nodes whose epochs are on another branch, and which that is.
+    diverged: BTreeMap<NodeId, Branch>,
 }
 
 impl RollCall {
-    pub fn answered(&mut self, node: NodeId) {
+    pub fn answered(&mut self, node: NodeId, standing: &Standing) {
         self.present.insert(node);
+        if standing.is_blank && rules::holds(103) {
+            self.blank.insert(node);
+        }
     }
 
     pub fn heard_of_later(&mut self, node: NodeId, now: Moment) {
         self.later = Some((node, now));
     }
 
-    pub fn heard_of_another_branch(&mut self, node: NodeId) {
-        self.diverged.insert(node);
+    pub fn heard_of_another_branch(&mut self, node: NodeId, theirs: &Epoch) {
+        self.diverged.extend(theirs.branches.last().map(|&branch| (node, branch)));
+    }
+
+    pub fn other_branches(&self) -> impl Iterator<Item = Branch> {
+        self.diverged.values().copied()
     }
 
     /// A node that has shown that the registry has gone back. Only an operator can then end the recovery.
     pub fn objector(&self) -> Option<NodeId> {
-        self.diverged.first().copied().or(self.later.map(|(node, _)| node)).filter(|_| rules::holds(70))
+        self.diverged.keys().next().copied().or(self.later.map(|(node, _)| node)).filter(|_| rules::holds(70))
     }
 
     /// Whether a node has had a later epoch within `span`. It will lead an operator's recovery from there.
@@ -80,7 +92,7 @@ impl RollCall {
     }
 
     pub fn has_diverged(&self, node: NodeId) -> bool {
-        self.diverged.contains(&node)
+        self.diverged.contains_key(&node)
     }
 
     /// Begins the roll call if need be, and returns whom to ask.
@@ -93,21 +105,24 @@ impl RollCall {
         cx.map.with_role(Role::Ledger).map(|(node, _)| node).filter(|node| !self.present.contains(node))
     }
 
-    /// Whether any node has answered that is not a member.
+    /// Whether any node has answered that is not a member, and has its disk.
     pub fn has_a_witness(&self, epoch: &Epoch) -> bool {
-        self.present.iter().any(|&node| epoch.members.iter().all(|member| member.node != node))
+        self.present
+            .difference(&self.blank)
+            .any(|&node| epoch.members.iter().all(|member| member.node != node))
     }
 
     /// Whether enough nodes have had their say, given the members that [`has_lost_something`].
     pub fn is_over(&self, epoch: &Epoch, harmed: &[NodeId], cx: &Context) -> bool {
-        let mut in_doubt: Vec<NodeId> = self.silent(cx).collect();
+        let mut in_doubt: BTreeSet<NodeId> = self.silent(cx).collect();
         if in_doubt.is_empty() || !rules::holds(70) {
             return true;
         }
         let are_down = in_doubt.iter().all(|node| cx.uplink.pulse().down.contains(node));
         in_doubt.extend(harmed);
-        let could_be_an_epoch =
-            in_doubt.len() >= 3 && in_doubt.iter().any(|&node| cx.map.zone(node) != cx.map.zone(in_doubt[0]));
+        // Before the first epoch every disk is empty.
+        in_doubt.extend(self.blank.iter().filter(|_| epoch.number > 0));
+        let could_be_an_epoch = in_doubt.len() >= 3 && cx.map.zones(&Vec::from_iter(in_doubt)) >= 2;
         // Before the first epoch there are no members whose word could be taken.
         if could_be_an_epoch && !(are_down && harmed.is_empty() && epoch.number > 0) {
             return false;

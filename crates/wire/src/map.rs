@@ -217,9 +217,12 @@ pub struct Epoch {
     /// they can void what a member that is long away knows to be saved.
     #[serde(default)]
     pub forced: Vec<(u64, Time)>,
-    /// The last few points at which its history could have forked, the oldest first.
+    /// The last few points at which its history could have forked, the oldest first. None is dropped while a node is away.
     #[serde(default)]
     pub branches: Vec<Branch>,
+    /// The branches that operators have given up, having been told of them. These are kept for good.
+    #[serde(default)]
+    pub overruled: Vec<Branch>,
     /// All that operators have given up. These too are kept for good.
     #[serde(default)]
     pub losses: Vec<Loss>,
@@ -233,6 +236,20 @@ pub struct Branch {
     pub first: u64,
     /// The run of the process that proposed that.
     pub run: u64,
+}
+
+/// How far a ledger once got, as a controller remembers it (rule 100).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub number: u64,
+    pub start: Time,
+}
+
+impl Milestone {
+    /// An epoch with a lower number and a later start was made since, by an operator who gave this one up.
+    pub fn is_ahead_of(self, epoch: &Epoch) -> bool {
+        self.number > epoch.number && self.start >= epoch.start
+    }
 }
 
 impl Epoch {
@@ -250,7 +267,11 @@ impl Epoch {
 
     /// Whether an operator has chosen this one's branch over that of `other`, from which it has diverged.
     pub fn overrules(&self, other: &Epoch) -> bool {
-        self.start > other.start && self.forced.iter().any(|forced| !other.forced.contains(forced))
+        other.branches.last().is_some_and(|branch| self.overruled.contains(branch))
+    }
+
+    pub fn milestone(&self) -> Milestone {
+        Milestone { number: self.number, start: self.start }
     }
 
     /// Whether a member that has synced this reservation must take it that the last leader went on

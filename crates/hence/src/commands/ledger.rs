@@ -17,6 +17,9 @@ use crate::terminal::{print, wait};
 /// A leader that has copied for this long is left to it. If it then finds a hole, `hence status` says so.
 const HOLES_FOUND_WITHIN: Duration = Duration::from_secs(10);
 
+/// How long nodes that are joining have to be heard, before the command says that a ledger's members are missing.
+const MEMBERS_HEARD_WITHIN: Duration = Duration::from_secs(10);
+
 /// An operator's commands for ledgers.
 #[derive(clap::Subcommand)]
 pub enum Ledger {
@@ -28,13 +31,16 @@ pub enum Ledger {
         /// Which ledgers [default: all that `hence status` advises it for]
         #[arg(value_name = "N")]
         ledgers: Vec<LedgerId>,
+        /// After a restore of etcd, go on even if none of a ledger's latest members has come back
+        #[arg(long)]
+        without_latest_members: bool,
     },
 }
 
 impl Ledger {
     /// Returns once each ledger that needed help has a new epoch.
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Ledger::Recover { mut ledgers } = self;
+        let Ledger::Recover { mut ledgers, without_latest_members } = self;
         let status = cluster.status()?;
         if let Some(mismatch) = mismatch(cluster, &status) {
             bail!("nothing was recovered, as that could lose data that is not gone: {mismatch}");
@@ -60,14 +66,22 @@ impl Ledger {
 
         let addresses = status.map.with_role(Role::Ledger).map(|(_, address)| address);
         let mut nodes = addresses.map(|address| cluster.connect(address)).collect::<Result<Vec<_>>>()?;
-        let mut copying = BTreeMap::new();
+        let order = |&(ledger, epoch): &_| match without_latest_members {
+            true => Oversee::RecoverWithoutLatestMembers { ledger, epoch },
+            false => Oversee::Recover { ledger, epoch },
+        };
+        let (began, mut copying) = (Instant::now(), BTreeMap::new());
         wait("Recovering", Duration::from_secs(60), || {
             for node in &mut nodes {
-                orders.iter().for_each(|&(ledger, epoch)| node.send(Oversee::Recover { ledger, epoch }));
+                orders.iter().for_each(|it| node.send(order(it)));
                 // There is no reply; this lets the messages leave.
                 let _ = node.receive(Duration::from_millis(20));
             }
             let status = cluster.status()?;
+            let missing = complaints(&status).into_iter().find(|it| it.contains("--without-latest-members"));
+            if let Some(missing) = missing.filter(|_| began.elapsed() > MEMBERS_HEARD_WITHIN) {
+                bail!("{missing}");
+            }
             let is_met = |&mut (ledger, epoch): &mut _| {
                 epoch_of(&status, ledger) != epoch || is_sound(&status, ledger)
             };

@@ -288,3 +288,50 @@ fn a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away() {
     client.call("add", json!(1)).ok();
     assert_eq!(client.call("size", json!({})).ok(), json!(5));
 }
+
+/// The machines that hold the ledgers joined since the snapshot, and three new ones join before them.
+#[test]
+fn rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore() {
+    let fleet = Fleet::init("etcds", 3);
+    let cluster = &fleet.cluster;
+    let start_controllers = || {
+        let nodes = (0..3).map(|machine| fleet.join(machine, "controller,gateway,executor"));
+        Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)).chain(nodes))
+    };
+    let start_storage =
+        |first| Vec::from_iter((first..first + 3).map(|machine| fleet.join(machine, "storage")));
+    let controllers = start_controllers();
+    eventually("the controllers have joined", || {
+        let output = cluster.command("status --json").output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).ok()?;
+        (status["nodes"].as_array()?.iter().filter(|node| node["up"] == true).count() == 3).then_some(())
+    });
+    fleet.ask_etcd(0, "snapshot save snapshot");
+    let storage = start_storage(3);
+    fleet.wait_until_serving(6);
+    let add = json!({"steps": [["counter.add", "orders", 1]]});
+    fleet.client().send("write", "order", add.clone()).ok();
+
+    eventually("a controller has noted the epochs", || {
+        let note = std::fs::read(cluster.scratch.path().join("join-0/epochs.json")).ok()?;
+        let epochs: Vec<Value> = serde_json::from_slice(&note).unwrap();
+        epochs.iter().all(|epoch| epoch["number"] != 0).then_some(())
+    });
+    drop((controllers, storage));
+    restore_snapshot(&fleet);
+    let _running = (start_controllers(), start_storage(6));
+    let status = eventually("the ledgers wait, or go on", || {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        (status.contains("restored from an old copy") || status.contains("Serving at")).then_some(status)
+    });
+    assert!(!status.contains("Serving at"), "{status}");
+    let refusal = cluster.command("ledger recover").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("--without-latest-members"), "{refusal:?}");
+
+    let _storage = start_storage(3);
+    eventually("they have joined again", || (cluster.nodes("ledger").len() == 6).then_some(()));
+    recover(cluster);
+    let mut client = fleet.client();
+    client.send("write", "order", add).ok();
+    assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
+}

@@ -15,7 +15,7 @@ use crate::recovery::Recovery;
 
 impl Participant {
     /// An operator says that what this epoch is waiting for will never come.
-    pub fn force(&mut self, number: u64, cx: &mut Context) -> io::Result<()> {
+    pub fn force(&mut self, number: u64, without_latest_members: bool, cx: &mut Context) -> io::Result<()> {
         if self.epoch.is_none() && !self.has_diverged(cx) {
             // A registry that was restored from an old copy may have given the members' ids to other nodes.
             self.learn(&Epoch { members: Vec::new(), ..self.replica.entered.clone() }, cx)?;
@@ -32,7 +32,7 @@ impl Participant {
         match &mut self.duty {
             Duty::Sealed(recovery) => {
                 self.pledges.sealed_for_good = true;
-                recovery.force(cx.now());
+                recovery.force(without_latest_members, cx.now());
             }
             Duty::Leading(_) if self.backfill.is_stuck() => {
                 self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
@@ -72,7 +72,7 @@ impl Participant {
                 self.replica.entered.number
             )),
             Duty::Aside { .. } | Duty::Learner { .. } | Duty::Candidate | Duty::JointMember => return None,
-            Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(cx)),
+            Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(&self.replica.entered, cx)),
             Duty::Backing(_) | Duty::LeaderElect { .. } | Duty::Pleading(_) => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;

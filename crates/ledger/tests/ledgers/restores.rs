@@ -4,6 +4,7 @@ use hence_ledger::{Disk, Tuning};
 use wire::map::{Epoch, Map, NodeId};
 use wire::message::append::Verdict;
 use wire::message::control::Report;
+use wire::message::oversee::Oversee;
 use wire::message::replicate::Step;
 
 use crate::cluster::{millis, seconds};
@@ -247,6 +248,15 @@ fn an_operators_recovery_waits_for_a_node_that_is_running_but_slow() {
     script.expect_receipt(0, stamp);
 }
 
+fn restart_every_node_that_is_up(script: &mut Script) {
+    let up = Vec::from_iter(nodes(script).filter(|&node| script.world.is_up(script.host(node))));
+    let epoch = script.epoch().number;
+    up.iter().for_each(|&node| script.kill(node));
+    start(script, &up);
+    script.wait(seconds(2));
+    assert!(script.epoch().number > epoch);
+}
+
 /// Makes the fork that cannot be prevented: the two disks were copied at the moment that the third member died.
 /// Returns the nodes that know better, which are down, and the stamp of a write on the new branch.
 fn fork(later_epochs: usize, epochs_since: usize) -> (Script, Vec<NodeId>, causal::Stamp) {
@@ -356,10 +366,102 @@ fn members_that_an_operator_did_not_wait_for_keep_their_files() {
     restore(&mut script, snapshot);
     start(&mut script, &first);
     script.wait(seconds(2));
-    script.recover();
+    let epoch = script.epoch().number;
+    first
+        .iter()
+        .for_each(|&node| script.tell(node, Oversee::RecoverWithoutLatestMembers { ledger: 0, epoch }));
+    script.await_next_epoch();
     start(&mut script, &members);
     script.wait(seconds(1));
     for node in members {
         assert!(files(&script, node).iter().any(|name| name.ends_with(".log.damaged")));
     }
+}
+
+#[test]
+fn rule_102_a_fork_is_found_however_often_the_cluster_has_restarted_since() {
+    let (mut script, knowing, _) = fork(0, 0);
+    (0..20).for_each(|_| restart_every_node_that_is_up(&mut script));
+    start(&mut script, &knowing);
+    script.wait(millis(500));
+    expect_to_wait(&mut script, "has forked");
+
+    script.recover();
+    script.wait(seconds(2));
+    restart_every_node_that_is_up(&mut script);
+    assert_eq!(script.epoch().branches.len(), 16, "the map keeps no more once every node has been heard");
+}
+
+#[test]
+fn rule_72_a_recovery_for_another_reason_does_not_settle_a_fork() {
+    let (mut script, knowing, _) = fork(0, 0);
+    let members = script.members();
+    members.iter().for_each(|&node| script.kill(node));
+    script.add_node();
+    script.add_node();
+    start(&mut script, &members[..2]);
+    expect_to_wait(&mut script, "cannot be sure");
+    script.recover();
+
+    start(&mut script, &knowing);
+    script.wait(millis(500));
+    expect_to_wait(&mut script, "has forked");
+}
+
+/// Two members die, and the third goes on with the two other nodes. Then it and one of those lose their disks.
+#[test]
+fn rule_103_an_emptied_node_is_no_witness_though_it_was_no_member() {
+    let mut script = Script::new(5, Tuning::default());
+    let (snapshot, members) = (script.map(), script.members());
+    let newcomers = others(&script, &members);
+    members[1..].iter().for_each(|&node| script.kill(node));
+    script.await_next_epoch();
+    let stamp = script.write(1);
+    script.wait(seconds(1));
+    restore(&mut script, snapshot);
+    [members[0], newcomers[0]].into_iter().for_each(|node| script.disk(node).wipe());
+    start(&mut script, &[&members[..], &newcomers[..1]].concat());
+    expect_to_wait(&mut script, "may know of a later epoch");
+
+    script.start(newcomers[1]);
+    script.wait(seconds(1));
+    script.recover();
+    script.expect_receipt(1, stamp);
+}
+
+#[test]
+fn rule_101_an_operator_gives_up_no_members_that_the_registry_cannot_show_to_be_down() {
+    let mut script = Script::new(6, Tuning::default());
+    let (mut snapshot, first) = (script.map(), script.members());
+    snapshot.nodes.retain(|node, _| first.contains(node) || *node == NodeId::MAX);
+    drain(&mut script, &first);
+    let (stamp, all) = (script.write(0), script.map().nodes);
+    restore(&mut script, snapshot);
+    start(&mut script, &first);
+    script.wait(seconds(2));
+    script.order_recovery();
+    expect_to_wait(&mut script, "--without-latest-members");
+
+    script.edit(|map| map.nodes = all);
+    nodes(&script).for_each(|node| script.start(node));
+    script.wait(seconds(3));
+    script.expect_receipt(0, stamp);
+}
+
+/// The order stands while there are too few nodes to carry it out.
+#[test]
+fn an_operators_recovery_gives_way_to_a_longer_log_that_comes_before_it_is_done() {
+    let mut script = Script::new(6, Tuning::default());
+    let members = script.members();
+    let stamp = script.write(0);
+    let strangers = others(&script, &members);
+    [&members[..], &strangers[2..]].concat().into_iter().for_each(|node| script.kill(node));
+    script.wait(seconds(2));
+    script.order_recovery();
+    script.wait(seconds(5));
+    script.start(members[0]);
+    script.wait(seconds(1));
+    script.order_recovery();
+    script.wait(seconds(3));
+    script.expect_receipt(0, stamp);
 }

@@ -8,7 +8,7 @@ use lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::keeps::Keeps;
-use crate::map::{Epoch, Map, NodeId, Role};
+use crate::map::{Epoch, Map, Milestone, NodeId, Role};
 use crate::{Moment, Room, Space};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -241,6 +241,8 @@ pub struct Pulse {
     pub headroom: Option<u64>,
     /// Every range has two replicas that are up, whole and synced up to here. Zero if one has not.
     pub synced_twice: Time,
+    /// The ledgers that this controller remembers to have got further than its map says.
+    pub forgotten: Vec<(LedgerId, Milestone)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

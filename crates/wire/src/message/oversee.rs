@@ -14,6 +14,11 @@ pub enum Oversee {
         ledger: LedgerId,
         epoch: u64,
     },
+    /// The same, even if the registry has gone back in time and no member of the latest epoch is there.
+    RecoverWithoutLatestMembers {
+        ledger: LedgerId,
+        epoch: u64,
+    },
 
     Describe(LedgerId),
     Described {

@@ -253,6 +253,8 @@ pub struct Standing {
     pub member: Member,
     /// Its disk's own note of the epoch names that disk as a member's.
     pub is_named: bool,
+    /// It started on an empty disk, and has seen no epoch begin since. So it may have forgotten a later one.
+    pub is_blank: bool,
     /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
     /// Its log's last entry.

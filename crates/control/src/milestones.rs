@@ -1,0 +1,40 @@
+//! What a controller keeps on its disk: how far each ledger has got (rule 100).
+//!
+//! Ledger nodes remember that too. But those that know may have joined since a restored registry's snapshot, and then
+//! nothing shows that they are missing. Controllers are always there. One that has lost its disk has nothing to add.
+
+use causal::{LedgerId, rules};
+use wire::map::{Map, Milestone};
+
+/// Has them written, and does not wait for that.
+pub type SaveMilestones = Box<dyn FnMut(&[Milestone])>;
+
+#[derive(Default)]
+pub struct Milestones {
+    /// By ledger.
+    reached: Vec<Milestone>,
+    save: Option<SaveMilestones>,
+}
+
+impl Milestones {
+    pub fn new(reached: Vec<Milestone>, save: SaveMilestones) -> Milestones {
+        Milestones { reached, save: Some(save) }
+    }
+
+    /// Notes a map's epochs, and returns the milestones that it has forgotten.
+    pub fn adopt(&mut self, map: &Map) -> Vec<(LedgerId, Milestone)> {
+        let (before, mut forgotten) = (self.reached.clone(), Vec::new());
+        self.reached.resize(map.ledgers.len(), Milestone::default());
+        for (ledger, (reached, epoch)) in (0..).zip(self.reached.iter_mut().zip(&map.ledgers)) {
+            if reached.is_ahead_of(epoch) && rules::holds(100) {
+                forgotten.push((ledger, *reached));
+            } else {
+                *reached = epoch.milestone();
+            }
+        }
+        if let Some(save) = self.save.as_mut().filter(|_| self.reached != before) {
+            save(&self.reached);
+        }
+        forgotten
+    }
+}
