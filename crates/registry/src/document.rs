@@ -1,31 +1,53 @@
 //! How a map or a bundle is stored: a line with the format and a checksum, then JSON, which an
-//! operator can read with `cat` or `etcdctl`.
+//! operator can read with `cat` or `etcdctl`. The JSON of a map that is too long for etcd is compressed with gzip.
 
-use std::io;
+use std::io::{self, Read, Write};
 
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const FORMAT: &str = "hence-registry-2";
+const COMPRESSED_FORMAT: &str = "hence-registry-2-gzip";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let json = serde_json::to_string(value).expect("maps and bundles have only text and numbers as keys");
-    format!("{FORMAT} {}\n{json}", blake3::hash(json.as_bytes())).into_bytes()
+    with_heading(FORMAT, &json(value))
+}
+
+pub fn encode_compressed(value: &impl Serialize) -> Vec<u8> {
+    let mut gzip = GzEncoder::new(Vec::new(), Compression::fast());
+    let body = gzip.write_all(&json(value)).and_then(|()| gzip.finish()).expect("a vector takes any write");
+    with_heading(COMPRESSED_FORMAT, &body)
+}
+
+fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("maps and bundles have only text and numbers as keys")
+}
+
+fn with_heading(format: &str, body: &[u8]) -> Vec<u8> {
+    [format!("{format} {}\n", blake3::hash(body)).as_bytes(), body].concat()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let invalid = |problem| io::Error::new(io::ErrorKind::InvalidData, problem);
     let damaged = || invalid("the registry is damaged: restore it from a backup");
-    let (heading, json) =
-        str::from_utf8(bytes).ok().and_then(|text| text.split_once('\n')).ok_or_else(damaged)?;
-    let (format, checksum) = heading.split_once(' ').ok_or_else(damaged)?;
-    if format != FORMAT {
+    let end = bytes.iter().position(|&byte| byte == b'\n').ok_or_else(damaged)?;
+    let (heading, body) = (str::from_utf8(&bytes[..end]).ok(), &bytes[end + 1..]);
+    let (format, checksum) = heading.and_then(|heading| heading.split_once(' ')).ok_or_else(damaged)?;
+    if ![FORMAT, COMPRESSED_FORMAT].contains(&format) {
         return Err(invalid("the registry was written by another version of hence: run that one"));
     }
-    if checksum != blake3::hash(json.as_bytes()).to_hex().as_str() {
+    if checksum != blake3::hash(body).to_hex().as_str() {
         return Err(damaged());
     }
-    Ok(serde_json::from_str(json)?)
+    if format == FORMAT {
+        return Ok(serde_json::from_slice(body)?);
+    }
+    let mut json = Vec::new();
+    GzDecoder::new(body).read_to_end(&mut json)?;
+    Ok(serde_json::from_slice(&json)?)
 }
 
 #[cfg(test)]
@@ -34,13 +56,14 @@ mod tests {
 
     #[test]
     fn any_changed_or_missing_byte_is_noticed() {
-        let bytes = encode(&[10, 20]);
-        assert_eq!(decode::<Vec<u8>>(&bytes).unwrap(), [10, 20]);
-        for place in 0..bytes.len() {
-            let mut changed = bytes.clone();
-            changed[place] ^= 1;
-            assert!(decode::<Vec<u8>>(&changed).is_err());
-            assert!(decode::<Vec<u8>>(&bytes[..place]).is_err());
+        for bytes in [encode(&[10, 20]), encode_compressed(&[10, 20])] {
+            assert_eq!(decode::<Vec<u8>>(&bytes).unwrap(), [10, 20]);
+            for place in 0..bytes.len() {
+                let mut changed = bytes.clone();
+                changed[place] ^= 1;
+                assert!(decode::<Vec<u8>>(&changed).is_err());
+                assert!(decode::<Vec<u8>>(&bytes[..place]).is_err());
+            }
         }
     }
 }

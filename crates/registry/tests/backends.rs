@@ -8,8 +8,13 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
-use hence_registry::{Backend, EtcdConfig, Location, Tls, open};
-use wire::map::{App, CodeId, Map, Scale};
+use causal::Time;
+use hence_registry::{Backend, EtcdConfig, Location, Tls, document, open};
+use lattice::{Place, Span};
+use wire::map::{
+    App, Branch, CodeId, End, Epoch, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map, Member, Move, Node, Range,
+    Role, Scale,
+};
 use wire::message::invoke::Bundle;
 
 fn first_map() -> Map {
@@ -242,4 +247,83 @@ fn history_that_another_controller_has_compacted_is_no_error_though_a_member_is_
         etcd.config.endpoints.rotate_left(1);
         open(&Location::Etcd(etcd.config.clone())).unwrap().free_space().unwrap();
     }
+}
+
+/// A map of the brief's fleet after years of service: the most ranges, one in four of them moving, and many failovers.
+fn largest_map(random: &mut fastrand::Rng) -> Map {
+    const STORES: std::ops::Range<u32> = 3000..4000;
+    let node = |id: u32| {
+        let (serving, storage) =
+            ([Role::Gateway, Role::Agent, Role::Cache], [Role::Relay, Role::Ledger, Role::Store]);
+        let host = std::net::Ipv4Addr::from_bits(0x7f00_0000 | random.u32(..1 << 24));
+        let roles = if STORES.contains(&id) { storage } else { serving };
+        let node = Node {
+            name: format!("machine-{:08x}", random.u32(..)),
+            zone: format!("zone-{}", id % 3),
+            dir: "/var/lib/hence".into(),
+            roles: roles.into_iter().zip(7700..).map(|(role, port)| (role, (host, port).into())).collect(),
+            url: Some(format!("https://{host}:7700")),
+            draining: false,
+            spare: false,
+            tenure: 0,
+        };
+        (id, node)
+    };
+    let nodes = (0..STORES.end).map(node).collect();
+    let time =
+        |random: &mut fastrand::Rng| Time::ZERO + Duration::from_micros(random.u64(1_800 << 40..1_900 << 40));
+    let mut edges = Vec::from_iter((0..=MAX_RANGES).map(|_| random.u64(..)));
+    edges.sort_unstable();
+    let range = |edges: &[u64]| {
+        let span = Span { first: Place(edges[0]), last: Place(edges[1] - 1) };
+        let [from, source, third, to] = [(); 4].map(|()| random.u32(STORES));
+        let joining =
+            Vec::from_iter((random.u8(..4) == 0).then_some(Move { from, to, source, after: 1_000_000 }));
+        Range { joining, handover: time(random), ..Range::new(span, vec![from, source, third]) }
+    };
+    let ranges = edges.windows(2).map(range).collect();
+    let epoch = |_| Epoch {
+        number: 1000,
+        members: Vec::from_iter((0..3).map(|_| Member {
+            node: random.u32(STORES),
+            disk: random.u64(..),
+            run: random.u64(..),
+        })),
+        ends: Vec::from_iter((0..8).map(|_| End { last: time(random), reserved: time(random) })),
+        branches: Vec::from_iter((0..16).map(|first| Branch { first, run: random.u64(..) })),
+        ..Epoch::default()
+    };
+    Map { nodes, ranges, ledgers: (0..64).map(epoch).collect(), ..first_map() }
+}
+
+#[test]
+fn etcd_holds_the_largest_map_and_names_the_cause_if_one_is_too_large() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let etcd = Etcd::start(1, folder.path(), None);
+    let backend = open(&Location::Etcd(etcd.config.clone())).unwrap();
+    // A call gives up after 0.7 s, which a busy machine can take.
+    let store = |map: &Map| {
+        let is_final = |result: &std::io::Result<bool>| {
+            !result.as_ref().is_err_and(|error| error.to_string().contains("does not answer"))
+        };
+        (0..20)
+            .map(|_| if map.version == 1 { backend.create(map) } else { backend.swap(map) })
+            .find(is_final)
+            .expect("etcd answers")
+    };
+    let mut map = largest_map(&mut random);
+    let taken = |map: &Map| document::encode_compressed(&(&map.nodes, &map.apps)).len();
+    assert!(taken(&map) < MAX_NODES_AND_APPS_BYTES * 2 / 3, "the fleet leaves apps no room: {}", taken(&map));
+    let mut grow =
+        |map: &mut Map| map.nodes.get_mut(&0).unwrap().dir.extend((0..20_000).map(|_| random.alphanumeric()));
+    while taken(&map) < MAX_NODES_AND_APPS_BYTES {
+        grow(&mut map);
+    }
+    assert!(store(&map).unwrap());
+    assert!((0..20).find_map(|_| backend.read().ok()).flatten().as_ref() == Some(&map));
+
+    map.version += 1;
+    (0..40).for_each(|_| grow(&mut map));
+    let refusal = store(&map).unwrap_err().to_string();
+    assert!(refusal.contains("--max-request-bytes"), "{refusal}");
 }

@@ -20,6 +20,14 @@ pub const COPIES: usize = 3;
 /// The fewest failure domains that those may be in.
 pub const MIN_ZONES: usize = 2;
 
+// The map is one value in etcd, of 1.5 MiB at most. Each part that can grow has a bound of its own, so that
+// none can take the room that failovers and repairs need.
+
+/// No range is split once there are this many.
+pub const MAX_RANGES: usize = 16_384;
+/// The most that nodes and apps may take together, compressed.
+pub const MAX_NODES_AND_APPS_BYTES: usize = 384 << 10;
+
 /// Tells the nodes that are lost together when a machine is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MachineId {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lattice::{Place, Span};
-use wire::map::{NodeId, Range};
+use wire::map::{MAX_RANGES, NodeId, Range};
 
 use super::cost::Demand;
 use super::sightings::Sightings;
@@ -56,7 +56,8 @@ pub fn found(seen: &Sightings) -> Vec<Range> {
         set.sort_unstable();
         set
     };
-    let mut sets: Vec<Vec<NodeId>> = (0..ranges_a_store(seen) * seen.groups()).map(&mut choose).collect();
+    let wanted = MAX_RANGES.min(ranges_a_store(seen) * seen.groups());
+    let mut sets: Vec<Vec<NodeId>> = (0..wanted).map(&mut choose).collect();
     sets.sort();
 
     let count = sets.len() as u128;
@@ -80,10 +81,11 @@ pub fn spares_to_found_with(seen: &Sightings) -> Vec<NodeId> {
     stores.split_off(others)
 }
 
-/// Halves the ranges that are too wide, large or hot. No data moves. Returns whether there were any.
+/// Halves the ranges that are too wide, large or hot, while the map has room. No data moves. Returns whether there were any.
 pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
     let settings = &seen.map.settings;
     let before = ranges.len();
+    let mut room = MAX_RANGES.saturating_sub(before);
     for mut range in std::mem::take(ranges) {
         // The part of one store's fair share that this range is.
         let part = range.span.fraction() * seen.groups() as f64;
@@ -93,7 +95,9 @@ pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
         let large = bytes > settings.range_bytes as f64;
         let hot = operations * RANGES_A_STORE as f64 > f64::from(settings.store_operations)
             && part * HOT_RANGES_A_STORE as f64 > 1.5;
-        if (wide || large || hot) && range.joining.is_empty() && range.span.first < range.span.last {
+        let may_split = room > 0 && range.joining.is_empty() && range.span.first < range.span.last;
+        if (wide || large || hot) && may_split {
+            room -= 1;
             let middle = range.span.first.0.midpoint(range.span.last.0);
             ranges.push(Range { span: Span { last: Place(middle), ..range.span }, ..range.clone() });
             range.span.first = Place(middle + 1);

@@ -345,6 +345,19 @@ fn large_and_hot_ranges_split_but_not_for_ever() {
 }
 
 #[test]
+fn ranges_stop_splitting_when_the_map_has_no_room_for_more() {
+    let mut model = Model::new(6, 3);
+    let whole = Range::new(Span::ALL, vec![1, 2, 3]);
+    let mut ranges = vec![whole; wire::map::MAX_RANGES - 1];
+    model.with_stores(|map, stores| {
+        let seen = Sightings::new(map, stores);
+        assert!(shape::split(&mut ranges, &seen));
+        assert!(!shape::split(&mut ranges, &seen));
+    });
+    assert_eq!(ranges.len(), wire::map::MAX_RANGES);
+}
+
+#[test]
 fn spares_come_and_go_with_the_load() {
     let mut model = Model::new(3, 3);
     (4..=12).for_each(|node| model.add(node, node % 3, true));

@@ -110,3 +110,31 @@ fn no_removal_leaves_most_controllers_down() {
     }
     cluster.edit(0, Edit::Remove { node: 3 }).unwrap();
 }
+
+#[test]
+fn new_names_are_refused_before_the_map_outgrows_etcd_and_known_ones_never() {
+    let mut cluster = cluster_with_an_app();
+    let mut random = 1_u64;
+    let mut machine = |number: u16| {
+        let noise = (0..2500).map(|_| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            format!("{random:016x}")
+        });
+        Node {
+            dir: noise.collect(),
+            ..node(&format!("m{number}"), &[(Role::Gateway, ([127, 0, 0, 9], number).into())])
+        }
+    };
+    let refusal = (1..40).find_map(|number| cluster.edit(0, Edit::Join(machine(number))).err());
+    assert!(
+        matches!(&refusal, Some(Declined::Invalid(why)) if why.contains("hence node remove")),
+        "{refusal:?}"
+    );
+    assert!(hence_control::join(&mut cluster.registry.map(), &machine(50)).is_err());
+    cluster.edit(0, Edit::Join(Node { name: "m1".into(), ..machine(51) })).unwrap();
+
+    let long = node(&"n".repeat(256), &[(Role::Gateway, ([127, 0, 0, 9], 52).into())]);
+    assert!(
+        matches!(cluster.edit(0, Edit::Join(long)), Err(Declined::Invalid(why)) if why.contains("255 bytes"))
+    );
+}

@@ -23,6 +23,8 @@ use wire::message::invoke::Bundle;
 
 use crate::{Backend, document};
 
+/// etcd refuses a request of over 1.5 MiB. A longer map than this is compressed.
+const MAX_PLAIN_MAP_BYTES: usize = 1280 << 10;
 const CHUNK_BYTES: usize = 512 << 10;
 /// Short, because a ledger's failover may be waiting while a dead member is tried.
 const MAP_PATIENCE: Duration = Duration::from_millis(700);
@@ -30,6 +32,8 @@ const CODE_PATIENCE: Duration = Duration::from_secs(4);
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
 const COMPACTED: &str = "required revision has been compacted";
 const NO_SPACE: &str = "database space exceeded";
+/// What etcd says of a request that is over its limit, and of one that is far over it.
+const TOO_LARGE: [&str; 2] = ["request is too large", "message larger than max"];
 
 #[derive(Clone, Debug)]
 pub struct EtcdConfig {
@@ -116,12 +120,17 @@ impl Etcd {
                     self.preferred.store(member, Relaxed);
                     return Ok(answer);
                 }
-                // These two are the whole cluster's answers, which another member's failure must not hide.
+                // These three are the whole cluster's answers, which another member's failure must not hide.
                 Ok((_, Err(error))) if error.to_string().contains(COMPACTED) => return Err(error),
                 Ok((_, Err(error))) if error.to_string().contains(NO_SPACE) => {
                     return Err(io::Error::new(
                         io::ErrorKind::StorageFull,
                         "etcd has raised its NOSPACE alarm",
+                    ));
+                }
+                Ok((_, Err(error))) if TOO_LARGE.iter().any(|words| error.to_string().contains(words)) => {
+                    return Err(io::Error::other(
+                        "etcd refuses a value of this size: raise its --max-request-bytes to 1.5 MiB or more",
                     ));
                 }
                 Ok((member, Err(error))) => {
@@ -204,7 +213,10 @@ impl Backend for Etcd {
     fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
         let mut conditions = vec![self.version_is(expected)];
         conditions.extend(new_code.map(|id| self.created(&code_name(id), "GREATER", 0)));
-        let document = document::encode(map);
+        let mut document = document::encode(map);
+        if document.len() > MAX_PLAIN_MAP_BYTES {
+            document = document::encode_compressed(map);
+        }
         let transaction = json!({
             "compare": conditions,
             "success": [

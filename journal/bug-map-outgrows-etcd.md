@@ -1,0 +1,22 @@
+# The map outgrew etcd
+
+**How it showed.** Joins and splits took the map to etcd's limit of 1.5 MiB. The next failover could not be recorded, so writes
+stopped and stayed stopped, and `hence status` said that etcd did not answer. 3,000 serving machines and 25 TB were enough.
+
+**The cause.** The map was plain JSON, and only deploys and keys were held to a size.
+
+**The fix.** A map of over 1.25 MiB is stored with gzip. Each part that can grow has a bound of its own, so that none takes the room of
+failovers and repairs: 384 KiB compressed for nodes and apps, past which a new name, key or deploy is refused, and 16,384 ranges,
+past which none is split. A node that is already in the map is never refused for room. Names may have 255 bytes. If etcd refuses a
+value for its size all the same, the error says that.
+
+**The tests.** `etcd_holds_the_largest_map…` (`registry/tests/backends.rs`) stores in a real etcd 4,000 nodes padded to their bound, the most ranges with a
+quarter of them moving, and 64 ledgers: 4.1 MB as JSON, and 1.1 MB stored. The nodes alone take 138 KB.
+`new_names_are_refused_before…` and `ranges_stop_splitting…` have the bounds. The first reproductions grew the map with names of 100 KB,
+which are now refused, so their passing shows little.
+
+**What it cost.** A second format, `hence-registry-2-gzip`, for large maps alone. Each new name, key or deploy compresses the nodes and apps on the
+controller's thread; not measured. Past 16,384 ranges, ranges grow, and moves take longer. The number of ledgers has no bound, and takes about 0.7 KB each.
+
+**What did not work.** Compressing from 1 MiB kept the test of etcd's alarm, whose map is just over that, from filling etcd. Nothing needs compression
+that early. One bound on the whole document was not tried: placement would have to compress every draft, and ranges could crowd out keys.
