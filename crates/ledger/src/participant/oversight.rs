@@ -60,6 +60,13 @@ impl Participant {
     pub fn report(&mut self, report: &mut Report, cx: &Context) -> Option<LedgerReport> {
         let ledger = cx.ledger;
         let mut closed = Time::ZERO;
+        report.waiting_for.extend(self.forgotten_epoch(cx).map(|epoch| {
+            format!(
+                "ledger {ledger} is at epoch {}, which the registry has lost; if that lasts, restart every ledger \
+                 node and run `hence ledger recover {ledger}`",
+                epoch.number
+            )
+        }));
         match &self.duty {
             Duty::Aside { .. } if self.has_diverged(cx) => report.waiting_for.push(format!(
                 "ledger {ledger} has forked, and is stopped: the registry went back in time, and the ledger went \

@@ -465,3 +465,36 @@ fn an_operators_recovery_gives_way_to_a_longer_log_that_comes_before_it_is_done(
     script.wait(seconds(3));
     script.expect_receipt(0, stamp);
 }
+
+#[test]
+fn members_that_were_left_running_record_their_ledger_again() {
+    let mut script = Script::new(6, Tuning::default());
+    let (mut snapshot, first) = (script.map(), script.members());
+    drain(&mut script, &first);
+    let stamp = script.write(0);
+    snapshot.version = script.map().version;
+    script.edit(|map| *map = snapshot);
+    script.wait(seconds(2));
+    script.expect_receipt(0, stamp);
+    script.write(1);
+    assert_eq!(script.replay().keys, [0, 1]);
+    assert_eq!((script.waiting_for(), script.epoch().losses), (Vec::new(), Vec::new()));
+}
+
+#[test]
+fn nodes_that_were_left_running_say_so_if_no_member_is_left_to_record_it() {
+    let mut script = Script::new(6, Tuning::default());
+    let (mut snapshot, first) = (script.map(), script.members());
+    drain(&mut script, &first);
+    let stamp = script.write(0);
+    script.members().iter().for_each(|&node| script.kill(node));
+    snapshot.version = script.map().version;
+    script.edit(|map| *map = snapshot);
+    expect_to_wait(&mut script, "restart every ledger node");
+
+    nodes(&script).for_each(|node| script.kill(node));
+    nodes(&script).for_each(|node| script.start(node));
+    script.wait(seconds(1));
+    script.recover();
+    script.expect_receipt(0, stamp);
+}
