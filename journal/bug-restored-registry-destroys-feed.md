@@ -20,4 +20,9 @@ The map counts the losses that operators have allowed, so that a node which was 
 controllers. `a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away` is the other side.
 
 **Cost.** One synced write on each ledger node when a deploy changes a feed. A new amendment, a new field in the map, which older maps lack
-harmlessly, and `503 held`. A deploy does not wait for the ledger nodes, so one that none of them has heard of is still forgotten.
+harmlessly, and `503 held`.
+
+**An independent check** closed what was left: a deploy could succeed before any ledger node had heard of it. It now waits for them (rule 78,
+`rule_78_a_deploy_that_raises_a_keep_…`), which takes up to a heartbeat. While a ledger has no member that hears the controllers, a deploy that
+changes a `keep` fails, though it may have been made; so does any deploy with feeds, if the controller has restarted since. A deploy that never
+succeeded can still be forgotten, as can one that every ledger node's disk was too full to note.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lattice::Kind;
 use registry::{Registry, Request};
 use wire::map::{CodeId, Map, NodeId, Role};
 use wire::message::admin::{Admin, Declined, Edit, Reply, Ticket};
@@ -58,6 +59,12 @@ impl Pending {
         }
         ticket.after = ticket.after.max(map.version);
         Ok(false)
+    }
+
+    /// Whether it is a deploy or a rollback, of an app that now has a feed.
+    fn declares_feeds(&self, map: &Map) -> bool {
+        let (Edit::Deploy { app, .. } | Edit::Rollback { app, .. }) = &self.edit else { return false };
+        map.apps.get(app).is_some_and(|app| app.manifest.families.values().any(|it| it.kind == Kind::Feed))
     }
 
     /// Has the map remember it, even if it changed nothing: a copy that came later might.
@@ -211,6 +218,7 @@ impl Desk {
         &mut self,
         map: &Arc<Map>,
         gateways_have: impl Fn(u64) -> bool,
+        ledgers_have: impl Fn(u64) -> bool,
         trouble: Option<&str>,
         io: &mut dyn Io,
     ) {
@@ -218,6 +226,13 @@ impl Desk {
         self.pending.retain(|pending| {
             let late = now >= pending.deadline;
             let reply = match pending.stage {
+                // Rule 78.
+                Stage::Spreading(version) if pending.declares_feeds(map) && !ledgers_have(version) => {
+                    if !late {
+                        return true;
+                    }
+                    Err(Declined::NotNow("the ledgers have yet to hear how much its feeds keep".into()))
+                }
                 Stage::Spreading(version) if late || gateways_have(version) => Ok(Reply::Done(map.clone())),
                 _ if late => Err(Declined::NotNow(format!(
                     "still waiting for {}",

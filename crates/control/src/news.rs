@@ -3,6 +3,7 @@
 //! Most versions only move a ledger or a range, and they come in bursts, when something has failed.
 //! That is the worst time to send a fleet's map to hundreds of roles that make no use of either.
 
+use wire::keeps::Keeps;
 use wire::map::Map;
 
 /// The latest versions that may have changed each thing.
@@ -12,18 +13,22 @@ pub struct News {
     pub of_serving: u64,
     /// Those, or any node.
     pub of_nodes: u64,
+    /// How much a feed keeps: what ledger nodes must have before a deploy is done.
+    pub of_keeps: u64,
 }
 
 impl News {
     pub fn of(first: &Map) -> News {
-        News { of_serving: first.version, of_nodes: first.version }
+        News { of_serving: first.version, of_nodes: first.version, of_keeps: first.version }
     }
 
     pub fn after(self, old: &Map, new: &Map) -> News {
         // A version that was skipped may have reached some nodes, and been undone since.
         let skipped = new.version != old.version + 1;
-        if skipped || (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
+        if skipped || (old.apps != new.apps && Keeps::of(old) != Keeps::of(new)) {
             News::of(new)
+        } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
+            News { of_keeps: self.of_keeps, ..News::of(new) }
         } else if old.nodes != new.nodes {
             News { of_nodes: new.version, ..self }
         } else {

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use follow::Uplink;
 use hence_control::code_id;
 use lattice::Kind;
 use registry::Backend;
-use wire::map::{CodeId, Declaration, Function, Manifest};
+use wire::map::{CodeId, Declaration, Function, Manifest, Role};
 use wire::message::admin::{Admin, Command, Declined, Edit};
 use wire::message::invoke::Bundle;
 use wire::{Message, Peer, Settings};
+use world::Host;
 
 use crate::cluster::{Cluster, deploy, ms};
+use crate::stand_ins::Listener;
 
 fn mutation(guard: Option<&str>) -> Manifest {
     let function = Function { mutation: true, barrier: false, guard: guard.map(Into::into) };
@@ -31,6 +34,30 @@ fn is_refused<T>(result: Result<T, Declined>) -> bool {
     matches!(result, Err(Declined::Invalid(_)))
 }
 
+/// The stand-in for the ledger takes no maps. This takes them in its name.
+fn start_ledger_node(cluster: &mut Cluster) -> Host {
+    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
+    cluster.world.start(host, host.address(1), Listener { uplink, rosters: Vec::new() });
+    host
+}
+
+#[test]
+fn rule_78_a_deploy_that_raises_a_keep_is_not_done_until_the_ledgers_have_heard() {
+    let mut cluster = Cluster::start();
+    let member = start_ledger_node(&mut cluster);
+    cluster.edit(0, deploy("few", family(Kind::Feed, 5))).unwrap();
+    cluster.world.run_for(ms(1000));
+    cluster.world.pause(member);
+    cluster.edit(0, deploy("as few", family(Kind::Feed, 5))).unwrap();
+    for controller in 0..2 {
+        let outcome = cluster.edit(controller, deploy("many", family(Kind::Feed, 1000)));
+        assert!(matches!(outcome, Err(Declined::NotNow(_))), "{:?}", outcome.map(drop));
+    }
+    cluster.edit(0, Edit::Scale { app: "app".into(), min: None, max: Some(1), idle: None }).unwrap();
+    cluster.world.resume(member);
+    cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
+}
+
 #[test]
 fn no_run_of_deploys_and_rollbacks_gets_round_a_refusal() {
     for (before, after) in [
@@ -42,6 +69,7 @@ fn no_run_of_deploys_and_rollbacks_gets_round_a_refusal() {
         (family(Kind::Feed, 10), family(Kind::Feed, 5)),
     ] {
         let mut cluster = Cluster::start();
+        start_ledger_node(&mut cluster);
         cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
         cluster.edit(0, deploy("before", before.clone())).unwrap();
         roll_back(&mut cluster).unwrap();
