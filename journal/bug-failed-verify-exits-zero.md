@@ -14,6 +14,7 @@
 | `down` | Succeed if the processes were in another pid namespace | Fails |
 | `storage drain A B` | Not say that A was left draining when B was refused | Says so |
 
-**Tests.** `exit_statuses.rs`, for printing and the drain. The other four have none.
+**Tests.** `exit_statuses.rs`, for all but `logs`. An independent check added those of `rollback`, `storage add` and `down`. It noted that
+`logs APP` still succeeds without the lines of an agent that the controllers count as down.
 
 **Cost.** Under `set -o pipefail`, `hence logs | head` can now fail.

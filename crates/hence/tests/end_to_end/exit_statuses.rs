@@ -4,9 +4,10 @@ use std::fs::File;
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use crate::harness::{Cluster, transcript};
+use crate::harness::{Cluster, fails, transcript};
 
 #[test]
 fn a_command_that_cannot_print_does_not_succeed() {
@@ -30,4 +31,67 @@ fn a_drain_that_is_refused_half_way_says_what_it_has_begun() {
     cluster.up("--storage 4 --serving 1");
     let complaint = cluster.refuses("storage drain storage-4 storage-1");
     assert!(complaint.contains("too few") && complaint.ends_with("storage-4"), "{complaint}");
+}
+
+/// The map cannot change until this is dropped.
+fn lock_registry(cluster: &Cluster) -> File {
+    let lock = File::create(cluster.dir().join("registry/lock")).unwrap();
+    lock.lock().unwrap();
+    lock
+}
+
+#[test]
+fn storage_is_not_added_until_it_has_joined() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1");
+    let lock = lock_registry(&cluster);
+    let mut add = cluster.command("storage add 1").spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(7));
+    assert_eq!(add.try_wait().unwrap(), None);
+    drop(lock);
+    assert!(add.wait().unwrap().success());
+}
+
+/// The deploy is nearly always first. If it is not, the rollback may rightly succeed.
+#[test]
+fn a_rollback_that_a_deploy_overtakes_does_not_claim_to_have_gone_back() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1");
+    let write = |version| {
+        let source =
+            format!(r#"import {{ query }} from "hence"; export const get = query(() => {version});"#);
+        cluster.write_app("shop", &source);
+    };
+    write(1);
+    let first = cluster.run("deploy shop");
+    write(2);
+    cluster.run("deploy shop");
+    write(3);
+    let lock = lock_registry(&cluster);
+    let [deploy, rollback] = ["deploy shop", "rollback shop"].map(|words| {
+        let child = cluster.command(words).stdout(Stdio::piped()).spawn().unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        child
+    });
+    drop(lock);
+    let [_, rollback] = [deploy, rollback].map(|child| child.wait_with_output().unwrap());
+    let said = String::from_utf8(rollback.stdout).unwrap();
+    let code = said.split_whitespace().last().unwrap_or_default();
+    assert!(!rollback.status.success() || first.contains(code), "{first}, but {said}");
+}
+
+#[test]
+fn down_fails_where_it_cannot_see_the_processes() {
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--fork"]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("this test is left out: it needs `unshare` and user namespaces");
+    }
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1");
+    let complaint = fails(unshare().args([env!("CARGO_BIN_EXE_hence"), "down", "--dir"]).arg(cluster.dir()));
+    assert!(complaint.contains("cannot be seen from here"), "{complaint}");
 }
