@@ -6,7 +6,7 @@ had the newest map. With the stale one they were a majority. The map went back i
 **Cause.** `hence etcd` started etcd as a founder whenever its folder was empty. It then had its old id, and none of its old promises.
 
 **Fix** (rule 75, `commands/etcd.rs`). With an empty folder, etcd is not started until every member has said that its disk is empty too, or
-until a majority has removed the old member and added a new one. A folder with a log is started as `existing`, so etcd never founds by itself.
+until a majority has removed the old member and added a new one. A folder with a leader's entries is started as `existing`, so etcd never founds by itself.
 
 | Also considered | |
 |---|---|
@@ -20,5 +20,7 @@ until a majority has removed the old member and added a new one. A folder with a
 A new registry was then short of a member or two for five seconds, and `machines_join_in_any_order_and_outlive_the_loss_of_two` failed about once in
 forty runs. The list from which a member would be removed is now checked for its own name (`a_founder_that_is_late_does_not_have_itself_removed`).
 
-**Cost.** A new registry needs all its members once, where a majority did. If most founders die between agreeing and writing their logs, all
-must be emptied and started again. A new reply, `Reply::EmptyDisk`. The tests need `etcdctl`.
+**Cost.** A new registry needs all its members once, where a majority did. A new reply, `Reply::EmptyDisk`. The tests need `etcdctl`.
+
+**An independent check** killed members during foundings and replacements, and booted two empty ones in random orders, on real etcd. No value was lost,
+but a founding [could be stuck for good](bug-cut-short-founding-is-stuck.md).

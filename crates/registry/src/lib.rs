@@ -25,7 +25,7 @@ use wire::map::{CodeId, Map};
 use wire::message::invoke::Bundle;
 
 pub use etcd::members::{Member, Members};
-pub use etcd::{EtcdConfig, Tls};
+pub use etcd::{EtcdConfig, Tls, wal};
 pub use memory::Memory;
 pub use threaded::Threaded;
 

@@ -7,17 +7,19 @@
 //! So with an empty folder etcd is not started until one of two things is known:
 //!
 //! - **Every member's disk is empty.** Each waiting process draws a name, and tells it to the others on its port for
-//!   peers. One that has all the names founds the registry with that list. The rest find their own names in its list,
+//!   peers. The first member founds the registry once it has all the names. The rest find their own names in its list,
 //!   and so know that they are founders too. No later process can draw the same name.
 //! - **A majority of the others has replaced it**, by a member with a new id, which has acknowledged nothing.
+//!
+//! A disk also counts as empty if its member has never had an entry from a leader. So a founding that is cut short begins again.
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use registry::{Member, Members};
+use registry::{Member, Members, wal};
 use wire::message::admin::{self, Admin, Reply};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
@@ -60,22 +62,18 @@ impl Etcd {
         })?;
         let (Planned { host, port, .. }, listen) = (own, resolve(&own.host)?);
 
-        let identity = if self.has_log()? {
-            let members = planned.iter().map(|it| Member { name: it.name(), peer_url: it.peer_url() });
-            as_existing(own, &Vec::from_iter(members))
-        } else {
+        let identity = if self.is_empty()? {
             // The others will count on this process, so first see that it can go on.
             Command::new("etcd").arg("--version").stdout(Stdio::null()).status().context(NO_ETCD)?;
             crate::cluster::make_private(&self.data)?;
             let members = Members::new(&cluster.etcd_config(etcd))?;
             let founder_name = format!("{}-{}", own.name(), crate::random_hex::<8>());
             let identity = Newcomer { cluster, members, planned: &planned, own, founder_name }.enter()?;
-            // A database that has lost its log is the old member's, and etcd would build on it.
-            let remains = self.data.join("member");
-            if remains.exists() {
-                std::fs::rename(&remains, remains.with_extension(crate::random_hex::<4>()))?;
-            }
+            self.set_remains_aside()?;
             identity
+        } else {
+            let members = planned.iter().map(|it| Member { name: it.name(), peer_url: it.peer_url() });
+            as_existing(own, &Vec::from_iter(members))
         };
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
@@ -110,20 +108,47 @@ impl Etcd {
         Err(command.args(self.more).exec()).context(NO_ETCD)
     }
 
-    /// Whether etcd will find a write-ahead log, which is what it goes by itself.
-    fn has_log(&self) -> Result<bool> {
+    fn log_folder(&self) -> PathBuf {
         let mut words = self.more.iter().flat_map(|word| word.splitn(2, '='));
         let chosen = words.find(|word| word.trim_start_matches('-') == "wal-dir").and_then(|_| words.next());
         let chosen =
             chosen.map(PathBuf::from).or_else(|| std::env::var_os("ETCD_WAL_DIR").map(PathBuf::from));
-        let folder = chosen.unwrap_or_else(|| self.data.join("member/wal"));
-        match std::fs::read_dir(&folder) {
-            Ok(files) => {
-                Ok(files.flatten().any(|file| file.path().extension().is_some_and(|it| it == "wal")))
+        chosen.unwrap_or_else(|| self.data.join("member/wal"))
+    }
+
+    /// Whether etcd would find no write-ahead log, which is what it goes by itself, or only that of a founding which
+    /// was cut short. A restored member has heard from no leader either, but it has a snapshot.
+    fn is_empty(&self) -> Result<bool> {
+        match &files_in(&self.log_folder(), "wal")?[..] {
+            [] => Ok(true),
+            [only] if only.ends_with(wal::FIRST_FILE) => {
+                let is_unused = wal::has_only_founding(only)
+                    .with_context(|| format!("cannot read {}", only.display()))?;
+                Ok(is_unused && files_in(&self.data.join("member/snap"), "snap")?.is_empty())
             }
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
-            Err(error) => Err(error).with_context(|| format!("cannot read {}", folder.display())),
+            _ => Ok(false),
         }
+    }
+
+    /// What an empty disk still has is the old member's, and etcd would build on it.
+    fn set_remains_aside(&self) -> std::io::Result<()> {
+        for remains in [self.data.join("member"), self.log_folder().join(wal::FIRST_FILE)] {
+            if remains.exists() {
+                std::fs::rename(&remains, remains.with_extension(crate::random_hex::<4>()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn files_in(folder: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+    match std::fs::read_dir(folder) {
+        Ok(files) => {
+            let paths = files.flatten().map(|file| file.path());
+            Ok(paths.filter(|path| path.extension().is_some_and(|it| it == extension)).collect())
+        }
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", folder.display())),
     }
 }
 
@@ -171,6 +196,10 @@ impl Newcomer<'_> {
         loop {
             let absent = match self.founders() {
                 Ok(founders) => return Ok(self.as_founder(founders)),
+                Err(absent) if absent.is_empty() => {
+                    std::thread::sleep(RETRY_AFTER);
+                    continue;
+                }
                 Err(absent) => absent.join(", "),
             };
             let error = match self.members.replace(&self.own.peer_url(), &self.founder_name) {
@@ -211,7 +240,9 @@ impl Newcomer<'_> {
                 absent.push(format!("{}:{}", member.host, member.port));
             }
         }
-        if absent.is_empty() { Ok(founders) } else { Err(absent) }
+        // If each made its own list, a restart between two of them would make two registries.
+        let is_first = self.own.name() == self.planned[0].name();
+        if absent.is_empty() && is_first { Ok(founders) } else { Err(absent) }
     }
 
     fn founder_name_of(&self, member: &Planned) -> Option<String> {

@@ -133,6 +133,27 @@ fn a_founder_that_is_late_does_not_have_itself_removed() {
     assert_eq!(ids(&fleet.etcd_members(0)), ids(&before));
 }
 
+/// As after a power failure during the founding: the names in its log are those of processes that have gone.
+#[test]
+fn a_founder_that_was_stopped_before_any_election_does_not_block_the_founding() {
+    let fleet = Fleet::init("etcds", 3);
+    let url = |machine, offset| format!("http://{}:{}", host(machine), fleet.etcd_port + offset);
+    let founders = Vec::from_iter((0..3).map(|machine| format!("gone-{machine}={}", url(machine, 1))));
+    let mut etcd = Command::new("etcd");
+    etcd.current_dir(&fleet.cluster.scratch).stderr(std::process::Stdio::null());
+    etcd.args(["--name=gone-1", "--data-dir=etcd-1", &format!("--initial-cluster={}", founders.join(","))]);
+    etcd.args(["--listen-client-urls", &url(1, 0), "--advertise-client-urls", &url(1, 0)]);
+    etcd.args(["--listen-peer-urls", &url(1, 1), "--initial-advertise-peer-urls", &url(1, 1)]);
+    let mut founder = etcd.spawn().unwrap();
+    let log = fleet.cluster.scratch.path().join("etcd-1/member/wal");
+    eventually("it has made its log", || log.exists().then_some(()));
+    founder.kill().unwrap();
+    founder.wait().unwrap();
+
+    let _members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
+}
+
 fn orders(keep: u32) -> String {
     format!(
         r#"import {{ feed, mutation, query }} from "hence";

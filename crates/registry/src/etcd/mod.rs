@@ -6,6 +6,7 @@
 
 pub mod members;
 mod space;
+pub mod wal;
 
 use std::collections::BTreeSet;
 use std::io;
