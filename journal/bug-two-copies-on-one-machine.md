@@ -16,3 +16,7 @@ the machines that have one. A range or a ledger whose copies share a machine mov
 That includes an existing cluster on two machines. They used to be acknowledged, and would not have outlived those two. No format changed.
 
 Containers on one host that have addresses of their own cannot be told from machines.
+
+An independent check made clusters with b050f8b in which ranges and ledgers shared machines, some with one machine in several zones, and started them
+with this build. That [was refused](bug-ledger-folders-refused.md) at first. Now `verify` fails, the copies move, and it passes; on two machines that takes a third.
+Waiting for a third is forced: a write that is acknowledged on two machines does not outlive two. A machine whose nodes give different addresses still counts as several.

@@ -10,12 +10,21 @@ use std::path::Path;
 const PREFIX: &str = "format-";
 
 /// The version of everything in one kind of data folder.
-pub struct Format(String);
+pub struct Format {
+    version: String,
+    /// An earlier version, whose files are all valid in this one.
+    extends: Option<&'static str>,
+}
 
 impl Format {
     /// Names a format. Two are the same only if their versions read the same.
     pub fn new(version: impl ToString) -> Format {
-        Format(version.to_string())
+        Format { version: version.to_string(), extends: None }
+    }
+
+    /// Also takes a folder of an `earlier` version that this one only adds to. Claiming it marks it as this one's.
+    pub fn extending(self, earlier: &'static str) -> Format {
+        Format { extends: Some(earlier), ..self }
     }
 
     /// Fails with `InvalidData` if the folder holds data in any other format. It writes nothing.
@@ -25,19 +34,20 @@ impl Format {
             entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())),
         };
         let names: Vec<String> = names.collect::<io::Result<_>>()?;
-        let other = names.iter().filter_map(|name| name.strip_prefix(PREFIX)).find(|found| *found != self.0);
+        let marks = || names.iter().filter_map(|name| name.strip_prefix(PREFIX));
+        let other = marks().find(|&found| found != self.version && Some(found) != self.extends);
         // A file system's root has a `lost+found` from the start.
         let is_empty = names.iter().all(|name| name == "lost+found");
         let found = match other {
             Some(version) => format!("format {version}"),
-            None if is_empty || folder.join(self.mark()).try_exists()? => return Ok(()),
+            None if is_empty || marks().next().is_some() => return Ok(()),
             None => "a format from before folders were marked".into(),
         };
         let message = format!(
             "{} was written by another version of hence, in {found}, and this one reads only format {}; \
              nothing in it has been changed, so run the version that wrote it",
             folder.display(),
-            self.0
+            self.version
         );
         Err(io::Error::new(ErrorKind::InvalidData, message))
     }
@@ -50,14 +60,17 @@ impl Format {
         if !mark.try_exists()? {
             let new_folders = folder.ancestors().position(Path::exists).unwrap_or(0);
             fs::create_dir_all(&folder)?;
-            File::create(&mark)?;
+            match self.extends.map(|earlier| folder.join(Format::new(earlier).mark())) {
+                Some(earlier) if earlier.try_exists()? => fs::rename(earlier, &mark)?,
+                _ => drop(File::create(&mark)?),
+            }
             mark.ancestors().take(new_folders + 3).try_for_each(|path| File::open(path)?.sync_all())?;
         }
         Ok(())
     }
 
     fn mark(&self) -> String {
-        format!("{PREFIX}{}", self.0)
+        format!("{PREFIX}{}", self.version)
     }
 }
 
@@ -77,5 +90,16 @@ mod tests {
         fs::remove_file(folder.join("format-2")).unwrap();
         assert_eq!(Format::new(2).claim(&folder).unwrap_err().kind(), ErrorKind::InvalidData);
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_folder_of_an_extended_format_is_taken_and_then_closed_to_the_earlier_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, later) = (folder.path(), Format::new(3).extending("2"));
+        Format::new(2).claim(folder).unwrap();
+        later.check(folder).unwrap();
+        Format::new(2).check(folder).unwrap();
+        later.claim(folder).unwrap();
+        assert!(Format::new(2).check(folder).is_err() && Format::new(3).check(folder).is_ok());
     }
 }

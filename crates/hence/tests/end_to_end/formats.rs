@@ -87,3 +87,11 @@ fn an_unreadable_log_is_kept_reported_and_copied_again() {
     }
     assert!(cluster.run("status --json").contains(r#""ledger.kept_files":1"#));
 }
+
+/// If this fails, a type in the ledgers' files has changed. Say in `folder_format` whether the old ones still decode.
+#[test]
+fn a_ledger_takes_a_folder_of_the_format_that_its_own_extends() {
+    let folder = tempfile::tempdir().unwrap();
+    medium::Format::new("3-9443fc1165872ba3").claim(folder.path()).unwrap();
+    ledger::folder_format().claim(folder.path()).unwrap();
+}

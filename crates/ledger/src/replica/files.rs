@@ -33,7 +33,12 @@ const AGES_BYTES: usize = 1 + 25 * super::ages::MAX_NOTES;
 /// Returns the format of a ledger node's folder: its layout, and the shape of all that is kept there.
 pub fn folder_format() -> medium::Format {
     let shape = wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
-    medium::Format::new(format!("{LAYOUT}-{shape:016x}"))
+    let version = format!("{LAYOUT}-{shape:016x}");
+    match version.as_str() {
+        // It only added a last variant to `Op` and to `Issued`, and files that may be missing.
+        "3-966c5c00e9a0df73" => medium::Format::new(version).extending("3-9443fc1165872ba3"),
+        _ => medium::Format::new(version),
+    }
 }
 
 fn epoch_file(ledger: LedgerId) -> String {
