@@ -13,4 +13,12 @@ The council's name now has the addresses in it, so that no grant from before a m
 `a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one`.
 
 **What it cost.** Such a replacement takes a lease or two longer, and gateways renew their leases at each step. With most controllers and their disks gone, it waits until an operator gives
-`--take-over`: nothing in the cluster can tell that from a partition. Two live processes with one address, or with images of one disk, are still taken for one.
+`--take-over`: nothing in the cluster can tell that from a partition.
+
+An independent check found that a folder which had been replaced at its own address still counted as the controller's own, and moved at once. Rule 107 ends that:
+see [the replaced node](bug-replaced-node-returns.md).
+
+**Still open.** A controller's clone, made from a block image or given its IP address, counts as that controller while a partition hides the original.
+`known_issue_a_clone_of_a_running_controller_counts_in_a_second_majority` shows it. To the near side, an image that starts while other controllers are silent
+is exactly a controller that has restarted while those are lost, and there it must go on. Making it wait for the others would break the promise of progress, and making leases
+depend on etcd would stop requests whenever that is down. An empty disk at the same address could be made to wait, but then two wiped controllers of three would need an operator.

@@ -13,3 +13,8 @@ A folder notes the addresses that it asks for first, so a crash while it moves d
 
 **What it cost.** Nodes and heartbeats have one more field; an older map reads it as zero. A replaced machine stays out even if its replacement dies, until it is started
 with `--take-over`. Letting it wait and take the name by itself was rejected: after a power failure it could shut out the machine with the newer data.
+
+An independent check replaced a folder at its own address, and then started the old one at another. It took the name back, and locked the new one out.
+A controller or storage node that starts in place on another folder now raises its tenure (rule 107), at the cost of a write to the registry. A controller waits
+for that; storage goes on without it if etcd is down. The test is `a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_from_another`.
+It also showed that with no controller up, a replaced controller waited without saying why. It is now refused at once.

@@ -10,3 +10,5 @@ It also sends a change that seems to be none, as the controller that it read fro
 **Test.** `an_edit_of_the_settings_does_not_undo_one_that_it_has_not_seen`.
 
 **What it cost.** `Edit::Settings` has changed.
+
+An independent check added `settings_that_are_changed_at_once_all_take_effect`, for the command's repeats.

@@ -10,3 +10,6 @@ Controllers hold the join back while they still hear that other node. A new name
 **Tests.** `nodes_swap_addresses_but_take_none_from_one_that_is_running`, and from end to end `a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one`.
 
 **What it cost.** Nothing.
+
+An independent check found that such an address made all the other storage at 127.0.0.1 count as one machine, so no ledger could fail over until that node was back.
+It is now left out of that question: `a_local_cluster_stays_one_while_a_node_has_lost_its_address_to_another`.

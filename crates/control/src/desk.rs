@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lattice::Kind;
 use registry::{Registry, Request};
+use wire::import::ImportEdit;
 use wire::map::{CodeId, Map, NodeId, Role};
 use wire::message::admin::{Admin, Declined, Edit, Reply, Ticket};
 use wire::{Io, Moment, Peer};
@@ -44,9 +45,25 @@ struct Pending {
 }
 
 impl Pending {
+    /// Joins, and the ends of an import's parts, come by the thousand. They are told from later edits by what they say.
+    fn is_remembered(&self) -> bool {
+        !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::Begin { .. } | ImportEdit::End { .. }))
+    }
+
+    /// Rule 106. Refuses a join if another process has got the name since it was sent. If its own is still there, it asks again.
+    fn check_precedence(&self, map: &Map) -> Result<(), Declined> {
+        match (&self.edit, self.ticket) {
+            (Edit::Join(node), Some(ticket)) if edits::has_gone_elsewhere(map, node, ticket.after) => {
+                Err(Declined::NotNow(format!("another process has just joined as {}", node.name)))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Rule 84. Whether it has been carried out already, by this controller or another.
     fn is_done(&mut self, map: &Map) -> Result<bool, Declined> {
-        let Some(ticket) = &mut self.ticket else { return Ok(false) };
+        let is_remembered = self.is_remembered();
+        let Some(ticket) = self.ticket.as_mut().filter(|_| is_remembered) else { return Ok(false) };
         if matches!(self.stage, Stage::Spreading(_))
             || map.recent_edits.done.iter().any(|&(id, _)| id == ticket.id)
         {
@@ -70,7 +87,8 @@ impl Pending {
     /// Has the map remember it, even if it changed nothing: a copy that came later might.
     fn note_in(&self, draft: &mut Map) {
         let recent = &mut draft.recent_edits;
-        recent.done.extend(self.ticket.map(|ticket| (ticket.id, draft.version + 1)));
+        let ticket = self.ticket.filter(|_| self.is_remembered());
+        recent.done.extend(ticket.map(|ticket| (ticket.id, draft.version + 1)));
         if recent.done.len() > REMEMBERED {
             (_, recent.forgotten) = recent.done.remove(0);
         }
@@ -104,8 +122,6 @@ impl Desk {
         // Rule 84. It may have lain in a socket for long. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
         let (stage, deadline) = (Stage::Unread, if sent <= now { sent + PATIENCE } else { now });
-        // A whole fleet may join at once, and a process that is waiting to join has had no later say.
-        let ticket = ticket.filter(|_| !matches!(edit, Edit::Join(_)));
         self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
     }
 
@@ -133,9 +149,10 @@ impl Desk {
         }
     }
 
-    /// The code of the deploy that is being swapped in, if any is.
-    pub fn new_code(&self) -> Option<CodeId> {
-        self.pending.iter().find(|pending| pending.stage == Stage::Swapping)?.code
+    /// The code and the deadline of the edit that is being swapped in, if any is.
+    pub fn terms_of_swap(&self) -> (Option<CodeId>, Option<Moment>) {
+        let swapping = self.pending.iter().find(|pending| pending.stage == Stage::Swapping);
+        swapping.map_or((None, None), |pending| (pending.code, Some(pending.deadline)))
     }
 
     pub fn wants_read(&self) -> bool {
@@ -190,10 +207,10 @@ impl Desk {
                 return true;
             }
             let mut draft = map.clone();
-            let applied = edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid);
-            if let Err(declined) =
-                applied.and_then(|()| edits::check_the_living(&pending.edit, map, &draft, is_up))
-            {
+            let verdict = (edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid))
+                .and_then(|()| pending.check_precedence(map))
+                .and_then(|()| edits::check_the_living(&pending.edit, map, &draft, is_up));
+            if let Err(declined) = verdict {
                 answer(pending.from, pending.id, Err(declined), io);
                 return false;
             }

@@ -97,13 +97,14 @@ impl Keeper {
         &mut self,
         mut draft: Map,
         new_code: Option<CodeId>,
+        deadline: Option<Moment>,
         registry: &mut dyn Registry,
         now: Moment,
     ) {
         self.keeps.mend(&mut draft);
         draft.version += 1;
         self.busy = true;
-        registry.submit(Request::Swap { map: Arc::new(draft), new_code }, now);
+        registry.submit(Request::Swap { map: Arc::new(draft), new_code, deadline }, now);
     }
 
     /// Reads if it is time to, or if a read is `wanted` and the registry is well. Says if it did.

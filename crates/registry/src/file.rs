@@ -15,7 +15,7 @@ use tempfile::NamedTempFile;
 use wire::map::{CodeId, Map};
 use wire::message::invoke::Bundle;
 
-use crate::{Backend, document};
+use crate::{Backend, IsLate, document, require_in_time};
 
 /// The version of the folder's layout. Each document in it has a version and a checksum of its own.
 const FOLDER_FORMAT: u32 = 1;
@@ -63,6 +63,17 @@ impl Folder {
         File::open(&self.0)?.sync_all()
     }
 
+    fn remove_drafts(&self, older_than: Duration) -> io::Result<()> {
+        for file in fs::read_dir(&self.0)?.flatten() {
+            let age = file.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+            if file.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && age > Some(older_than) {
+                // Another controller may get there first.
+                let _ = fs::remove_file(file.path());
+            }
+        }
+        Ok(())
+    }
+
     /// Held until the file is dropped or the process dies.
     fn lock(&self) -> io::Result<File> {
         let (lock, asked) = (File::create(self.0.join("lock"))?, Instant::now());
@@ -71,6 +82,8 @@ impl Folder {
                 Ok(()) => return Ok(lock),
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if asked.elapsed() > LOCK_PATIENCE => {
+                    // Rule 105. It would rename its draft on waking, however late that was.
+                    self.remove_drafts(LOCK_PATIENCE)?;
                     return Err(io::Error::other("a frozen controller holds its lock: resume or kill it"));
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(1)),
@@ -97,12 +110,19 @@ impl Backend for Folder {
         Ok(map)
     }
 
-    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
+    fn replace(
+        &self,
+        expected: u64,
+        map: &Map,
+        new_code: Option<CodeId>,
+        is_late: Option<IsLate>,
+    ) -> io::Result<bool> {
         let draft = self.draft(&document::encode(map))?;
         let lock = self.lock()?;
         if self.version()? != expected || new_code.is_some_and(|id| !self.0.join(code_name(id)).exists()) {
             return Ok(false);
         }
+        is_late.map_or(Ok(()), require_in_time)?;
         draft.persist(self.0.join(MAP))?;
         drop(lock);
         self.sync_names().map(|()| true)
@@ -140,14 +160,7 @@ impl Backend for Folder {
     }
 
     fn free_space(&self) -> io::Result<()> {
-        for file in fs::read_dir(&self.0)?.flatten() {
-            let age = file.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-            if file.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && age > Some(ABANDONED_AFTER) {
-                // Another controller may get there first.
-                let _ = fs::remove_file(file.path());
-            }
-        }
-        Ok(())
+        self.remove_drafts(ABANDONED_AFTER)
     }
 
     fn code(&self, id: CodeId) -> io::Result<Option<Bundle>> {

@@ -48,6 +48,18 @@ pub fn lost_map() -> io::Error {
     io::Error::other("it has lost the cluster's map: restore it from a snapshot")
 }
 
+/// Tells whether it has become too late for a write. A backend asks as late as it can, and sees to it that a
+/// process which freezes after the answer does not make the write on waking.
+pub type IsLate<'a> = &'a dyn Fn() -> bool;
+
+fn require_in_time(is_late: IsLate) -> io::Result<()> {
+    if is_late() {
+        Err(io::Error::new(io::ErrorKind::TimedOut, "an edit was held up for too long"))
+    } else {
+        Ok(())
+    }
+}
+
 /// Linearizable and durable. A write that returns an error may still have happened.
 pub trait Backend: Send + Sync {
     /// The map, if there is one and its version is above `version`. If there is none and `version` is not zero, it
@@ -56,7 +68,13 @@ pub trait Backend: Send + Sync {
 
     /// Stores `map` if the stored version is `expected`, where zero means that there is no map, and
     /// `new_code` is stored. That is the code which `map` may name though the stored map does not.
-    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool>;
+    fn replace(
+        &self,
+        expected: u64,
+        map: &Map,
+        new_code: Option<CodeId>,
+        is_late: Option<IsLate>,
+    ) -> io::Result<bool>;
 
     /// Fails with [`io::ErrorKind::StorageFull`] rather than take the room that the map may need.
     fn put_code(&self, id: CodeId, bundle: &Bundle) -> io::Result<()>;
@@ -94,12 +112,12 @@ pub trait Backend: Send + Sync {
 
     /// Founds a cluster, unless there is one.
     fn create(&self, map: &Map) -> io::Result<bool> {
-        self.replace(0, map, None)
+        self.replace(0, map, None, None)
     }
 
     /// Stores `map` if it is the very next version.
     fn swap(&self, map: &Map) -> io::Result<bool> {
-        self.replace(map.version - 1, map, None)
+        self.replace(map.version - 1, map, None, None)
     }
 }
 
@@ -117,8 +135,15 @@ pub trait Registry: Send {
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    Read { newer_than: u64 },
-    Swap { map: Arc<Map>, new_code: Option<CodeId> },
+    Read {
+        newer_than: u64,
+    },
+    /// It is not made after the `deadline`.
+    Swap {
+        map: Arc<Map>,
+        new_code: Option<CodeId>,
+        deadline: Option<Moment>,
+    },
     PutCode(CodeId, Arc<Bundle>),
     GetCode(CodeId),
     Collect(BTreeSet<CodeId>),
@@ -134,13 +159,15 @@ pub enum Response {
 }
 
 impl Request {
-    fn run(self, backend: &dyn Backend) -> Response {
+    fn run(self, backend: &dyn Backend, clock: impl Fn() -> Moment) -> Response {
         match self {
             Request::Read { newer_than } => {
                 Response::Read(backend.newer_than(newer_than).map(|map| map.map(Arc::new)))
             }
-            Request::Swap { map, new_code } => {
-                Response::Swap(map.clone(), backend.replace(map.version - 1, &map, new_code))
+            Request::Swap { map, new_code, deadline } => {
+                let is_late = deadline.map(|deadline| move || clock() >= deadline);
+                let is_late = is_late.as_ref().map(|is_late| is_late as IsLate);
+                Response::Swap(map.clone(), backend.replace(map.version - 1, &map, new_code, is_late))
             }
             Request::PutCode(id, bundle) => Response::PutCode(id, backend.put_code(id, &bundle)),
             Request::GetCode(id) => Response::GetCode(id, backend.code(id)),

@@ -9,7 +9,7 @@ use wire::Moment;
 use wire::map::{CodeId, Map};
 use wire::message::invoke::Bundle;
 
-use crate::{Backend, Registry, Request, Response};
+use crate::{Backend, IsLate, Registry, Request, Response, require_in_time};
 
 const LATENCY: Duration = Duration::from_millis(3);
 
@@ -57,7 +57,14 @@ impl Backend for Memory {
         Ok((contents.map.version > version).then(|| contents.map.clone()))
     }
 
-    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
+    fn replace(
+        &self,
+        expected: u64,
+        map: &Map,
+        new_code: Option<CodeId>,
+        is_late: Option<IsLate>,
+    ) -> io::Result<bool> {
+        is_late.map_or(Ok(()), require_in_time)?;
         let mut contents = self.reach()?;
         let matches =
             contents.map.version == expected && new_code.is_none_or(|id| contents.code.contains_key(&id));
@@ -102,7 +109,7 @@ struct Client {
 
 impl Registry for Client {
     fn submit(&mut self, request: Request, now: Moment) {
-        self.responses.push_back((now + LATENCY, request.run(&self.registry)));
+        self.responses.push_back((now + LATENCY, request.run(&self.registry, || now)));
     }
 
     fn next(&mut self, now: Moment) -> Option<Response> {

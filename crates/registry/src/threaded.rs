@@ -13,8 +13,12 @@ pub struct Threaded {
 }
 
 impl Threaded {
-    /// `wake` is called after each response, to give the machine a turn.
-    pub fn spawn(backend: Box<dyn Backend>, wake: impl Fn() + Send + Sync + 'static) -> Threaded {
+    /// `clock` is the machine's. `wake` is called after each response, to give the machine a turn.
+    pub fn spawn(
+        backend: Box<dyn Backend>,
+        clock: fn() -> Moment,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> Threaded {
         let shared = Arc::new((backend, wake));
         let (respond, responses) = mpsc::channel();
         let worker = || {
@@ -23,7 +27,7 @@ impl Threaded {
             std::thread::spawn(move || {
                 let (backend, wake) = &*shared;
                 for request in requests {
-                    if respond.send(request.run(&**backend)).is_ok() {
+                    if respond.send(request.run(&**backend, clock)).is_ok() {
                         wake();
                     }
                 }

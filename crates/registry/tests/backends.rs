@@ -84,11 +84,11 @@ fn never_deletes_what_the_map_names(backend: &dyn Backend, map: Map) {
     // The deletion comes first, and the deploy has to store its code again.
     assert_eq!(backend.collect(&[id].into()).unwrap(), [other].into());
     assert_eq!(backend.code(id).unwrap(), None);
-    assert!(!backend.replace(map.version, &deployed, Some(id)).unwrap());
+    assert!(!backend.replace(map.version, &deployed, Some(id), None).unwrap());
     backend.put_code(id, &Bundle::of("again")).unwrap();
 
     // The deploy comes first, and a deletion that was decided before it does nothing.
-    assert!(backend.replace(map.version, &deployed, Some(id)).unwrap());
+    assert!(backend.replace(map.version, &deployed, Some(id), None).unwrap());
     assert!(!backend.delete_code(id, map.version).unwrap());
     assert_eq!(backend.collect(&[id, other].into()).unwrap(), BTreeSet::new());
     assert_eq!(backend.stored_code().unwrap(), [id].into());
@@ -99,7 +99,7 @@ fn never_deletes_what_the_map_names(backend: &dyn Backend, map: Map) {
             for id in (10..20).map(CodeId) {
                 let next = running(&map, id);
                 if backend.put_code(id, &bundle).is_ok()
-                    && backend.replace(map.version, &next, Some(id)).unwrap()
+                    && backend.replace(map.version, &next, Some(id), None).unwrap()
                 {
                     assert!(backend.code(id).unwrap().is_some_and(|stored| stored == bundle));
                     map = next;
@@ -116,6 +116,27 @@ fn never_deletes_what_the_map_names(backend: &dyn Backend, map: Map) {
 fn a_folder_keeps_the_contract() {
     let folder = tempfile::tempdir().unwrap();
     keeps_the_contract(&Location::File(folder.path().join("registry")));
+}
+
+/// `freeze` holds the writer up just after it has found that it is in time.
+fn makes_no_edit_late(backend: &dyn Backend, freeze: impl Fn()) {
+    assert!(backend.create(&first_map()).unwrap());
+    let edited = Map { version: 2, ..first_map() };
+    assert!(backend.replace(1, &edited, None, Some(&|| true)).is_err());
+    let is_late = || {
+        freeze();
+        false
+    };
+    assert!(backend.replace(1, &edited, None, Some(&is_late)).is_err());
+    assert_eq!(backend.read().unwrap(), Some(first_map()));
+    assert!(backend.replace(1, &edited, None, Some(&|| false)).unwrap());
+}
+
+#[test]
+fn a_writer_that_froze_with_a_folders_lock_makes_no_edit_on_waking() {
+    let folder = tempfile::tempdir().unwrap();
+    let backend = open(&Location::File(folder.path().join("registry"))).unwrap();
+    makes_no_edit_late(&*backend, || assert!(backend.swap(&Map { version: 2, ..first_map() }).is_err()));
 }
 
 struct Etcd {
@@ -180,6 +201,20 @@ fn etcd_keeps_the_contract_for_two_clusters_and_outlives_a_member() {
     etcd.members[0].wait().unwrap();
     etcd.await_quorum();
     keeps_the_contract(&Location::Etcd(EtcdConfig { cluster: "two".into(), ..etcd.config.clone() }));
+}
+
+#[test]
+fn etcd_refuses_an_edit_whose_writer_froze_before_sending_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = Etcd::start(1, folder.path(), None);
+    let http: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("http://{}/v3/lease/leases", etcd.config.endpoints[0]);
+    let leases = || http.post(&url).send("{}").unwrap().body_mut().read_to_string().unwrap();
+    makes_no_edit_late(&*open(&Location::Etcd(etcd.config.clone())).unwrap(), || {
+        while leases().contains("leases") {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
 }
 
 #[test]

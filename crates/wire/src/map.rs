@@ -2,7 +2,7 @@
 //! by an operator's command, and is never consulted on a request's path except from memory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use causal::{LedgerId, Time};
 use lattice::{Kind, Place, Span, Text};
@@ -34,6 +34,18 @@ pub enum MachineId {
     At(IpAddr),
     /// A node that stands for a machine, as in a local cluster.
     Own(NodeId),
+}
+
+/// The first half of the IPv6 addresses that lead nowhere. See RFC 6666.
+const DISCARD_PREFIX: u128 = 0x100 << 48;
+
+/// An address of its own, at which nothing listens, for a role whose whereabouts are not known.
+pub fn nowhere(node: NodeId, role: Role) -> Address {
+    (Ipv6Addr::from_bits(DISCARD_PREFIX << 64 | u128::from(node)), 1 + role as u16).into()
+}
+
+fn is_nowhere(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V6(ip) if ip.to_bits() >> 64 == DISCARD_PREFIX)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +97,7 @@ impl Map {
     pub fn machine(&self, node: NodeId) -> MachineId {
         let is_local = || {
             let mut storage = self.with_role(Role::Ledger).chain(self.with_role(Role::Store));
-            storage.all(|(_, address)| address.ip() == Ipv4Addr::LOCALHOST)
+            storage.all(|(_, address)| address.ip() == Ipv4Addr::LOCALHOST || is_nowhere(address.ip()))
         };
         match self.nodes.get(&node).and_then(|node| node.roles.values().next()).map(Address::ip) {
             Some(ip) if ip != Ipv4Addr::LOCALHOST || !is_local() => MachineId::At(ip),
@@ -137,7 +149,7 @@ impl Map {
         self.with_role(Role::Controller).map(id).eq(other.with_role(Role::Controller).map(id))
     }
 
-    /// Whether a node has gone to other addresses since a process joined as it, with that [`Node::tenure`].
+    /// Whether a node has gone to other addresses or another folder since a process joined as it, with that [`Node::tenure`].
     pub fn has_replaced(&self, node: NodeId, tenure: u64) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.tenure > tenure)
     }
@@ -195,7 +207,7 @@ pub struct Node {
     pub draining: bool,
     /// The controllers may set and clear `draining`, as disk use and load call for.
     pub spare: bool,
-    /// Rises each time that its name goes to other addresses, to about the version of the map. Zero until then.
+    /// Rises each time that its name goes to other addresses or another folder, to about the version of the map. Zero until then.
     #[serde(default)]
     pub tenure: u64,
 }

@@ -1,11 +1,12 @@
 use causal::Time;
 use follow::Uplink;
-use hence_control::code_id;
+use hence_control::{Controller, code_id};
+use registry::{Registry, Request, Response};
 use wire::map::{AppKey, Function, Manifest, Node, Role};
 use wire::message::admin::{Command, Declined, Edit, Reply, Ticket};
 use wire::message::control::{Amendment, Control};
 use wire::message::invoke::{Bundle, Invoke};
-use wire::{Message, Peer, Settings};
+use wire::{Message, Moment, Peer, Settings};
 
 use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
@@ -180,7 +181,7 @@ fn a_new_cluster_uses_spares_only_for_stores_that_do_not_come() {
     }
 }
 
-fn ticket(cluster: &mut Cluster, controller: usize, id: u64) -> Ticket {
+pub fn ticket(cluster: &mut Cluster, controller: usize, id: u64) -> Ticket {
     let status = cluster.status(controller);
     Ticket { id, after: status.map.version, sent_after: status.taken }
 }
@@ -212,6 +213,47 @@ fn an_edit_that_comes_late_or_again_does_not_undo_a_later_one() {
     }
     let again = Ticket { after: first.after, ..ticket(&mut cluster, 0, first.id) };
     assert!(send(&mut cluster, &add, again).is_err() && keys(&cluster) == 0, "a try after it was forgotten");
+}
+
+/// Holds each swap up for a minute, as if the controller had frozen just after drafting it.
+struct SlowToSwap {
+    registry: Box<dyn Registry>,
+    held: Option<(Moment, Request)>,
+}
+
+impl Registry for SlowToSwap {
+    fn submit(&mut self, request: Request, now: Moment) {
+        match request {
+            Request::Swap { .. } => self.held = Some((now + ms(60_000), request)),
+            _ => self.registry.submit(request, now),
+        }
+    }
+
+    fn next(&mut self, now: Moment) -> Option<Response> {
+        if let Some((_, swap)) = self.held.take_if(|(due, _)| *due <= now) {
+            self.registry.submit(swap, now);
+        }
+        self.registry.next(now)
+    }
+
+    fn due(&self) -> Moment {
+        self.registry.due()
+    }
+}
+
+#[test]
+fn an_edit_that_is_held_up_after_it_was_drafted_is_never_made() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+    cluster.world.kill(cluster.controllers[0]);
+    let registry = Box::new(SlowToSwap { registry: cluster.registry.client(), held: None });
+    let controller = Controller::new(cluster.identity(1), registry);
+    cluster.world.start(cluster.controllers[0], cluster.controller(0), controller);
+    cluster.world.run_for(ms(1000));
+    let key = AppKey { label: "k".into(), hash: [1; 32], made: Time::ZERO };
+    assert!(matches!(cluster.edit(0, Edit::AddKey { app: "app".into(), key }), Err(Declined::NotNow(_))));
+    cluster.world.run_for(ms(60_000));
+    assert_eq!(cluster.registry.map().apps["app"].keys, []);
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 use follow::Identity;
 use hence_control::Controller;
-use wire::map::{Node, NodeId, Role};
-use wire::message::admin::{Declined, Edit};
+use registry::{Backend, Memory};
+use wire::map::{Map, Node, NodeId, Role};
+use wire::message::admin::{Command, Declined, Edit};
 use world::Host;
 
 use crate::cluster::{AGENT, CONTROLLER, Cluster, deploy, ms, node};
+use crate::commands::ticket;
 
 fn cluster_with_an_app() -> Cluster {
     let mut cluster = Cluster::start();
@@ -59,6 +61,63 @@ fn a_controller_that_brings_its_own_folder_moves_at_once() {
     assert!(map.has_controllers_of(&before) && map.council() != before.council());
 }
 
+/// The near side cannot tell this from a controller that has restarted while another is down, where it must go on.
+#[test]
+#[should_panic(expected = "both sides have a majority")]
+fn known_issue_a_clone_of_a_running_controller_counts_in_a_second_majority() {
+    let mut cluster = cluster_with_an_app();
+    let (before, [c1, c2, c3], clone) =
+        (cluster.registry.map(), cluster.controllers, cluster.world.add_host("clone"));
+    // The far side hears of no later map.
+    for (index, id) in [(0, 1), (1, 2)] {
+        cluster.world.kill(cluster.controllers[index]);
+        let controller = Controller::new(cluster.identity(id), Memory::new(before.clone()).client());
+        cluster.world.start(cluster.controllers[index], cluster.controller(index), controller);
+    }
+    cluster.world.partition(&[c1, c2], &[c3, clone]);
+    let mut map = before.clone();
+    hence_control::join(&mut map, &first_controller_on(clone, 1)).unwrap();
+    map.version += 1;
+    cluster.registry.swap(&map).unwrap();
+    let identity = Identity { tenure: map.nodes[&1].tenure, ..cluster.identity(1) };
+    let controller = Controller::new(identity, cluster.registry.client());
+    cluster.world.start(clone, clone.address(CONTROLLER), controller);
+    cluster.world.run_for(ms(3000));
+    let sides =
+        (cluster.granting(before.council(), &[c1, c2]), cluster.granting(map.council(), &[c3, clone]));
+    assert_ne!(sides, (2, 2), "both sides have a majority");
+}
+
+#[test]
+fn a_controller_that_skipped_versions_waits_before_it_changes_the_council() {
+    let mut cluster = cluster_with_an_app();
+    let before = cluster.registry.map();
+    let mut smaller = Map { version: before.version + 1, ..before.clone() };
+    smaller.nodes.remove(&3);
+    for map in [smaller, Map { version: before.version + 2, ..before }] {
+        assert!(cluster.registry.swap(&map).unwrap());
+    }
+    let changed = cluster.world.now();
+    cluster.edit(0, Edit::Remove { node: 2 }).unwrap();
+    assert!(cluster.world.now() - changed > ms(1000));
+}
+
+#[test]
+fn a_join_that_comes_late_does_not_take_the_name_from_a_later_one() {
+    let mut cluster = Cluster::start();
+    let [first, second] = ["first", "second"].map(|name| cluster.world.add_host(name).address(AGENT));
+    let join = |address| Edit::Join(node("a1", &[(Role::Agent, address)]));
+    let late = ticket(&mut cluster, 0, 1);
+    cluster.edit(1, join(second)).unwrap();
+    assert!(cluster.command(cluster.controller(0), Command::EditOnce(join(first), late)).is_err());
+    assert_eq!(cluster.registry.map().address(4, Role::Agent), Some(second));
+
+    let again = ticket(&mut cluster, 0, 2);
+    for _ in 0..2 {
+        cluster.command(cluster.controller(0), Command::EditOnce(join(first), again)).unwrap();
+    }
+}
+
 #[test]
 fn a_replaced_process_stops_is_not_heard_and_does_not_get_its_name_back() {
     let mut cluster = Cluster::start();
@@ -98,6 +157,15 @@ fn nodes_swap_addresses_but_take_none_from_one_that_is_running() {
         (&map.nodes[&4].roles, &map.nodes[&5].roles),
         (&before.nodes[&5].roles, &before.nodes[&4].roles)
     );
+}
+
+#[test]
+fn a_local_cluster_stays_one_while_a_node_has_lost_its_address_to_another() {
+    let store = |name: &str, port| node(name, &[(Role::Store, ([127, 0, 0, 1], port).into())]);
+    let stores = (1..=4).map(|port| store(&format!("s{port}"), port)).collect();
+    let mut map = hence_control::found([0; 32], Default::default(), 1, stores);
+    hence_control::join(&mut map, &store("s1", 4)).unwrap();
+    assert_eq!(map.machines(&[1, 2, 3]), 3);
 }
 
 #[test]

@@ -229,6 +229,31 @@ fn spares_come_and_go_with_disk_use() {
 }
 
 #[test]
+fn a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_from_another() {
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let log = |label: &str| fleet.cluster.scratch.path().join(format!("{label}.log"));
+    let said = |label: &str| std::fs::read_to_string(log(label)).unwrap();
+    let start = |folder: &str, machine: usize, label: &str| {
+        let (port, address) = (fleet.cluster.ports.first, host(machine));
+        let words = format!(
+            "join --name n --zone z --port {port} --roles controller --address {address} --data {folder}"
+        );
+        let node = Foreground::start(&mut fleet.cluster.command(&words), &log(label));
+        eventually("it joins or is refused", || {
+            ["is node", "has taken the place of n"].iter().any(|it| said(label).contains(it)).then_some(())
+        });
+        (node, said(label).contains("is node"))
+    };
+    assert!(start("old", 0, "first").1);
+    assert!(start("new", 0, "replacement").1);
+    assert!(!start("old", 1, "elsewhere").1);
+    assert!(start("old", 0, "put back").1);
+    assert!(!start("new", 1, "replaced in turn").1);
+    assert!(start("old", 1, "moved").1);
+}
+
+#[test]
 fn a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one() {
     let fleet = Fleet::init("etcd", 1);
     let _etcd = fleet.start("etcd", 0);

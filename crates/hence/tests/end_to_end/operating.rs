@@ -176,3 +176,18 @@ fn murmurline_gives_the_bench_no_wrong_answer() {
     cluster.run("bench --users 200 --rate 200 --seconds 3 --no-limits");
     cluster.wait_until_whole();
 }
+
+#[test]
+fn settings_that_are_changed_at_once_all_take_effect() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    for value in ["7001", "7002", "7003"] {
+        std::thread::scope(|scope| {
+            for flag in ["receipt-life-s", "scrub-rest-s", "purge-after-s", "copy-mb-s"] {
+                let mut command = cluster.command(&format!("settings --{flag} {value}"));
+                scope.spawn(move || crate::harness::succeeds(&mut command));
+            }
+        });
+        assert_eq!(cluster.run("settings").matches(value).count(), 4);
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! Under `/hence/CLUSTER/` are `map`, its `version` (small, so cheap to poll and to compare), and
 //! `code/ID/N`: a bundle in chunks that fit etcd's limit on a request. `code/ID` holds their
-//! number and is written last, so a bundle is there whole or not at all.
+//! number and is written last, so a bundle is there whole or not at all. `edit` holds nothing: see [`Etcd::expiring`].
 
 pub mod members;
 mod space;
@@ -22,7 +22,7 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 use wire::map::{CodeId, Map};
 use wire::message::invoke::Bundle;
 
-use crate::{Backend, document};
+use crate::{Backend, IsLate, document, require_in_time};
 
 /// etcd refuses a request of over 1.5 MiB. A longer map than this is compressed.
 const MAX_PLAIN_MAP_BYTES: usize = 1280 << 10;
@@ -30,6 +30,8 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// Short, because a ledger's failover may be waiting while a dead member is tried.
 const MAP_PATIENCE: Duration = Duration::from_millis(700);
 const CODE_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a write that must not come late has, from just before it is sent.
+const EDIT_LEASE_SECONDS: u64 = 3;
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
 const COMPACTED: &str = "required revision has been compacted";
 const NO_SPACE: &str = "database space exceeded";
@@ -176,6 +178,13 @@ impl Etcd {
         }
     }
 
+    /// Rule 105. A step that fails its transaction if that reaches etcd late, as it needs a lease that soon runs out.
+    fn expiring(&self, is_late: IsLate) -> io::Result<Value> {
+        let lease = self.call("lease/grant", &json!({ "TTL": EDIT_LEASE_SECONDS }), MAP_PATIENCE)?;
+        require_in_time(is_late)?;
+        Ok(json!({ "request_put": { "key": self.key("edit"), "lease": lease["ID"] } }))
+    }
+
     /// A transaction's condition that a key was created at a revision `"GREATER"` or `"LESS"` than this.
     fn created(&self, name: &str, relation: &str, revision: u64) -> Value {
         json!({ "key": self.key(name), "target": "CREATE", "result": relation, "create_revision": revision })
@@ -211,19 +220,27 @@ impl Backend for Etcd {
         self.get("map", MAP_PATIENCE)?.map(|bytes| document::decode(&bytes)).transpose()
     }
 
-    fn replace(&self, expected: u64, map: &Map, new_code: Option<CodeId>) -> io::Result<bool> {
+    fn replace(
+        &self,
+        expected: u64,
+        map: &Map,
+        new_code: Option<CodeId>,
+        is_late: Option<IsLate>,
+    ) -> io::Result<bool> {
         let mut conditions = vec![self.version_is(expected)];
         conditions.extend(new_code.map(|id| self.created(&code_name(id), "GREATER", 0)));
         let mut document = document::encode(map);
         if document.len() > MAX_PLAIN_MAP_BYTES {
             document = document::encode_compressed(map);
         }
+        let mut steps = vec![
+            json!({ "request_put": self.entry("version", map.version.to_string()) }),
+            json!({ "request_put": self.entry("map", &document) }),
+        ];
+        steps.extend(is_late.map(|is_late| self.expiring(is_late)).transpose()?);
         let transaction = json!({
             "compare": conditions,
-            "success": [
-                { "request_put": self.entry("version", map.version.to_string()) },
-                { "request_put": self.entry("map", &document) },
-            ],
+            "success": steps,
             "failure": [{ "request_range": { "key": self.key("map") } }],
         });
         let answer = self.call("kv/txn", &transaction, MAP_PATIENCE)?;

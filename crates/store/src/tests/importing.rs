@@ -3,13 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causal::Time;
 use lattice::Kind;
 use wire::import::{Import, Phase, Position};
 use wire::map::{Declaration, Map, Node, Role};
-use wire::message::admin::{Admin, Reply};
-use wire::{Address, Machine, Peer, Settings};
+use wire::message::admin::{Admin, Command, Reply};
+use wire::{Address, Machine, Message, Moment, Peer, Settings};
 
 use super::serving::Outbox;
 use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, Schema};
@@ -32,9 +33,7 @@ fn import(id: Time, end: Option<Position>, phase: Phase) -> Import {
     Import { id, app: "test".into(), name: "".into(), families, ends: vec![end], phase }
 }
 
-#[test]
-fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_the_map() {
-    let controller = Address::from(([127, 0, 0, 1], 1));
+fn map_with(controller: Address) -> Map {
     let node = Node {
         name: "controller".into(),
         zone: "a".into(),
@@ -45,14 +44,42 @@ fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_
         spare: false,
         tenure: 0,
     };
-    let mut map = control::found([0; 32], Settings::default(), 1, vec![node]);
+    control::found([0; 32], Settings::default(), 1, vec![node])
+}
+
+#[test]
+fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
+    let mut world = world::World::new(1);
+    let (controller, host) = (world.add_probe("controller"), world.add_host("command"));
+    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    world.start(
+        host,
+        host.address(1),
+        Importer::new(map_with(controller).into(), request, Slow(Rc::default())),
+    );
+    world.run_for(Duration::from_millis(50));
+    let (importer, _) = world.received(controller).pop().unwrap();
+    let status =
+        Reply::Map { newer: None, frontier: Time(1), cleared: Time::ZERO, council: 0, taken: Moment(77) };
+    world.send(controller, importer, Admin::Answer { id: 0, reply: Ok(status) });
+    world.run_for(Duration::from_millis(50));
+    assert!(world.received(controller).iter().any(|(_, message)| {
+        let Message::Admin(Admin::Ask { command, .. }) = message else { return false };
+        matches!(**command, Command::EditOnce(_, ticket) if ticket.sent_after == Moment(77))
+    }));
+}
+
+#[test]
+fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_the_map() {
+    let controller = Address::from(([127, 0, 0, 1], 1));
+    let mut map = map_with(controller);
     let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
     let (has_ended, mut io) = (Rc::new(Cell::new(false)), Outbox::default());
     let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
     let (id, council) = (Time(1000), map.council());
     let mut turn = |importer: &mut Importer<Slow>, import: Import| {
         map = Map { version: map.version + 1, import: Some(import), ..map.clone() };
-        let status = Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council };
+        let status = Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council, taken: Moment(0) };
         for reply in [status, Reply::Done(Arc::new(map.clone()))] {
             importer.receive(
                 Peer::At(controller),

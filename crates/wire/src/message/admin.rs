@@ -116,6 +116,8 @@ pub enum Reply {
         cleared: Time,
         /// The [`Map::council`] that `cleared` counts towards.
         council: u64,
+        /// As [`Status::taken`].
+        taken: Moment,
     },
     Logs {
         lines: Vec<LogLine>,
