@@ -6,12 +6,14 @@
 rows that are too old to bring up to date.
 
 **Fix** (rule 90). A store names the tables that have lost a piece of index as it names those that do not open. It also reports each
-missing span that is wider than one id and in which it has any rows, or an old folder. The command refuses if either touches what is
+missing span in which it has an old folder, or rows that it has not found to be all damaged. The command refuses if either touches what is
 lost, unless it is given `--without-missing-files`. Replicas that were all started on empty folders need no flag, as before.
 
-**What stays.** The unit is the id, as the guide says. An index says which ids a damaged block had and not which families, so such an
-id's rows in other blocks go with it.
+**An independent check** found that the first fix asked only about spans wider than an id, so one bad value still cost its id's other
+keys unasked. A reread now looks round the damaged blocks for any value of those ids. With the flag the unit is still the id: an index
+says which ids a block had and not which families, and older rows without the newer could bring back what was deleted.
 
-**Tests.** `the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked` and `rows_whose_manifests_are_lost_are_not_given_up_unasked`.
+**Tests.** `the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked`, `rows_whose_manifests_are_lost_are_not_given_up_unasked`,
+`the_sound_rows_of_a_lost_id_are_given_up_only_if_asked` and `a_lost_id_is_said_to_have_sound_rows_just_if_it_has`.
 
-**Cost.** A store's heartbeat has one more list.
+**Cost.** A store's heartbeat has one more list. The flag is also asked for where the sound value is an overwritten one.

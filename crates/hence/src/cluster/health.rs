@@ -102,7 +102,8 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
     } else if let Some(node) = lost.unusable.first() {
         let name = status.map.nodes.get(node).map_or("a store", |node| &node.name);
         text += &format!(
-            ". {name} has rows there that may be sound, but are out of date or have lost their manifest"
+            ". {name} has rows there that may be sound, but share an id with damaged ones, are out of date or have lost \
+             their manifest"
         );
     }
     (!lost.is_empty()).then_some(text)

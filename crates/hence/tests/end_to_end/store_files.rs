@@ -221,6 +221,20 @@ fn the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked() {
 }
 
 #[test]
+fn the_sound_rows_of_a_lost_id_are_given_up_only_if_asked() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
+    // The large value lies apart from the block that has the counter.
+    let large = format!("value of victim{}", ".".repeat(42_000));
+    client.write(json!([["register.put", "victim", large], ["counter.add", "victim", 7]]));
+    wait_until_committed(&mut client, &store_folders(&cluster), "value of victim");
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    let refusal = cluster.refuses("storage recover");
+    assert!(refusal.contains("--without-missing-files"), "{refusal}");
+    cluster.run("storage recover --without-missing-files");
+    cluster.wait_until_whole();
+}
+
+#[test]
 fn rows_whose_manifests_are_lost_are_not_given_up_unasked() {
     let (cluster, ..) = with_trimmed_victim();
     lose_victim(&cluster, |folder| fs::remove_file(folder.join("rows-1/manifest")).unwrap());

@@ -60,7 +60,7 @@ impl Lost {
         }
     }
 
-    /// Whether to give these places up could erase ids that no damage is known to have touched (rule 90).
+    /// Whether to give these places up could erase rows that no damage is known to have touched (rule 90).
     pub fn may_have_sound_rows(&self) -> bool {
         !self.files.is_empty() || !self.unusable.is_empty()
     }

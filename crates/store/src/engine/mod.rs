@@ -44,7 +44,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
 use files::Folder;
-pub use index::MAX_MARK_PLACES;
 use index_cache::IndexCache;
 use lattice::{Place, Span};
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};

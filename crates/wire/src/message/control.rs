@@ -129,7 +129,7 @@ pub struct Missing {
     pub rereads: u64,
     /// The tables to blame for some of the spans, in order.
     pub files: Vec<MissingFile>,
-    /// Those of the spans that are wider than an id, and in which its disk has rows that it cannot use.
+    /// Those of the spans in which its disk has rows that may be sound, though it cannot use them.
     pub unusable: Vec<Span>,
     /// What it has whole though the map gives it to others. Its reports of ranges leave out what borders on damage.
     pub strays: Vec<Span>,
