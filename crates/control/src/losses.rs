@@ -20,9 +20,11 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
     }
     let stores = || map.with_role(Role::Store);
     let reports = || census.present(Role::Store, now).map(|store| &store.heartbeat.report.remnants);
+    // Rule 110: if two losses were settled by stores that differ, no store might have just what is kept of both.
+    let settled = map.settlements.iter().flat_map(|it| &it.kept).map(|kept| kept.version).max();
+    let current = || reports().flatten().filter(|remnant| Some(remnant.map_version) >= settled);
     let settlement = map.lost_records().find_map(|(ledger, loss)| {
-        let remnants =
-            Vec::from_iter(reports().flatten().filter(|it| (it.ledger, it.loss) == (ledger, loss)));
+        let remnants = Vec::from_iter(current().filter(|it| (it.ledger, it.loss) == (ledger, loss)));
         let is_awaited = remnants.iter().any(|remnant| remnant.prefix.frontier < loss.through);
         if !is_awaited
             || remnants.len() < stores().filter(|&(node, _)| census.is_up(node, Role::Store, now)).count()

@@ -69,6 +69,8 @@ pub struct Remnant {
     pub prefix: Prefix,
     /// The spans that are whole.
     pub spans: Vec<Span>,
+    /// They agree with every settlement in this version of the map.
+    pub map_version: u64,
 }
 
 /// How much of a loss is kept. It leaves the map once the ledgers have trimmed past it.

@@ -17,18 +17,16 @@ pub fn kept_spans(settlement: &Settlement, wanted: impl Fn(&Kept) -> bool) -> Sp
 }
 
 impl Replica {
-    /// What it has of a loss that its frontier stands in.
-    fn prefix(&self, history: &History, ledger: LedgerId) -> Prefix {
+    /// What it has of a loss that its frontier has not left, or will have on coming to it.
+    fn prefix(&self, history: &History, ledger: LedgerId, loss: Stretch) -> Prefix {
         let (newest, frontier) = (&history.newest, history.frontier());
-        if newest.whole.is_empty() {
-            return Prefix { frontier, newest: Time::ZERO };
-        }
         let mut stamps = newest.records(newest.base, frontier).iter().map(|record| record.stamp());
-        let unfolded = stamps.rfind(|stamp| stamp.ledger() == ledger).map(|stamp| stamp.time());
-        Prefix {
-            frontier,
-            newest: unfolded.unwrap_or_else(|| self.engine.version().newest.of(ledger).min(frontier)),
-        }
+        let newest = match stamps.rfind(|stamp| stamp.ledger() == ledger) {
+            _ if newest.whole.is_empty() => Time::ZERO,
+            Some(unfolded) => unfolded.time(),
+            None => self.engine.version().newest.of(ledger).min(frontier),
+        };
+        Prefix { frontier: frontier.max(loss.after), newest }
     }
 
     /// The losses that its frontier stands in, and cannot leave.
@@ -43,6 +41,12 @@ impl Replica {
         known.any(|(_, loss)| (loss.after..loss.through).contains(&frontier))
     }
 
+    /// Whether the map says how much of a loss is kept in every span that is whole here.
+    fn is_settled(&self, ledger: LedgerId, loss: Stretch) -> bool {
+        let settled = self.map.settlement(ledger, loss).map(|settlement| kept_spans(settlement, |_| true));
+        settled.is_some_and(|settled| self.whole().difference(&settled).is_empty())
+    }
+
     /// Goes past each loss that has been settled. Returns whether a fold up to the frontier is awaited.
     pub(super) fn pass_losses(&mut self) -> bool {
         if self.bulk.is_none()
@@ -51,34 +55,41 @@ impl Replica {
             self.follow();
         }
         let (map, mut awaits_fold) = (self.map.clone(), false);
+        self.heed_settlements(map.version);
         for (ledger, loss) in self.stopping_losses() {
             self.copies.clear();
             let Some(history) = self.history.as_ref().filter(|_| !self.writer.is_busy()) else { continue };
-            let (prefix, whole) = (self.prefix(history, ledger), history.newest.whole.clone());
-            let is_decided = |settlement: &&Settlement| {
-                prefix.frontier < settlement.floor
-                    || whole.difference(&kept_spans(settlement, |_| true)).is_empty()
-            };
-            let Some(settlement) = map.settlement(ledger, loss).filter(is_decided) else {
-                awaits_fold |= prefix.newest > loss.after;
-                continue;
-            };
-            self.give_way(&whole.difference(&kept_spans(settlement, |kept| kept.prefix.equals(prefix))));
-            self.follower.iter_mut().for_each(|follower| follower.pass(ledger));
+            if self.is_settled(ledger, loss) {
+                self.follower.iter_mut().for_each(|follower| follower.pass(ledger));
+            } else {
+                awaits_fold |= self.prefix(history, ledger, loss).newest > loss.after;
+            }
         }
         let Some(History { newest, .. }) = &self.history else { return false };
         awaits_fold
             || map.lost_records().any(|(_, loss)| newest.base < loss.through && loss.through <= newest.end)
     }
 
-    /// Heeds what has been settled since a version of the map. A store that was down may have all of a hole, which
-    /// the others have had to go on without. No stream stops it there.
+    /// Gives way wherever it has more or less of a loss than is kept, even of one that it has yet to come to: it must not
+    /// offer those spans for another (rule 110). Of a loss that is behind it, only what has been settled `since` a
+    /// version of the map counts. A store that was down may have all of a hole, which the others have gone on without.
     pub(super) fn heed_settlements(&mut self, since: u64) {
-        let (map, frontier) = (self.map.clone(), self.history.as_ref().map(History::frontier));
-        for settlement in map.settlements.iter().filter(|it| Some(it.loss.through) <= frontier) {
-            let differs =
-                |kept: &Kept| kept.version > since && !kept.prefix.equals(Prefix::all_of(settlement.loss));
-            self.give_way(&kept_spans(settlement, differs).intersection(&self.whole()));
+        for settlement in &self.map.clone().settlements {
+            let (Some(history), loss) = (&self.history, settlement.loss) else { return };
+            let differing = if history.frontier() >= loss.through {
+                kept_spans(settlement, |kept| {
+                    kept.version > since && !kept.prefix.equals(Prefix::all_of(loss))
+                })
+            } else {
+                let prefix = self.prefix(history, settlement.ledger, loss);
+                match prefix.frontier < settlement.floor {
+                    true => kept_spans(settlement, |kept| kept.prefix.equals(prefix)).complement(),
+                    false => kept_spans(settlement, |kept| !kept.prefix.equals(prefix)),
+                }
+            };
+            if !differing.is_empty() {
+                self.give_way(&differing.intersection(&self.whole()));
+            }
         }
     }
 
@@ -98,15 +109,24 @@ impl Replica {
         let remnant = |(ledger, loss): (LedgerId, Stretch)| {
             let prefix = match &self.history {
                 Some(history) if stopping.contains(&(ledger, loss)) => {
-                    let prefix = self.prefix(history, ledger);
+                    let prefix = self.prefix(history, ledger, loss);
                     let is_synced = prefix.newest <= loss.after || history.newest.base == prefix.frontier;
                     Some(prefix).filter(|_| is_synced && !self.writer.is_busy())?
                 }
                 Some(history) if history.newest.base >= loss.through => Prefix::all_of(loss),
-                _ if whole.is_empty() => Prefix { frontier: loss.through, newest: Time::ZERO },
+                // It has nothing to add, and may be held up by another loss for as long as it is waited for.
+                _ if whole.is_empty() || self.is_settled(ledger, loss) => {
+                    Prefix { frontier: loss.through, newest: Time::ZERO }
+                }
                 _ => return None,
             };
-            Some(Remnant { ledger, loss, prefix, spans: whole.iter().collect() })
+            Some(Remnant {
+                ledger,
+                loss,
+                prefix,
+                spans: whole.iter().collect(),
+                map_version: self.map.version,
+            })
         };
         self.map.lost_records().filter(|(_, loss)| trim < loss.through).filter_map(remnant).collect()
     }

@@ -155,3 +155,32 @@ fn rows_that_are_set_aside_outlast_a_loss_of_which_no_store_had_anything() {
         assert_whole(&mut cluster);
     }
 }
+
+/// The first store has all of a hole and some of the log's end. It is up only while the end is settled, and the others,
+/// which stand in the hole, only afterwards.
+#[test]
+fn losses_that_are_settled_by_different_stores_leave_one_that_agrees_with_all() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["old"]);
+    (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let behind = cluster.ledger().closed;
+    cluster.run(seconds(1));
+    let disks = cut_power(&mut cluster);
+    let hole = Stretch { after: disks[1].0.min(disks[2].0) - Duration::from_millis(10), through: behind };
+    let end = Stretch { after: behind + Duration::from_millis(100), through: cluster.ledger().closed };
+    assert!(end.contains(disks[0].0));
+    cluster.with_ledger(|ledger| [hole, end].into_iter().for_each(|loss| ledger.lose(loss)));
+    forget_what_had_no_copy(&mut cluster, end, disks);
+    cluster.world.run_for(seconds(2));
+
+    cluster.start(0);
+    cluster.world.run_for(seconds(2));
+    assert!(cluster.map().settlement(0, end).is_some());
+    cluster.world.kill(cluster.stores[0].0);
+    (1..3).for_each(|store| cluster.start(store));
+    cluster.world.run_for(seconds(2));
+    cluster.start(0);
+    cluster.run(seconds(6));
+    assert_eq!(has_value(&mut cluster, "old"), Some(true));
+    assert_whole(&mut cluster);
+}
