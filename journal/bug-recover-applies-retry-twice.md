@@ -8,7 +8,14 @@
 
 **What stays.** A key that its client dated ahead, past the recovery, is applied again. Once its date has come it looks just like a new
 key, so the only cure is to refuse every dated key for half a receipt's life, which is half an hour by default.
+`known_issue_a_key_dated_after_a_recovery_is_applied_again_if_its_receipt_was_lost` shows it.
 
-**Test.** `a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new`.
+**An independent check** found two bugs that this caused. With one member away and nothing lost, every call that had waited out the outage
+got 410. Now (rule 111) such a key waits until the stores have settled the loss, and is taken if they keep none of it. That settlement is one
+entry, and stays in the map. And clocks that were a week ahead at the recovery had new keys refused for a week. Now a loss covers a
+receipt's life before its date, and whatever is before it by today's clocks.
 
-**Cost.** Keys that were made during the outage get 410 too, even where the log that is left was in fact complete.
+**Tests.** `a_recovery_that_loses_nothing_refuses_no_call_that_waited_for_it` on real processes,
+`clocks_that_were_far_ahead_at_a_recovery_cost_no_new_key_once_they_are_right`, and `a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new`.
+
+**Cost.** If any lost record is kept, keys that were made during the outage get 410 too.

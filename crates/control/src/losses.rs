@@ -1,9 +1,9 @@
 //! Settles how much of a ledger's lost records each span keeps: as much as any store that is up has (rule 92).
 
 use causal::Time;
-use lattice::{Place, Span};
+use lattice::spans::Spans;
 use wire::Moment;
-use wire::loss::{Kept, Remnant, Settlement};
+use wire::loss::{Kept, Prefix, Remnant, Settlement};
 use wire::map::{Map, Role};
 use wire::message::replicate::Stretch;
 
@@ -11,7 +11,11 @@ use crate::census::Census;
 
 /// The map with one settlement made or added to, or without those that no store can need, if there is such a change.
 pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Moment) -> Option<Map> {
-    let is_needed = |settlement: &Settlement| trim <= settlement.changed.max(settlement.loss.through);
+    let is_needed = |settlement: &Settlement| {
+        let losses = &map.ledgers[usize::from(settlement.ledger)].losses;
+        let is_end = losses.iter().any(|loss| loss.part.is_none() && loss.stretch == settlement.loss);
+        trim <= settlement.changed.max(settlement.loss.through) || is_end && settlement.keeps_nothing()
+    };
     if !map.settlements.iter().all(is_needed) {
         return Some(Map {
             settlements: map.settlements.iter().filter(|it| is_needed(it)).cloned().collect(),
@@ -58,27 +62,17 @@ fn floor(map: &Map, remnants: &[&Remnant], is_any_down: bool) -> Time {
 
 /// Gives each place that has no prefix yet the longest that a store has there.
 fn add(settlement: &mut Settlement, mut remnants: Vec<&Remnant>, version: u64) {
-    remnants.retain(|remnant| remnant.prefix.frontier >= settlement.floor);
+    remnants.retain(|remnant| remnant.prefix.frontier >= settlement.floor && !remnant.spans.is_empty());
     remnants.sort_by_key(|remnant| (std::cmp::Reverse(remnant.prefix.frontier), remnant.prefix.newest));
-    for Remnant { prefix, spans, .. } in remnants {
-        let mut settled = Vec::from_iter(settlement.kept.iter().flat_map(|kept| &kept.spans).copied());
-        settled.sort_unstable();
-        let spans = Vec::from_iter(spans.iter().flat_map(|&span| outside(span, &settled)));
+    // If no store has any of it, one entry will do, however many ranges there are.
+    let newest = remnants.iter().map(|remnant| remnant.prefix.newest).max();
+    let common = remnants.last().zip(newest.filter(|&newest| newest <= settlement.loss.after));
+    let common = common.map(|(shortest, newest)| Prefix { newest, ..shortest.prefix });
+    for alike in remnants.chunk_by(|a, b| common.is_some() || a.prefix == b.prefix) {
+        let offered = Spans::from_iter(alike.iter().flat_map(|remnant| &remnant.spans).copied());
+        let spans = Vec::from_iter(offered.difference(&settlement.spans(|_| true)).iter());
         if !spans.is_empty() {
-            settlement.kept.push(Kept { spans, prefix: *prefix, version });
+            settlement.kept.push(Kept { spans, prefix: common.unwrap_or(alike[0].prefix), version });
         }
     }
-}
-
-/// The parts of `span` that are in none of `others`, which are in order and do not overlap.
-fn outside(span: Span, others: &[Span]) -> Vec<Span> {
-    let (mut parts, mut next) = (Vec::new(), Some(span.first));
-    let onward = &others[others.partition_point(|other| other.last < span.first)..];
-    for other in onward.iter().take_while(|other| other.first <= span.last) {
-        let before = next.filter(|&first| first < other.first);
-        parts.extend(before.map(|first| Span { first, last: Place(other.first.0 - 1) }));
-        next = other.last.0.checked_add(1).map(Place);
-    }
-    parts.extend(next.filter(|&first| first <= span.last).map(|first| Span { first, last: span.last }));
-    parts
 }

@@ -21,6 +21,7 @@ mod part;
 mod prefetch;
 mod record;
 mod set;
+pub mod spans;
 mod value;
 mod versions;
 

@@ -22,9 +22,10 @@
 use std::time::Duration;
 
 use causal::{Time, rules};
+use wire::loss::Loss;
 use wire::message::append::{Issued, Verdict};
 use wire::message::invoke::UNNOTICED_WAIT;
-use wire::message::replicate::{Horizon, Stretch};
+use wire::message::replicate::{Horizon, Part, Stretch};
 use wire::{Dates, Moment, Settings, Table};
 
 use crate::clock::MAX_DATE_ERROR;
@@ -48,6 +49,37 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, cx: &Context) -> bool
                     horizon.forgotten > Time::ZERO && sent + max_delay(&cx.map.settings) < cx.time();
                 is_late || sent < horizon.forgotten
             }
+        }
+}
+
+/// What to tell a key that has no receipt, if it may have had one that an operator has given up (rule 93).
+///
+/// The end of a log is lost with its records. If the stores have kept none of those either, as when nothing was missing
+/// after all, it is as if no such attempt had been made (rule 111).
+pub fn objection_to_lost(issued: Issued, replica: &Replica, cx: &Context) -> Option<Verdict> {
+    let mut losses = replica.entered.losses.iter().filter(|loss| may_have_had(loss, issued, cx));
+    losses.find_map(|loss| match cx.map.settlement(cx.ledger, loss.stretch) {
+        _ if loss.part.is_some() => Some(Verdict::KeyExpired),
+        Some(settlement) if settlement.keeps_nothing() => None,
+        None if replica.marks().horizon.trimmed < loss.stretch.through => Some(Verdict::DateUnchecked),
+        _ => Some(Verdict::KeyExpired),
+    })
+}
+
+fn may_have_had(loss: &Loss, issued: Issued, cx: &Context) -> bool {
+    loss.lacks(Part::Receipts)
+        && match issued {
+            Issued::Dated(date) => {
+                // The clocks may have been far ahead then. The dates that they had skipped are those of new keys.
+                let by_todays_clocks = cx.date() - cx.time().since(loss.stretch.through);
+                date <= loss.date
+                    && (date <= by_todays_clocks || loss.date < date + cx.map.settings.receipt_life)
+            }
+            // These do not outlast the wait for an operator, unless the ledger went on around a hole.
+            Issued::After(time) | Issued::Undated { sent: time } => {
+                loss.part.is_some() && time < loss.stretch.through
+            }
+            Issued::Unknown => false,
         }
 }
 

@@ -36,8 +36,8 @@ use crate::engine::{
     Cell, Engine, Fault, Merge, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Slice, Sweep, Version,
 };
 use crate::layout::Merger;
-use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
+use lattice::spans::Spans;
 
 /// More would write each row less often, and give reads more runs to look in.
 const FANOUT: usize = 6;

@@ -8,7 +8,7 @@ use medium::budget::{self, Pacer};
 
 use crate::engine::{Mode, Reader, Result, RowKey, Rows, Sink};
 use crate::layout::{self, Delta, collection, feed, scalar, versions};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// Sets, maps and versions are read before they are written. This many go to the disk together.
 const KEYS_A_PREFETCH: usize = 64;

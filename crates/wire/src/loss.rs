@@ -6,9 +6,9 @@
 
 use causal::{LedgerId, Time};
 use lattice::Span;
+use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 
-use crate::message::append::Issued;
 use crate::message::replicate::{Part, Stretch};
 
 /// A stretch of a ledger's history that no node had.
@@ -24,19 +24,6 @@ pub struct Loss {
 impl Loss {
     pub fn lacks(&self, part: Part) -> bool {
         self.part.is_none_or(|own| own == part)
-    }
-
-    /// Whether a key that has no receipt may have had one in this stretch (rule 93).
-    pub fn may_have_had(&self, issued: Issued) -> bool {
-        self.lacks(Part::Receipts)
-            && match issued {
-                Issued::Dated(date) => date <= self.date,
-                // These do not outlast the wait for an operator, unless the ledger went on around a hole.
-                Issued::After(time) | Issued::Undated { sent: time } => {
-                    self.part.is_some() && time < self.stretch.through
-                }
-                Issued::Unknown => false,
-            }
     }
 }
 
@@ -73,7 +60,8 @@ pub struct Remnant {
     pub map_version: u64,
 }
 
-/// How much of a loss is kept. It leaves the map once the ledgers have trimmed past it.
+/// How much of a loss is kept. It leaves the map once the ledgers have trimmed past it, unless it shows that the end of
+/// a log [left no trace](Settlement::keeps_nothing).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settlement {
     pub ledger: LedgerId,
@@ -84,6 +72,18 @@ pub struct Settlement {
     pub changed: Time,
     /// They never overlap, or change. Spans whose stores were all down are added when one returns.
     pub kept: Vec<Kept>,
+}
+
+impl Settlement {
+    /// The spans of those entries that `wanted` picks.
+    pub fn spans(&self, wanted: impl Fn(&Kept) -> bool) -> Spans {
+        self.kept.iter().filter(|kept| wanted(kept)).flat_map(|kept| kept.spans.iter().copied()).collect()
+    }
+
+    /// Whether no place has any of the lost records, or ever will.
+    pub fn keeps_nothing(&self) -> bool {
+        self.spans(|kept| kept.prefix.newest <= self.loss.after).covers(Span::ALL)
+    }
 }
 
 /// How much of a loss some spans keep.

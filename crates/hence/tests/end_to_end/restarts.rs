@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Client, Cluster, eventually};
+use crate::harness::{Client, Cluster, eventually, uuid_v7};
 use crate::operating::{add_everywhere, assert_everywhere};
 
 fn serving(options: &str) -> (Cluster, Client) {
@@ -46,6 +47,19 @@ fn status_explains_the_wait_and_one_command_recovers_every_ledger() {
     add_everywhere(&mut client);
     cluster.wait_until_whole();
     assert!(cluster.run("ledger recover").contains("No ledger"));
+}
+
+#[test]
+fn a_recovery_that_loses_nothing_refuses_no_call_that_waited_for_it() {
+    let (cluster, mut client) = serving("");
+    restart_all_but_one(&cluster);
+    let keys = Vec::from_iter((0..10).map(|_| uuid_v7(SystemTime::now())));
+    eventually("they wait", || cluster.run("status").contains("ledgers 0, 1, 2 wait").then_some(()));
+    cluster.run("ledger recover");
+    for key in keys {
+        client.send("write", &key, json!({"steps": [["counter.add", "waited", 1]]})).ok();
+    }
+    assert_eq!(client.read(json!([["counter.get", "waited"]])), json!([10]));
 }
 
 #[test]

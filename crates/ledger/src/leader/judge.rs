@@ -70,8 +70,8 @@ impl PendingBatch {
             return Ok(Ruling::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if replica.entered.losses.iter().any(|loss| loss.may_have_had(claim.issued)) {
-            return Ok(Ruling::Now(Verdict::KeyExpired));
+        if let Some(verdict) = expiry::objection_to_lost(claim.issued, replica, cx) {
+            return Ok(Ruling::Now(verdict));
         }
         if expiry::may_be_forgotten(claim.issued, &horizon, cx) {
             let is_undated = matches!(claim.issued, Issued::Undated { .. });

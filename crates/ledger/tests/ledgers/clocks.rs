@@ -8,7 +8,7 @@ use wire::message::control::Detail;
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small, stamp_of};
 
-const DAY: i64 = 86_400;
+pub const DAY: i64 = 86_400;
 const LIFE: u64 = 10;
 
 fn script() -> Script {
@@ -17,7 +17,7 @@ fn script() -> Script {
     script
 }
 
-fn set_clocks(script: &mut Script, error: i64) {
+pub fn set_clocks(script: &mut Script, error: i64) {
     let controller = script.controller;
     script.world.set_wall_error(controller, error);
     script.wait(seconds(1));

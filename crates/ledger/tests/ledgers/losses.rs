@@ -3,11 +3,13 @@
 use causal::Time;
 use hence_ledger::{Disk, Tuning};
 use lattice::Span;
+use wire::loss::{Kept, Prefix, Settlement};
 use wire::message::append::{Issued, Verdict};
 use wire::message::publish::Publish;
 
+use crate::clocks::{DAY, set_clocks};
 use crate::cluster::{millis, seconds};
-use crate::script::{Published, Script, small};
+use crate::script::{Published, Script, small, stamp_of};
 
 fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
     let mut attempt = script.attempt(key);
@@ -22,20 +24,78 @@ fn replay_after(script: &mut Script, after: Time) -> Published {
     script.published()
 }
 
+/// Has every disk of the ledger lost, and then the ledger recovered.
+fn lose_everything(script: &mut Script) {
+    script.members().into_iter().for_each(|node| script.destroy(node));
+    script.wait(seconds(2));
+    script.recover();
+}
+
+/// Settles the end of the log, as if the stores had records of it until `newest`.
+fn settle(script: &mut Script, newest: Time) {
+    let loss = script.epoch().losses[0].stretch;
+    script.edit(|map| {
+        let prefix = Prefix { frontier: newest, newest };
+        let kept = vec![Kept { spans: vec![Span::ALL], prefix, version: map.version }];
+        map.settlements.push(Settlement { ledger: 0, loss, floor: Time::ZERO, changed: newest, kept });
+    });
+}
+
 #[test]
 fn a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new() {
     let mut script = Script::new(6, Tuning::default());
     let date = script.wall();
-    assert!(matches!(dated(&mut script, 1, date), Verdict::Saved(_)));
-    script.members().into_iter().for_each(|node| script.destroy(node));
-    script.wait(seconds(2));
-    script.recover();
+    let stamp = stamp_of(dated(&mut script, 1, date));
+    lose_everything(&mut script);
+    assert!(matches!(dated(&mut script, 1, date), Verdict::NotNow), "it waits for the stores");
+    settle(&mut script, stamp.time());
     assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
     let date = script.wall();
     assert!(matches!(dated(&mut script, 2, date), Verdict::Saved(_)));
 
     let loss = script.replay().lost.expect("a follower is told");
     assert_eq!((loss.after, replay_after(&mut script, loss.through).keys), (Time::ZERO, vec![2]));
+}
+
+#[test]
+fn an_old_key_is_taken_if_the_stores_have_kept_nothing_of_what_was_lost() {
+    let mut script = Script::new(6, Tuning::default());
+    let date = script.wall();
+    lose_everything(&mut script);
+    settle(&mut script, Time::ZERO);
+    stamp_of(dated(&mut script, 1, date));
+}
+
+#[test]
+fn clocks_that_were_far_ahead_at_a_recovery_cost_no_new_key_once_they_are_right() {
+    let mut script = Script::new(6, Tuning::default());
+    let before = script.wall();
+    let stamp = stamp_of(dated(&mut script, 1, before));
+    set_clocks(&mut script, 7 * DAY);
+    script.wait(seconds(2));
+    let during = before + seconds(7 * 86_400);
+    stamp_of(dated(&mut script, 2, during));
+    lose_everything(&mut script);
+    settle(&mut script, stamp.time());
+    set_clocks(&mut script, 0);
+    script.wait(seconds(5));
+    let date = script.wall();
+    stamp_of(dated(&mut script, 3, date));
+    assert!(matches!(dated(&mut script, 1, before), Verdict::KeyExpired));
+    assert!(matches!(dated(&mut script, 2, during), Verdict::KeyExpired));
+}
+
+/// Once its date has come, nothing that is left tells such a key from a new one.
+#[test]
+#[should_panic(expected = "it is applied again")]
+fn known_issue_a_key_dated_after_a_recovery_is_applied_again_if_its_receipt_was_lost() {
+    let mut script = Script::new(6, Tuning::default());
+    let date = script.wall() + seconds(60);
+    let stamp = stamp_of(dated(&mut script, 1, date));
+    lose_everything(&mut script);
+    settle(&mut script, stamp.time());
+    script.wait(seconds(60));
+    assert!(!matches!(dated(&mut script, 1, date), Verdict::Saved(_)), "it is applied again");
 }
 
 #[test]

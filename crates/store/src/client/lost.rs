@@ -8,7 +8,7 @@ use wire::map::{NodeId, Role};
 use wire::message::admin::Status;
 use wire::message::control::Detail;
 
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// The places that no store which is up can read.
 #[derive(Clone, Debug, PartialEq)]

@@ -17,7 +17,7 @@ use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Newest, Purge, Run, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared};
 use crate::import::Progress;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 const NAME: &str = "manifest";
 

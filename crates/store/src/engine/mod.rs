@@ -57,7 +57,7 @@ pub use version::{Checkpoint, Merge, Newest, Rows, Run, Slice, Sweep, Version};
 use wire::message::control::MissingFile;
 pub use writer::RunWriter;
 
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// The version of the engine's files and of the layout. It is in the manifest, and in every page of a copy.
 pub const FORMAT: u8 = 6;

@@ -10,7 +10,7 @@ use super::pack::{take_either, take_frame};
 use super::row::{Blob, BlockDecoder, Cell};
 use super::table::{Footer, Table};
 use super::{Engine, Fault, Result};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 const STEP_BYTES: u64 = 1 << 20;
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::files::Claim;
 use super::table::Table;
 use super::version::{Run, Slice};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// All that is needed to open a table.
 #[derive(Clone, Copy, Serialize, Deserialize)]

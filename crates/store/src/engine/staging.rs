@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::version::Run;
 use crate::import::Progress;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// The runs of an import that has no record yet. No read looks at them.
 #[derive(Clone)]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::set_aside::SetAside;
 use super::staging::{Imports, Staging};
 use super::table::Table;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// What the rows are. It is in the manifest, so it changes together with them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use super::row::{Blob, BlockEncoder, Cell, RowKey};
 use super::table::{Footer, SegmentHandle, Table};
 use super::version::{Slice, width};
 use super::{Fault, Result, Shared, Sizes};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// What is handed to the file system at a time.
 const BUFFER_BYTES: usize = 512 << 10;

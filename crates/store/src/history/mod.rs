@@ -26,7 +26,7 @@ use wire::Moment;
 use wire::message::read::Unable;
 
 use crate::engine::{Rows, Version};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// A fold stops short of the frontier, so the next generation begins behind. It takes in records this many times as
 /// fast as they come until it has caught up. All at once would stop reads for milliseconds.

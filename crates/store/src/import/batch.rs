@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::json::Schema;
 use crate::engine::Result;
 use crate::engine::pack::{FRAME_BYTES, Packed, begin_frame, end_frame, put_chunk, put_number};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// One line, as it goes from the command to a store.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use medium::budget;
 
 use crate::engine::{Engine, Result, RunWriter, Slice};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// Each thread writes about this many tables in a step. Each step opens all its runs again.
 const TABLES_A_STEP: f64 = 4.0;

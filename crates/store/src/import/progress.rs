@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::import::Position;
 use wire::message::import::Positions;
 
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// How much of one part of an import a store has, in each span. Spans differ because ranges move.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

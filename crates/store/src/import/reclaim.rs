@@ -9,7 +9,7 @@ use std::sync::Arc;
 use medium::budget::Pacer;
 
 use crate::engine::{Engine, Mode, Reader, Result, Rows, RunCursor, Slice, Staging};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// A file is worth rewriting if less than this share of it is in use.
 const MIN_USED_SHARE: f64 = 0.99;

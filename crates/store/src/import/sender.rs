@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
 use super::progress::Progress;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// Each store is asked this often where it stands, which repairs whatever has been lost on the way.
 const ASK_EVERY: Duration = Duration::from_millis(500);

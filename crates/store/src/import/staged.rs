@@ -26,7 +26,7 @@ use super::batch::Line;
 use crate::engine::pack::{Packed, put_chunk, put_number};
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
 use crate::layout::feed::{CHUNK_BYTES, put_entry};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 const AGE_BYTES: usize = 10;
 type Age = [u8; AGE_BYTES];

@@ -27,8 +27,8 @@ use super::staged::{self, Checked, Union};
 use crate::engine::pack::take_frame;
 use crate::engine::{Engine, Fault, Imports, Result, Run, Sink, Slice, Staging};
 use crate::space::RETRY_WHEN_FULL;
-use crate::spans::Spans;
 use crate::workers::{Done, Lane, Workers};
+use lattice::spans::Spans;
 
 /// Pieces may take this part of a store's memory, and the cursors of a merge twice as much.
 const MEMORY_SHARE: u64 = 8;

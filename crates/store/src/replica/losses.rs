@@ -4,17 +4,12 @@
 //! waits for the map to say what is kept. Its spans that hold more or less than that stop being whole (rule 92).
 
 use causal::{LedgerId, Time};
-use wire::loss::{Kept, Prefix, Remnant, Settlement};
+use wire::loss::{Prefix, Remnant};
 use wire::message::replicate::Stretch;
 
 use super::Replica;
 use crate::history::History;
-use crate::spans::Spans;
-
-/// The spans of those entries that `wanted` picks.
-pub fn kept_spans(settlement: &Settlement, wanted: impl Fn(&Kept) -> bool) -> Spans {
-    settlement.kept.iter().filter(|kept| wanted(kept)).flat_map(|kept| kept.spans.iter().copied()).collect()
-}
+use lattice::spans::Spans;
 
 impl Replica {
     /// What it has of a loss that its frontier has not left, or will have on coming to it.
@@ -43,7 +38,7 @@ impl Replica {
 
     /// Whether the map says how much of a loss is kept in every span that is whole here.
     fn is_settled(&self, ledger: LedgerId, loss: Stretch) -> bool {
-        let settled = self.map.settlement(ledger, loss).map(|settlement| kept_spans(settlement, |_| true));
+        let settled = self.map.settlement(ledger, loss).map(|settlement| settlement.spans(|_| true));
         settled.is_some_and(|settled| self.whole().difference(&settled).is_empty())
     }
 
@@ -77,14 +72,12 @@ impl Replica {
         for settlement in &self.map.clone().settlements {
             let (Some(history), loss) = (&self.history, settlement.loss) else { return };
             let differing = if history.frontier() >= loss.through {
-                kept_spans(settlement, |kept| {
-                    kept.version > since && !kept.prefix.equals(Prefix::all_of(loss))
-                })
+                settlement.spans(|kept| kept.version > since && !kept.prefix.equals(Prefix::all_of(loss)))
             } else {
                 let prefix = self.prefix(history, settlement.ledger, loss);
                 match prefix.frontier < settlement.floor {
-                    true => kept_spans(settlement, |kept| kept.prefix.equals(prefix)).complement(),
-                    false => kept_spans(settlement, |kept| !kept.prefix.equals(prefix)),
+                    true => settlement.spans(|kept| kept.prefix.equals(prefix)).complement(),
+                    false => settlement.spans(|kept| !kept.prefix.equals(prefix)),
                 }
             };
             if !differing.is_empty() {

@@ -21,7 +21,7 @@ use crate::engine::{
 use crate::fold::{Backlog, fold};
 use crate::history::weigh;
 use crate::layout::Merger;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// A temporary file of records, in order. Its clones share the file.
 #[derive(Clone)]

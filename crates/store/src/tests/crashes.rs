@@ -19,8 +19,8 @@ use super::jobs::{Held, Jobs};
 use super::rows::{open, put, write};
 use crate::engine::{Disk, MemoryDisk};
 use crate::import::{Batch, Schema, Situation, Stager};
-use crate::spans::Spans;
 use crate::workers::{Done, Workers};
+use lattice::spans::Spans;
 
 /// How many of the outcomes of each power cut are tried.
 const DRAWS: usize = 3;

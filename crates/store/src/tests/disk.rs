@@ -13,7 +13,7 @@ use super::model::Model;
 use super::rows::{NEVER, compact, exported, fold_into, get, hashes, open, put, write};
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, Pass, RealDisk};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());

@@ -17,7 +17,7 @@ use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
 use crate::import::Progress;
 use crate::layout;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// Each makes one commit at most.
 #[derive(Clone)]

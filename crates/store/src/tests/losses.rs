@@ -10,7 +10,7 @@ use super::cluster::Cluster;
 use super::damage::{assert_whole, corrupt, has_value, put_extra, restart, seconds, start_all};
 use super::rows::open;
 use crate::Lost;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 /// Stops every store, one after another. Returns how far each has folded, and what it has whole.
 fn cut_power(cluster: &mut Cluster) -> Vec<(Time, Spans)> {

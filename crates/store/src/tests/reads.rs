@@ -16,7 +16,7 @@ use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk};
 use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
 use crate::history::{History, Unread};
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let mut random = Random::new(seed);

@@ -13,7 +13,7 @@ use crate::export::Export;
 use crate::fold::{Backlog, Contested, fold};
 use crate::history::{History, Unread};
 use crate::layout;
-use crate::spans::Spans;
+use lattice::spans::Spans;
 
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
 

@@ -93,7 +93,8 @@ pub enum Verdict {
     KeyFromFuture,
     /// The attempt only asks, and there has been no earlier one.
     NoReceipt,
-    /// The key's date looks wrong, but the wall clocks may just have jumped. Send it again after a heartbeat.
+    /// The key's date looks wrong, but the wall clocks may just have jumped. Or it is from before a loss that the stores
+    /// have yet to settle. Send it again after a heartbeat.
     DateUnchecked,
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,

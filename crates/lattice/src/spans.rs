@@ -1,5 +1,8 @@
-use lattice::{Place, Span};
+//! Sets of places.
+
 use serde::{Deserialize, Serialize};
+
+use crate::{Place, Span};
 
 /// A set of places, as spans that are in order and do not touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
