@@ -10,13 +10,14 @@
 
 **Cost.** A hash and a copy of each missed name. Not measured.
 
-**An independent check** found two more forms, both a 422 for memory when cold and a 200 when warm.
+**An independent check** found three more forms, each a 422 for memory when cold and a 200 when warm.
 
 - A call was billed 128 bytes and twice its names for each miss, so `hasMany` of one set 100,000 times, with a member of 1 KB, took "200 MB" cold and 3 warm. A miss now keeps the function's own
   string, and 24 bytes. The names that a job asks for count towards the executor's bound, which refuses and is no outcome. `askAtLength` in `hostile.rs` had pinned that 422, and is now answered.
 - A merge began its round again after each miss, and was billed again for all that it had read. With cut-short reads, 50 MB of cold feeds broke 128 MiB. It now goes on with the feeds that it lacks.
+- A large object was decoded once if it was cached, but for each read if it came as a copy. Copies now share the executor's decoded values (`a_copy_that_is_read_many_times_is_decoded_once`).
 
-Their tests are `a_read_of_many_keys_that_fits_when_they_hit…` and `feeds_that_hit_are_billed_once…` in `crates/runtime/tests`. A merge now allocates one more list; not measured.
+The tests of the first two are `a_read_of_many_keys_that_fits_when_they_hit…` and `feeds_that_hit_are_billed_once…` in `crates/runtime/tests`. A merge now allocates one more list; not measured.
 
 **What stays.** A miss costs a call about four times the CPU of a hit, and a read that waits holds a few hundred bytes more than one that is over. So a call of many hundred thousand cold keys can break a limit that it
 keeps when they are cached (`known_issue_reads_side_by_side_take_more_memory_when_they_miss`). Not to bill those would leave a function that only misses without a bound.

@@ -15,5 +15,4 @@ We first ran again every call that broke a limit and had not been alone. That do
 
 **The cost.** A call that does break a limit on a busy executor may run twice, and loads an engine. Not measured.
 
-**What is left.** A large value that is read from the cache is billed to nobody, and one that had to be fetched to its call. So a call that
-holds over 128 MiB of such values may pass when they are cached. That was found by reading, and is not changed.
+**Also.** A large value that was read from the cache was billed to nobody, and a fetched copy to its call. [They are now treated alike](bug-cold-key-counted-many-times.md).

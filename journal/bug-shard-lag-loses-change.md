@@ -15,3 +15,5 @@ No seed had found it, as no fault slowed all fetches and keys were too cold. `he
 compares cached and pushed rows with the model. Without the fix 3 of its first 100 fail. The usual seeds draw what they drew before, and `scripts/test` runs both.
 
 **Cost.** A cache server hashes each change's key twice more; not measured. No message changed. `scripts/test` takes about half a minute longer on four cores.
+
+**An independent check** saw both tests fail with the fix taken out, and ran several thousand unused seeds of the new series with no failure. Six seeds of the usual series had the plans that they had before.

@@ -34,8 +34,10 @@ impl Work {
         let name = (Tag::of(write.family, id), write.family, id.as_str());
         let selector = Selector::Element(member.clone());
         let cached = self.cache.value(name, snapshot, Some(std::slice::from_ref(&selector)));
-        let known =
-            [cached.as_ref(), run.fetched.get(name)].into_iter().flatten().find(|it| it.answers(&selector));
+        let known = [cached.as_ref(), run.fetched.get(name).map(|(value, _)| value)]
+            .into_iter()
+            .flatten()
+            .find(|it| it.answers(&selector));
         let mut through = seen.snapshot();
         if let Some(Value::Set(members)) = known {
             through = members.get(member).map_or(through, |adds| adds.seen_through(seen, snapshot));

@@ -12,7 +12,7 @@ use wire::{Machine, Peer, codec};
 
 use crate::rig::{Outbox, connect_cache, request, start};
 
-const APP: &str = "import { query, set } from 'hence';
+const APP: &str = "import { query, register, set } from 'hence';
     const sets = set('sets');
     const count = async (ctx, length) => {
       const all = Array.from({ length }, (_, n) => sets.has(ctx, `${n % 2}`, `${n}`));
@@ -21,6 +21,8 @@ const APP: &str = "import { query, set } from 'hence';
     export const same = query(async (ctx) => (await sets.hasMany(ctx, Array(1000).fill('0'), '0')).length);
     const ids = (length) => Array.from({ length }, (_, n) => `${n}`);
     export const long = query(async (ctx) => (await sets.hasMany(ctx, ids(70_000), 'x'.repeat(1024))).length);
+    const pages = register('pages');
+    export const often = query(async (ctx) => (await pages.getMany(ctx, Array(2000).fill('a'))).length);
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -132,4 +134,12 @@ fn the_names_that_jobs_wait_for_count_towards_the_executors_bound() {
     let is_refusal = |it: &Invoke| matches!(it, Invoke::Reply { reply: Err(Refusal::Overloaded(_)), .. });
     let replies = Vec::from_iter(io.sent.iter().filter(|(_, it)| matches!(it, Invoke::Reply { .. })));
     assert!(!replies.is_empty() && replies.iter().all(|(_, it)| is_refusal(it)), "{replies:?}");
+}
+
+/// As a cached one is, so the call fits either way.
+#[test]
+fn a_copy_that_is_read_many_times_is_decoded_once() {
+    let page = Value::Register(Some(format!(r#"["{}"]"#, "x".repeat(100_000)).as_str().into()));
+    let replies = run(&["often"], |_| Ok(vec![Some(page.clone())]));
+    assert_eq!(replies, [Ok(Outcome::Returned("2000".into()))]);
 }
