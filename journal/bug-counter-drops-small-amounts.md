@@ -11,3 +11,6 @@ The reference now has the unit and the limits.
 **Test.** `an_amount_that_a_counter_cannot_hold_is_refused`, in `lattice/tests/laws.rs`.
 
 **The cost.** An app that adds such amounts must now round them itself.
+
+**An independent check** found that the fix refused differences of ordinary prices, such as 19.94 - 19.93, which carry the error of their larger terms. One part in 10^9, up to 10^-11,
+is now rounded off too, which allows for cents up to 65,536 (`a_counter_takes_what_ordinary_sums_of_money_come_to`). An amount that would round to nothing still throws.

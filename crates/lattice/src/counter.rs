@@ -3,8 +3,13 @@ use std::ops::{Add, AddAssign};
 use serde::{Deserialize, Serialize};
 
 const UNIT: i128 = 1_000_000_000;
-/// The share of an amount that may be rounded off, as the error of the floating-point sums that gave it.
-const TOLERANCE: f64 = 1e-13;
+
+/// How much of an amount may be rounded off, as the error of the floating-point sums that gave it. A product's error
+/// goes with its own size. A difference, as of two prices, has that of its larger terms, and this allows for terms up to 65,536.
+fn tolerance(amount: f64) -> f64 {
+    let of_a_difference = (amount.abs() * 1e-9).min(1e-11);
+    of_a_difference.max(amount.abs() * 1e-13)
+}
 
 /// A counter's value, or an amount to add, in billionths. Floating-point sums depend on how they
 /// are grouped, and replicas group them differently; these do not.
@@ -18,7 +23,7 @@ impl Count {
             return Err("at most 2^63 in size");
         }
         let units = number.fract() * UNIT as f64;
-        if (units - units.round()).abs() > number.abs() * UNIT as f64 * TOLERANCE {
+        if (units - units.round()).abs() > tolerance(number) * UNIT as f64 {
             return Err(
                 "a whole number of billionths, which is all that a counter holds: round it to 9 decimal places",
             );

@@ -239,3 +239,16 @@ fn an_amount_that_a_counter_cannot_hold_is_refused() {
         assert_eq!(Count::from_number(amount).map(Count::to_number), Ok(meant));
     }
 }
+
+#[test]
+fn a_counter_takes_what_ordinary_sums_of_money_come_to() {
+    let cents = |cents: i64| Ok(Count(i128::from(cents) * 10_000_000));
+    for old in (0..6_000_000).step_by(997) {
+        for change in [1, -10, 99, 12_345] {
+            let amount = (old + change) as f64 / 100.0 - old as f64 / 100.0;
+            assert_eq!(Count::from_number(amount), cents(change), "{amount}");
+        }
+        assert_eq!(Count::from_number(old as f64 / 100.0 * 3.0), cents(3 * old));
+    }
+    assert_eq!(Count::from_number(1e15).map(Count::to_number), Ok(1e15));
+}
