@@ -15,3 +15,6 @@ Queries and memos write nothing, and are left alone.
 **The cost.** A mutation that leaves a harmless `then` on a promise that never settles is now a 422. Each wait costs a few instructions, not measured.
 
 A callback that a program keeps in a list of its own, and never calls, is only data to the engine.
+
+**An independent check** found that a call which settled a promise in a module's variable took other calls' waits off its own count, and so hid its parked work.
+Each wait now names its call (`settling_a_promise_that_others_wait_for_hides_no_parked_work`). That takes 8 more bytes.

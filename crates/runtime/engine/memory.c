@@ -144,3 +144,12 @@ JSValue hence_new_ascii(JSContext *ctx, const char *text, size_t length) {
     memcpy(characters, text, length);
     return JS_MKPTR(JS_TAG_STRING, string);
 }
+
+/* `repeat` and `padStart` of one character, which the engine does a character at a time. */
+static int REPLACES(string_buffer_fill)(StringBuffer *buffer, int character, int count) {
+    if (buffer->is_wide_char || character > 0xff || count <= 0 || count > buffer->size - buffer->len)
+        return stock_string_buffer_fill(buffer, character, count);
+    memset(str8(buffer->str) + buffer->len, character, count);
+    buffer->len += count;
+    return 0;
+}

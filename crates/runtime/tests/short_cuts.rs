@@ -102,3 +102,9 @@ fn a_long_chain_is_freed_without_using_up_the_stack() {
                 return 'freed';";
     assert_eq!(evaluate(body), r#""freed""#);
 }
+
+#[test]
+fn a_character_of_either_width_is_repeated() {
+    let code = "return ['a', 'é', '€'].flatMap((c) => [c.repeat(0), c.repeat(3), 'b'.padEnd(3, c), '€'.padStart(3, c)]).join()";
+    assert_eq!(evaluate(code), r#"",aaa,baa,aa€,,ééé,béé,éé€,,€€€,b€€,€€€""#);
+}
