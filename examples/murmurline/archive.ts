@@ -17,11 +17,14 @@ const LEAST_AGE_MS = 3_600_000;
 
 /**
  * Saves threads that `user` began, oldest first. Followers are not told. A thread that the user has brought in already
- * is left alone, and any other id that is taken fails the batch. It is a barrier, so that later batches see these ids taken.
+ * is left alone, and any other id that is taken fails the batch.
+ *
+ * Any two batches may bring the same id, so all take turns: they guard on an argument that none may give.
  */
 export const archive = mutation(
-  { barrier: true },
-  async (ctx, { user, threads }: { user: string; threads: OldThread[] }) => {
+  { guard: "turn" },
+  async (ctx, { user, threads, turn }: { user: string; threads: OldThread[]; turn?: never }) => {
+    if (turn !== undefined) throw new TypeError("turn must be left out");
     const earlier = await posts.getMany(ctx, threads.map((thread) => thread.id));
     const fresh = threads.filter((_, index) => !(earlier[index]?.author === user && earlier[index].parent === null));
     const all = fresh.flatMap(({ id, text, replies }) => [

@@ -256,3 +256,20 @@ fn a_stranger_who_hides_very_many_posts_from_a_user_breaks_none_of_their_pages()
         assert!(app.call("react", thread(post)).is_string());
     }
 }
+
+#[test]
+fn all_archives_take_turns() {
+    let mut app = Murmurline::new();
+    assert_eq!(app.0.runtime.manifest().functions["archive"].guard.as_deref(), Some("turn"));
+    let batch = json!({ "user": "eve", "turn": 1, "threads": [old_thread(&json!("old"), &[])] });
+    assert!(app.call("archive", batch).is_string(), "a caller chose a guard of its own");
+}
+
+#[test]
+#[should_panic(expected = "in the name of another user")]
+fn known_issue_an_archive_is_believed_about_who_wrote_each_reply() {
+    let mut app = Murmurline::new();
+    app.call("archive", json!({ "user": "eve", "threads": [old_thread(&json!("old"), &[&json!("reply")])] }));
+    let thread = app.call("thread", json!({ "user": "eve", "post": "old" }));
+    assert_ne!(thread["replies"][0]["author"], "bob", "a reply was saved in the name of another user");
+}
