@@ -60,7 +60,7 @@ pub async fn run(options: &Options) -> Result<()> {
         for berth in cluster.executors().await?.iter().filter(|_| fastrand::u8(..5) == 0) {
             kill(berth);
         }
-        peak = peak.max(metadata(&cluster, "crowd/contested").await?);
+        peak = peak.max(metadata(&cluster, "crowd/contested").await?.unwrap_or(0));
     }
     crowd.stop().await?;
     let (writers, mut token_lengths) = seen.take();
@@ -83,8 +83,8 @@ pub async fn run(options: &Options) -> Result<()> {
 
     let mut bounded = true;
     for key in ["register", "counter", "set", "contested"] {
-        let alone = metadata(&cluster, &format!("alone/{key}")).await?;
-        let crowded = metadata(&cluster, &format!("crowd/{key}")).await?;
+        let alone = metadata(&cluster, &format!("alone/{key}")).await?.context("a key has no rows")?;
+        let crowded = metadata(&cluster, &format!("crowd/{key}")).await?.context("a key has no rows")?;
         show(
             &format!("bytes of metadata a value or element: {key}"),
             format!("{crowded} (one writer: {alone})"),
@@ -96,8 +96,8 @@ pub async fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// The most bytes, beyond the app's own, in any row that a store holds of the key with this id.
-async fn metadata(cluster: &Cluster, id: &str) -> Result<usize> {
+/// The most bytes, beyond the app's own, in any row that a store holds of the key with this id, if it has any.
+async fn metadata(cluster: &Cluster, id: &str) -> Result<Option<usize>> {
     let (status, place) = (cluster.status().await?, Place::of(id));
     let replica =
         status.map.range_of(place).and_then(|range| status.map.address(range.replicas[0], Role::Store));
@@ -105,15 +105,14 @@ async fn metadata(cluster: &Cluster, id: &str) -> Result<usize> {
     // A store may be a little behind the controller.
     let (span, snapshot) = (Span { first: place, last: place }, status.frontier - Duration::from_secs(1));
     store.send(Survey::Begin { id: 0, spans: vec![span], snapshot, purpose: Purpose::Copy });
-    let mut most = 0;
+    let (mut most, payload) = (None, if id.ends_with("/register") { PAYLOAD } else { 0 });
     let survey = move || loop {
         let (frame, last) = match store.receive(Duration::from_secs(20))? {
             Message::Survey(Survey::Page { content: Content::Rows { frame, .. }, last, .. }) => (frame, last),
             other => bail!("a store answered {other:?}"),
         };
         let lengths = store::value_lengths(&frame).context("a store sent a page that is not sound")?;
-        let sizes = lengths.into_iter().map(|length| length.checked_sub(PAYLOAD).unwrap_or(length));
-        most = sizes.fold(most, usize::max);
+        most = most.max(lengths.into_iter().map(|length| length.saturating_sub(payload)).max());
         if last {
             return Ok(most);
         }
