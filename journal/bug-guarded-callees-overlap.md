@@ -23,3 +23,7 @@ until it returns, since its writes are lost if it throws.
 `Returned` has a new field. Speed was not measured.
 
 A callee does not take turns with its own caller, of which it is a part. The reference says so.
+
+**An independent check** found no way for two callees to overlap. A guarded function that spends a balance itself, while its callee does, still spends it twice
+(`known_issue_a_guarded_function_does_not_take_turns_with_a_callee_that_it_has_yet_to_await`). To run the callee again if its caller has written since would not be enough, as the caller may
+read before the callee returns and write after. To hold the caller's reads back would break "the caller sees its writes once it returns". Neither was built.

@@ -20,10 +20,16 @@ at the snapshot that its token will have. What a client has seen is the exact un
 `a_sessions_seventeenth_write_gives_a_token_of_only_what_it_could_read` and `what_a_client_has_seen_is_no_more_than_its_tokens_hold` show those.
 While the frontier stands still, a session's mutations can now read after fifteen of its writes, and not sixteen.
 
-**What is left.** One token that must stand for more than sixteen records above its snapshot still raises that: the answer of a gateway that is asked only to join
-tokens, or of a retry whose token has gained many writes since its first attempt. To mend that, tokens and receipts would need a second snapshot.
+**An independent check** mended three things.
 
-Stamps that an earlier build collapsed have no mark, so a token from before then can still cover what they stand for.
+- One token for more than sixteen records still covered too much: the answer of a gateway that only joins tokens, or of a retry. Such a token now has a second
+  snapshot, the one that it was traded from, and a remove goes by that. So it may leave the adds whose references were traded. It is 11 characters longer, and an older build refuses it
+  (`one_token_for_many_has_seen_no_more_than_they_have`, `a_retry_has_seen_only_its_own_view_and_its_first_attempts`).
+- A function that named another set in each run, as with `ctx.uuid()`, was run again until its time was up. After eight reruns it now covers just its token's snapshot
+  (`a_function_that_removes_from_another_set_in_each_run_still_ends`).
+- The simulation's new judge let a remove cover as little as it said. It again requires all that the token saw, except an add that was concurrent with an earlier one.
+
+**What is left.** Stamps that an earlier build collapsed have no mark, so a token from before then can still cover what they stand for.
 
 **The cost.** Such a remove reads its member, and its function runs again if that was not cached. Where an unseen add came just before the session's own, it
 errs towards the add and leaves both. A collapsed stamp has the highest ledger's number, and is no larger. Speed was not measured.

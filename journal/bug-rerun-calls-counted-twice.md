@@ -14,3 +14,6 @@ fails even if it caught the error, since which of its callees met that error dep
 
 **The cost.** `Returned` has a new field. Endless calls with affinities that all fall on one executor are now stopped by the bound on its
 memory or the request's time, as they already were on many. Speed was not measured.
+
+**An independent check** measured that, on one executor and on three. Endless calls with random affinities got a 422 within a second before, and now get a 504 after 30 s. With one affinity
+they get a 422 for memory, after 7 to 26 s and at up to 1.6 GB. Other functions were answered within 0.6 s throughout, no executor died, and all work stopped with the request.

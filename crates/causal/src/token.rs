@@ -1,17 +1,30 @@
 //! A [`View`] as the text that clients hold: a version, the snapshot, the references and a MAC.
+//!
+//! A view with too many references has its oldest traded for a higher snapshot. That holds records which the client has
+//! not seen, so such a token has another version, and begins with the snapshot that it was traded from (rule 68).
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
 use crate::{MAX_REFERENCES, Stamp, Time, View};
 
-const VERSION: u8 = 1;
+const PLAIN: u8 = 1;
+const TRADED: u8 = 2;
 const MAC_BYTES: usize = 12;
-const MAX_BYTES: usize = 1 + 8 * (1 + MAX_REFERENCES) + MAC_BYTES;
+const MAX_BYTES: usize = 1 + 8 * (2 + MAX_REFERENCES) + MAC_BYTES;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the session token was not issued by this cluster")]
 pub struct BadToken;
+
+/// What some tokens say between them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Session {
+    /// The least that its next request must see. It fits in a token.
+    pub view: View,
+    /// The part of that which its client has surely seen, however many references that takes.
+    pub seen: View,
+}
 
 /// Signs and checks tokens. A forged one could name a time that never comes.
 #[derive(Clone)]
@@ -26,8 +39,27 @@ impl Signer {
 
     /// Appends the token for `view`: 28 characters, and 11 for each reference.
     pub fn sign(&self, view: &View, token: &mut String) {
+        let mut view = view.clone();
+        let seen_through = view.snapshot();
+        view.keep_references(MAX_REFERENCES);
+        self.write(&view, seen_through, token);
+    }
+
+    /// One token in place of the comma-separated ones in a header.
+    pub fn join(&self, header: &[u8]) -> Result<String, BadToken> {
+        let (Session { view, seen }, mut token) = (self.read(header)?, String::new());
+        self.write(&view, seen.snapshot(), &mut token);
+        Ok(token)
+    }
+
+    fn write(&self, view: &View, seen_through: Time, token: &mut String) {
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
-        bytes.push(VERSION);
+        if seen_through == view.snapshot() {
+            bytes.push(PLAIN);
+        } else {
+            bytes.push(TRADED);
+            bytes.extend_from_slice(&seen_through.0.to_be_bytes());
+        }
         bytes.extend_from_slice(&view.snapshot().0.to_be_bytes());
         for stamp in view.references() {
             bytes.extend_from_slice(&stamp.0.to_be_bytes());
@@ -37,38 +69,39 @@ impl Signer {
         BASE64.encode_string(&bytes, token);
     }
 
-    /// The join of the comma-separated tokens in a header.
-    pub fn read(&self, header: &[u8]) -> Result<View, BadToken> {
-        let mut view = self.read_exactly(header)?;
-        view.keep_references(MAX_REFERENCES);
-        Ok(view)
-    }
-
-    /// Just what those tokens hold between them, however many references that takes.
-    pub fn read_exactly(&self, header: &[u8]) -> Result<View, BadToken> {
-        let mut view = View::default();
+    /// Reads the comma-separated tokens in a header.
+    pub fn read(&self, header: &[u8]) -> Result<Session, BadToken> {
+        let mut session = Session::default();
         // Rule 13: of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
-                view.unite(&self.read_one(token)?);
+                let Session { view, seen } = self.read_one(token)?;
+                session.view.join(&view);
+                session.seen.unite(&seen);
             }
         }
-        Ok(view)
+        Ok(session)
     }
 
-    fn read_one(&self, token: &[u8]) -> Result<View, BadToken> {
+    fn read_one(&self, token: &[u8]) -> Result<Session, BadToken> {
         let mut buffer = [0; MAX_BYTES + 2];
         let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken)?;
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [VERSION, numbers @ ..]) = (difference, signed) else { return Err(BadToken) };
+        let (0, [version @ (PLAIN | TRADED), numbers @ ..]) = (difference, signed) else {
+            return Err(BadToken);
+        };
 
         let mut numbers = numbers.as_chunks().0.iter().map(|&bytes| u64::from_be_bytes(bytes));
-        let mut view = View::at(Time(numbers.next().ok_or(BadToken)?));
-        numbers.for_each(|stamp| view.include(Stamp(stamp)));
-        Ok(view)
+        let first = Time(numbers.next().ok_or(BadToken)?);
+        let snapshot = if *version == TRADED { Time(numbers.next().ok_or(BadToken)?) } else { first };
+        let mut seen = View::at(first);
+        numbers.for_each(|stamp| seen.include(Stamp(stamp)));
+        let mut view = seen.clone();
+        view.raise(snapshot);
+        Ok(Session { view, seen })
     }
 }
 
@@ -91,7 +124,21 @@ mod tests {
             prop_assert!(signed(1, &a).len() <= 256);
             let header = format!("{}, {}", signed(1, &a), signed(1, &b));
             a.join(&b);
-            prop_assert_eq!(Signer::new(&[1; 32]).read(header.as_bytes()), Ok(a));
+            prop_assert_eq!(Signer::new(&[1; 32]).read(header.as_bytes()).unwrap().view, a);
+        }
+
+        #[test]
+        fn one_token_for_many_has_seen_no_more_than_they_have(all in prop::collection::vec(views(1000), 1..5)) {
+            let (signer, mut union, mut joined) = (Signer::new(&[1; 32]), View::default(), String::new());
+            for view in &all {
+                union.unite(view);
+                joined = signer.join(format!("{joined},{}", signed(1, view)).as_bytes()).unwrap();
+            }
+            for token in [joined, signed(1, &union)] {
+                let Session { view, seen } = signer.read(token.as_bytes()).unwrap();
+                prop_assert!(token.len() <= 256 && view.holds_all_of(&union) && union.holds_all_of(&seen));
+                prop_assert_eq!((seen.snapshot(), seen.references()), (union.snapshot(), view.references()));
+            }
         }
 
         #[test]

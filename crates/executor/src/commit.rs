@@ -143,7 +143,8 @@ impl Executor {
             Verdict::Earlier { outcome, mut token, barrier } => {
                 let covers_first_attempt = barrier.is_none_or(|time| time >= token.ceiling());
                 assert!(covers_first_attempt, "rule 14: a receipt's barrier is below its own writes");
-                token.join(&job.scope.view);
+                // Rule 68: if that is too many references for a token, the gateway notes what they were traded from.
+                token.unite(&job.scope.view);
                 // Rule 14: the first attempt's gateway may have died before the barrier held.
                 (outcome, token, barrier.filter(|_| rules::holds(14)))
             }

@@ -11,6 +11,10 @@ use wire::message::read::Want;
 use crate::Executor;
 use crate::job::{CallId, Wake, Work};
 
+/// A function may name other keys in each run, as with `ctx.uuid()`. After this many reruns its guess stands, and
+/// covers just the token's snapshot.
+const MAX_RERUNS: u8 = 8;
+
 /// Whether a call has had to guess what a remove covers.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Guess {
@@ -41,7 +45,7 @@ impl Work {
         let mut through = seen.snapshot();
         if let Some(Value::Set(members)) = known {
             through = members.get(member).map_or(through, |adds| adds.seen_through(seen, snapshot));
-        } else {
+        } else if call.guessed_runs < MAX_RERUNS {
             run.wants.add(Want { key: Key { family: write.family, id: id.clone() }, selector });
             if run.missing.last() != Some(&call_id) {
                 run.missing.push(call_id);
@@ -58,6 +62,7 @@ impl Executor {
     pub(crate) fn run_again_after_guess(&mut self, id: CallId) {
         self.forget_run(id);
         let Some(call) = self.work.calls.get_mut(&id) else { return };
+        call.guessed_runs += 1;
         match self.work.jobs.get(&call.job).is_some_and(|job| job.run.missing.contains(&id)) {
             true => call.guess = Guess::Awaiting,
             false => self.work.wake(id, Wake::Start),

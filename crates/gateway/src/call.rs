@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{MAX_REFERENCES, Signer, Time, View};
+use causal::{Session, Signer, Time, View};
 use lattice::{Json, Text};
 use wire::map::{App, Map};
 use wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
@@ -113,11 +113,6 @@ impl Directory {
         if name == call.app { Ok((name, app)) } else { Err(Problem::Forbidden) }
     }
 
-    /// The join of a call's tokens.
-    pub fn token(&self, call: &Call<&str>) -> Result<View, Problem> {
-        self.signer.read(call.session.unwrap_or("").as_bytes()).map_err(|_| Problem::BadToken)
-    }
-
     /// The request that a call stands for. `nonce` makes a key for a mutation that comes without one.
     pub fn check(
         &self,
@@ -138,16 +133,14 @@ impl Directory {
         let arguments = check_arguments(call.arguments)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
-        let mut token = self.signer.read_exactly(session).map_err(|_| Problem::BadToken)?;
-        let seen = if is_mutation { token.clone() } else { View::default() };
-        token.keep_references(MAX_REFERENCES);
+        let Session { view: token, seen } = self.signer.read(session).map_err(|_| Problem::BadToken)?;
         let request = Request {
             id: 0,
             app: name.clone(),
             code: app.code,
             function: call.function.into(),
             arguments,
-            seen,
+            seen: if is_mutation { seen } else { View::default() },
             token,
             key: is_mutation.then(|| match call.key {
                 Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },

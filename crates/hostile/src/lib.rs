@@ -4,7 +4,7 @@
 
 mod json;
 
-use causal::{Signer, Stamp, Time, View};
+use causal::{Session, Signer, Stamp, Time, View};
 use wire::codec;
 use wire::map::Map;
 use wire::message::invoke::Bundle;
@@ -68,14 +68,14 @@ fn http(input: &[u8]) {
 /// Nothing unsigned is taken, and whatever is signed comes back.
 fn token(input: &[u8]) {
     let signer = Signer::new(&[7; 32]);
-    assert!(signer.read(input).map_or(true, |view| view == View::default()));
+    assert!(signer.read(input).map_or(true, |session| session == Session::default()));
 
     let mut stamps = input.as_chunks().0.iter().map(|&bytes| Stamp(u64::from_be_bytes(bytes)));
     let (mut view, mut token) = (View::at(stamps.next().map_or(Time::ZERO, Stamp::time)), String::new());
     stamps.for_each(|stamp| view.include(stamp));
     signer.sign(&view, &mut token);
     assert!(token.len() <= 256);
-    assert_eq!(signer.read(token.as_bytes()), Ok(view));
+    assert_eq!(signer.read(token.as_bytes()), Ok(Session { view: view.clone(), seen: view }));
 }
 
 /// Whatever is taken for a message can be passed on.

@@ -64,6 +64,8 @@ pub struct Answer {
     pub run: RunId,
     pub outcome: Outcome,
     pub token: View,
+    /// The part of the token that its client has seen.
+    pub seen: View,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -206,7 +208,7 @@ impl History {
     }
 
     /// Each write with `onlySeen` must go by the tokens of some send of its request (rule 19). A remove may have
-    /// traded their references for a snapshot. The model then lets it cover only what is in both.
+    /// traded their references for a snapshot. The model then lets it cover only what the token holds.
     fn note_seen(&mut self, run: RunId, writes: &[Write]) -> Seen {
         let confined = || writes.iter().filter_map(|write| Some((write, write.op.seen()?)));
         let mut seen = Seen::default();
@@ -217,7 +219,7 @@ impl History {
         let sends = &self.sends[self.requests[run.request].first_send..];
         for send in sends.iter().filter(|send| send.request == run.request) {
             let mut token = View::default();
-            send.tokens.iter().for_each(|&answer| token.unite(&self.answers[answer].token));
+            send.tokens.iter().for_each(|&answer| token.unite(&self.answers[answer].seen));
             let is_trade = |view: &View| {
                 view.references().is_empty()
                     && (token.snapshot()..=token.ceiling()).contains(&view.snapshot())

@@ -48,6 +48,13 @@ const APP: &str = "import { mutation, query, register } from 'hence';
       balances.put(ctx, 'a', 25);
       return Promise.all([1, 2, 3, 4].map(() => ctx.call(withdraw, {}, anywhere(ctx))));
     });
+    export const beside = guarded(async (ctx) => {
+      balances.put(ctx, 'a', 10);
+      const callee = ctx.call(withdraw);
+      const own = await balances.get(ctx, 'a');
+      balances.put(ctx, 'a', 0);
+      return own + (await callee);
+    });
     export const swap = mutation(async (ctx, { to }) => {
       const old = await balances.get(ctx, 'a');
       balances.put(ctx, 'a', to);
@@ -151,6 +158,12 @@ fn guarded_calls_take_turns_at_any_depth_and_on_any_executors() {
         let outcome = run("tree", &format!(r#"{{"opening":{opening}}}"#), 1 + seed as u16 % 3, seed);
         assert_eq!(outcome, returned(opening), "seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "both were paid")]
+fn known_issue_a_guarded_function_does_not_take_turns_with_a_callee_that_it_has_yet_to_await() {
+    assert_eq!(run("beside", "{}", 1, 0), returned("10"), "both were paid");
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{MAX_REFERENCES, Stamp, Time, View};
+use hence_executor::Executor;
 use lattice::{Adds, Elements, Origin, Record, Value};
 use runtime::Limits;
-use wire::message::append::Append;
+use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
 use wire::message::miss::Miss;
 use wire::message::watch::Directory;
@@ -16,7 +17,8 @@ use crate::rig::{CALLER, CODE, Outbox, address, query, start};
 
 const APP: &str = "import { mutation, set } from 'hence';
     const hidden = set('hidden');
-    export const unhide = mutation((ctx) => hidden.remove(ctx, 'post', 'eve', { onlySeen: true }));";
+    export const unhide = mutation((ctx) => hidden.remove(ctx, 'post', 'eve', { onlySeen: true }));
+    export const unhideAny = mutation((ctx) => hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true }));";
 
 /// That of a session which wrote 100 ms after its snapshot, and so did not see what others wrote meanwhile.
 fn token() -> View {
@@ -25,15 +27,19 @@ fn token() -> View {
     token
 }
 
-/// `adds` are the member's inserts, which are not cached.
 fn covered(age: Duration, settings: Settings, adds: &Adds) -> View {
+    covered_by("unhide", age, settings, adds)
+}
+
+/// `adds` are the member's inserts, which are not cached.
+fn covered_by(function: &str, age: Duration, settings: Settings, adds: &Adds) -> View {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);
     let view = View::at(token().snapshot() + age);
     let call = Call {
         id: 1,
         app: "app".into(),
-        function: "unhide".into(),
+        function: function.into(),
         arguments: "{}".into(),
         scope: Scope {
             code: CODE,
@@ -56,14 +62,14 @@ fn covered(age: Duration, settings: Settings, adds: &Adds) -> View {
     // By then it has stopped waiting for its cache to reach the snapshot.
     io.now = io.now + Duration::from_millis(25);
     executor.poll(io);
-    for (server, message) in std::mem::take(&mut io.misses) {
-        if let Miss::Read { id, .. } = message {
+    for _ in 0..100 {
+        if let Some((server, Miss::Read { id, .. })) = io.misses.pop() {
             let value = Value::Set(Arc::new(Elements::one("eve", Some(adds.clone()))));
             let filled = Miss::Filled { id, values: Ok(vec![Some(value)]), timing: Default::default() };
             executor.receive(server, filled.into(), io);
         }
+        executor.poll(io);
     }
-    executor.poll(io);
     let [(_, Invoke::Return { returned: Ok(returned), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
     returned.writes[0].op.seen().unwrap().clone()
 }
@@ -94,6 +100,12 @@ fn an_old_token_still_removes_its_sessions_own_add() {
 }
 
 #[test]
+fn a_function_that_removes_from_another_set_in_each_run_still_ends() {
+    let covered = covered_by("unhideAny", Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
+    assert_eq!(covered, View::at(token().snapshot()));
+}
+
+#[test]
 fn a_longer_history_does_not_make_old_references_usable() {
     let (first_history, history) = (Some(Duration::from_secs(6)), Duration::from_secs(120));
     let settings = Settings { first_history, history, ..Settings::default() };
@@ -103,11 +115,14 @@ fn a_longer_history_does_not_make_old_references_usable() {
     );
 }
 
-#[test]
-fn a_sessions_seventeenth_write_gives_a_token_of_only_what_it_could_read() {
-    let io = &mut Outbox::default();
+fn stamp(number: usize) -> Stamp {
+    Stamp::new(Time(10 * number as u64), 0)
+}
+
+/// Runs a mutation whose token is full of references. Returns its attempt, with the id of that.
+fn attempt_with_a_full_token(io: &mut Outbox) -> (Executor, u64, Arc<Attempt>) {
     let mut executor = start(APP, Limits::default(), io);
-    let (mut token, stamp) = (View::default(), |number: usize| Stamp::new(Time(10 * number as u64), 0));
+    let mut token = View::default();
     for stamp in (1..=MAX_REFERENCES).map(stamp) {
         let record = Record { origin: Origin { stamp, view: token.clone() }, writes: Vec::new() };
         executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
@@ -120,7 +135,27 @@ fn a_sessions_seventeenth_write_gives_a_token_of_only_what_it_could_read() {
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
     io.now = io.now + Duration::from_millis(25);
     executor.poll(io);
-    let Some(Append::Submit { attempt, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
+    let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
+    (executor, id, attempt)
+}
+
+#[test]
+fn a_sessions_seventeenth_write_gives_a_token_of_only_what_it_could_read() {
+    let (.., attempt) = attempt_with_a_full_token(&mut Outbox::default());
     let origin = Origin { stamp: stamp(MAX_REFERENCES + 1), view: attempt.view.clone() };
     assert_eq!(origin.token().snapshot(), attempt.view.snapshot());
+}
+
+#[test]
+fn a_retry_has_seen_only_its_own_view_and_its_first_attempts() {
+    let io = &mut Outbox::default();
+    let (mut executor, id, attempt) = attempt_with_a_full_token(io);
+    let mut token = View::default();
+    (100..110).for_each(|number| token.include(stamp(number)));
+    let verdict = Verdict::Earlier { outcome: attempt.outcome.clone(), token: token.clone(), barrier: None };
+    let judged = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+    executor.receive(Peer::At(address(20)), judged.into(), io);
+    let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    token.unite(&attempt.view);
+    assert_eq!(answer.token, token);
 }

@@ -181,7 +181,9 @@ impl Workload {
         let request = history.sends[send].request;
         let open = self.open.remove(&request);
         let run = RunId::of(&outcome).filter(|run| run.request == request);
-        let (Some(run), Ok(token), ..=256) = (run, self.signer.read(text.as_bytes()), text.len()) else {
+        let (Some(run), Ok(causal::Session { view: token, seen }), ..=256) =
+            (run, self.signer.read(text.as_bytes()), text.len())
+        else {
             return history.complaints.push(format!("request {request} got {outcome:?}, {text:?} at {at:?}"));
         };
         if history.program(run).function == Function::Query {
@@ -196,7 +198,7 @@ impl Workload {
                 self.follow_up(session, at, history.answers.len());
             }
         }
-        history.answers.push(Answer { send, at, run, outcome, token });
+        history.answers.push(Answer { send, at, run, outcome, token, seen });
         self.token_texts.push(text);
     }
 
