@@ -16,8 +16,6 @@ We first ran again every call that broke a limit and had not been alone. That do
 **The cost.** A call that does break a limit on a busy executor may run twice, and loads an engine. Not measured.
 
 **Also.** A large value that was read from the cache was billed to nobody, and a fetched copy to its call. [They are now treated alike](bug-cold-key-counted-many-times.md).
-**What is left.** A large value that is read from the cache is billed to nobody, and one that had to be fetched to its call. So a call that
-holds over 128 MiB of such values may pass when they are cached. That was found by reading, and is not changed.
 
 **An independent check** ran the first example on a busy machine, where it took 0.85 to 0.95 s of its 1 s of CPU even alone, as it had before the fix. Beside other calls 2 or 3 runs of 5 went over.
 Most of that time was in `repeat`, which the engine did a character at a time, and now does at once. That gives this example room, and no more: CPU time varies with the state of the processor's
