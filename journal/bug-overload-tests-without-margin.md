@@ -15,3 +15,6 @@ The first's longest wait is about 188 ms, and was 198 at worst: 150 in the queue
 **Cost.** In the first six seconds at twice the capacity, answers' p99 rose from about 45 ms to 65, against a limit of 100.
 
 **Tried.** Oldest first always passes both, but makes that p99 135 ms. A threshold of 0.85 made it up to 98. Shedding after 135 ms gave the first scenario 20 ms of margin, and failed the second once in 150.
+
+**An independent check** ran seeds 1 to 140: the first scenario failed with one (121), and the second with none. It tried for more margin by counting the wait further on towards the 150 ms. That took the first's worst
+from 200 ms to 189, but made the second refuse with 4 seeds of 140, as its own waits reach 187 ms. To count that wait only under steep growth, or only up to 10 ms, did not part the two either. So nothing was changed.
