@@ -82,6 +82,8 @@ pub struct Ticket(u64);
 pub struct Files {
     disk: Box<dyn Disk>,
     label: Label,
+    /// How often this process has written it.
+    pub label_writes: u64,
     /// The ledgers whose epochs have a file.
     has_epoch: BTreeSet<LedgerId>,
     sequence: u64,
@@ -127,6 +129,7 @@ impl Files {
         let mut files = Files {
             disk,
             label,
+            label_writes: 0,
             has_epoch: BTreeSet::new(),
             sequence: names.iter().map(|name| name.sequence).max().unwrap_or(0),
             salt: io.random() as u32,
@@ -151,6 +154,7 @@ impl Files {
     }
 
     fn write_label(&mut self) -> io::Result<()> {
+        self.label_writes += 1;
         self.disk.commit(LABEL, 0, &self.label.bytes())
     }
 
@@ -171,6 +175,7 @@ impl Files {
     }
 
     /// Tells whether the label is sound. If not, a restart would take this for another disk.
+    /// The label is written out of turn, so the answer means nothing if `label_writes` has changed meanwhile.
     pub fn label_inspection(&self, tell: impl FnOnce(bool) + Send + 'static) -> Inspection {
         let label = self.label.bytes();
         Inspection::new(LABEL, label.len() as u64, move |bytes| tell(bytes == label))

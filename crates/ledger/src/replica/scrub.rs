@@ -28,6 +28,8 @@ pub struct Scrub {
     left: VecDeque<Subject>,
     handful: Vec<(Subject, Arc<OnceLock<Finding>>)>,
     ticket: Ticket,
+    /// As they were when the handful was begun.
+    label_writes: u64,
     /// What a restart would know to be saved, having read this far.
     saved: Time,
     pub found_damage: bool,
@@ -65,6 +67,7 @@ impl Scrub {
             left: batches.chain(tables).chain([Subject::Label, Subject::Epoch]).collect(),
             handful: Vec::new(),
             ticket: Ticket::default(),
+            label_writes: 0,
             saved: Time::ZERO,
             found_damage: false,
         }
@@ -99,7 +102,7 @@ impl Scrub {
                 self.handful.push((subject, finding));
             }
         }
-        self.ticket = cx.files.inspect(inspections);
+        (self.ticket, self.label_writes) = (cx.files.inspect(inspections), cx.files.label_writes);
         Progress::Began(bytes)
     }
 
@@ -113,7 +116,7 @@ impl Scrub {
         self.saved = self.saved.max(finding.saved);
         let Some(at) = finding.damaged_at else { return Ok(()) };
         match subject {
-            Subject::Label => cx.files.replace_damaged_label()?,
+            Subject::Label if self.label_writes == cx.files.label_writes => cx.files.replace_damaged_label()?,
             Subject::Epoch => {
                 cx.files.set_epoch_aside(cx.ledger);
                 cx.files.write_epoch(cx.ledger, &replica.entered);
@@ -126,8 +129,8 @@ impl Scrub {
             Subject::Table(end, name) if replica.receipts.size_of(end, name).is_some() => {
                 replica.receipts.rescue(end, cx)?;
             }
-            // It has gone meanwhile, or another pass has mended it.
-            Subject::Batches(_) | Subject::Table(..) => return Ok(()),
+            // It has gone or been written again meanwhile, or another pass has mended it.
+            Subject::Label | Subject::Batches(_) | Subject::Table(..) => return Ok(()),
         }
         (self.found_damage, replica.last_copy) = (true, cx.files.last_ticket());
         Ok(())

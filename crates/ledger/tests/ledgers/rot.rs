@@ -203,6 +203,28 @@ fn whichever_frame_rots_it_is_mended_unasked_and_the_disk_is_then_enough_by_itse
     }
 }
 
+/// A node that drops its copy writes its label again, which may be just as a scrub reads it.
+#[test]
+fn a_label_that_changes_under_a_scrub_is_not_taken_for_damaged() {
+    let mut script = Script::new(6, Tuning { linger: millis(500), ..Tuning::default() });
+    script.edit(|map| map.settings.scrub_rest = millis(1));
+    script.write(0);
+    for node in 0..6 {
+        script.kill(node);
+        script.start(node);
+        script.wait(seconds(1));
+    }
+    for _ in 0..4 {
+        let members = script.members();
+        script.edit(|map| map.nodes.iter_mut().for_each(|(id, node)| node.draining = members.contains(id)));
+        script.wait(seconds(20));
+        for node in members {
+            assert!(script.disk(node).clone().list().unwrap().iter().all(|name| !name.ends_with(".log")));
+            assert_eq!(script.warnings(node), NO_PROBLEMS);
+        }
+    }
+}
+
 /// This is a third disk harmed, and more than is promised.
 #[test]
 fn the_last_copy_does_not_pass_for_a_shorter_log_because_one_frame_has_rotted() {
