@@ -52,8 +52,11 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
 
 /// An empty disk must not pass for the last copy of anything. Nor may one that is far behind, if a store that is down
 /// could have better: a replica that was at work has folded all but the last half of its history.
+///
+/// Rule 121. A store that holds nothing may have begun to follow after the loss, which says nothing of the others.
 fn floor(map: &Map, remnants: &[&Remnant], is_any_down: bool) -> Time {
-    let newest = remnants.iter().map(|remnant| remnant.prefix.newest).max().unwrap_or_default();
+    let holders = remnants.iter().filter(|remnant| !remnant.spans.is_empty());
+    let newest = holders.map(|remnant| remnant.prefix.newest).max().unwrap_or_default();
     match is_any_down {
         true => (newest - 2 * map.settings.history).max(Time(1)),
         false => newest.min(Time(1)),

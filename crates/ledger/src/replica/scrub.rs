@@ -116,7 +116,9 @@ impl Scrub {
         self.saved = self.saved.max(finding.saved);
         let Some(at) = finding.damaged_at else { return Ok(()) };
         match subject {
-            Subject::Label if self.label_writes == cx.files.label_writes => cx.files.replace_damaged_label()?,
+            Subject::Label if self.label_writes == cx.files.label_writes => {
+                cx.files.replace_damaged_label()?
+            }
             Subject::Epoch => {
                 cx.files.set_epoch_aside(cx.ledger);
                 cx.files.write_epoch(cx.ledger, &replica.entered);

@@ -57,6 +57,22 @@ fn a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_k
     assert_eq!((loss.after, replay_after(&mut script, loss.through).keys), (Time::ZERO, vec![2]));
 }
 
+/// Otherwise a store that has yet to fold anything could not be told from an emptied one, and its ranges would wait.
+#[test]
+fn rule_122_a_log_that_has_had_no_record_is_not_one_that_begins_afresh() {
+    let mut script = Script::new(6, Tuning::default());
+    script.wait(seconds(1));
+    let members = script.members();
+    members.into_iter().for_each(|node| script.kill(node));
+    script.start(members[2]);
+    script.wait(seconds(2));
+    script.recover();
+    script.write(0);
+    let loss = script.replay().lost.expect("the other two may have had more");
+    assert!(loss.after > Time::ZERO);
+    assert_eq!(replay_after(&mut script, loss.through).keys, [0]);
+}
+
 #[test]
 fn an_old_key_is_taken_if_the_stores_have_kept_nothing_of_what_was_lost() {
     let mut script = Script::new(6, Tuning::default());

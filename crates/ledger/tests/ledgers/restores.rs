@@ -167,6 +167,19 @@ fn members_that_have_all_restarted_go_on_without_any_two_nodes_or_with_their_dis
     }
 }
 
+/// The log is empty, so the newcomers lack no entry. The power fails before their leader has sent them anything.
+#[test]
+fn rule_120_newcomers_to_an_empty_log_do_not_pass_for_old_disks() {
+    let mut script = Script::new(5, Tuning::default());
+    script.members()[1..].iter().for_each(|&node| script.destroy(node));
+    script.await_next_epoch();
+    let members = script.members();
+    members.iter().for_each(|&node| script.kill(node));
+    start(&mut script, &members);
+    script.wait(seconds(6));
+    script.write(0);
+}
+
 /// Restores the registry from before the founding, and starts the nodes that were never members.
 fn restore_from_before_the_founding(script: &mut Script) -> Vec<NodeId> {
     let strangers = others(script, &script.members());

@@ -184,3 +184,22 @@ fn losses_that_are_settled_by_different_stores_leave_one_that_agrees_with_all() 
     assert_eq!(has_value(&mut cluster, "old"), Some(true));
     assert_whole(&mut cluster);
 }
+
+/// The empty store begins to follow after the loss, which ends long after the newest record.
+#[test]
+fn rule_121_a_store_that_holds_nothing_does_not_make_the_others_seem_far_behind() {
+    let mut cluster = Cluster::new(1, 4, 4);
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    let after = cluster.ledger().closed;
+    cluster.run(seconds(1));
+    cut_power(&mut cluster);
+    cluster.stores[2].1.wipe();
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed + seconds(60) }));
+    cluster.start(2);
+    cluster.world.run_for(seconds(5));
+    (0..2).for_each(|store| cluster.start(store));
+    cluster.world.run_for(seconds(5));
+    cluster.start(3);
+    cluster.run(seconds(8));
+    assert_whole(&mut cluster);
+}
