@@ -15,6 +15,9 @@ use crate::catalog::{self, Import, Outcome};
 use crate::history::{Event, Recording};
 use crate::record::Mood;
 
+/// What a command says if it finds no cluster to begin with.
+const NO_CLUSTER: [&str; 2] = ["no controller answers", "neither a controller nor etcd answers"];
+
 pub fn import(nemesis: &mut Nemesis) -> Result<()> {
     import_during(nemesis, |_| Ok(()))
 }
@@ -37,7 +40,11 @@ pub fn import_during(nemesis: &mut Nemesis, fault: fn(&mut Nemesis) -> Result<()
         let running = scope.spawn(move || run(command, generation, recording));
         nemesis.pause(0.0..2.0);
         let inflicted = fault(nemesis).and(nemesis.heal());
-        running.join().expect("running a command does not panic").and(inflicted)
+        match running.join().expect("running a command does not panic") {
+            // It never began. The judge has its record, and excuses that only if the cluster was down.
+            Err(error) if NO_CLUSTER.iter().any(|words| error.to_string().contains(words)) => inflicted,
+            imported => imported.and(inflicted),
+        }
     })
 }
 

@@ -146,9 +146,13 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Returns once no client is stuck, or one has been for so long that the judge will object.
+    ///
+    /// Under overload some request is always a second old. So it also returns once every request has been answered
+    /// that was waiting at first, or began within the longest stall after that.
     fn wait_for_service(&self, owed_since: Micros) {
         let too_long = Duration::from_micros(LONGEST_STALL + SECOND);
-        while self.clients.longest_wait() >= Duration::from_secs(1)
+        let last_watched = self.recording.now() + LONGEST_STALL;
+        while self.clients.longest_wait() >= Duration::from_secs(1).max(self.recording.since(last_watched))
             && self.waited_since(owed_since) < too_long
         {
             sleep(Duration::from_millis(50));
