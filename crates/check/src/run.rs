@@ -15,6 +15,8 @@ use crate::judge::judge;
 use crate::record::{Clients, Load};
 
 const HISTORY: &str = "history.gz";
+/// The longest receipt's life that a fault waits out.
+const SHORT_RECEIPT_LIFE_S: u64 = 120;
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -98,6 +100,7 @@ fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'sta
     let is_wanted = |kind: &&Kind| {
         (kind.in_short_form || !options.short)
             && (can_partition || !kind.needs_namespaces)
+            && (options.load.receipt_life_s <= SHORT_RECEIPT_LIFE_S || !kind.outlasts_receipts)
             && (options.only.is_empty() || options.only.iter().any(|part| kind.name.contains(part)))
     };
     let round = |_| {

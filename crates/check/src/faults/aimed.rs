@@ -81,6 +81,29 @@ pub fn strand_idle_leader(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// Its heartbeats and small batches still pass, so it does not look dead.
+pub fn drop_large_packets(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    let machine = nemesis.cluster.nodes[node].machine;
+    let others = Vec::from_iter((0..MACHINES).filter(|&other| other != machine));
+    nemesis.name_victim(format!("machine {machine}"));
+    nemesis.cluster.network.drop_large(&[machine], &others)?;
+    nemesis.hold();
+    nemesis.hold();
+    Ok(())
+}
+
+/// Each relay in turn falls some ticks behind the others, too briefly to be suspected. With shards, a cache then
+/// holds one shard's changes back while its misses are answered.
+pub fn lag_relays(nemesis: &mut Nemesis) -> Result<()> {
+    for victim in nemesis.any(usize::MAX, Storage).into_iter().cycle().take(60) {
+        nemesis.signal(&[victim], Signal::STOP);
+        nemesis.pause(0.08..0.15);
+        nemesis.signal(&[victim], Signal::CONT);
+        nemesis.pause(0.0..0.05);
+    }
+    Ok(())
+}
+
 /// The backups have given the leader up and proposed where its log ends, when it wakes with writes to save.
 /// Some of its connections may still be held up, so that it can reach them without hearing of that.
 pub fn wake_deposed_leader(nemesis: &mut Nemesis, held_up: HeldUp) -> Result<()> {

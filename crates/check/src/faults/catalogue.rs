@@ -8,6 +8,8 @@ use super::cluster::{MACHINES, Role::*};
 use super::harms::*;
 use super::imports::*;
 use super::machines::*;
+use super::membership::*;
+use super::registry::*;
 use super::{Nemesis, disks};
 use crate::history::{Bound, Micros, SECOND, Service};
 
@@ -25,6 +27,8 @@ pub struct Kind {
     pub bound: Option<Bound>,
     pub whole_within: Micros,
     pub needs_namespaces: bool,
+    /// It outlasts a receipt's life, so it is left out unless that is short.
+    pub outlasts_receipts: bool,
     pub in_short_form: bool,
 }
 
@@ -36,6 +40,7 @@ const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> K
         bound: None,
         whole_within: HEALED,
         needs_namespaces: false,
+        outlasts_receipts: false,
         in_short_form: false,
     }
 }
@@ -59,6 +64,10 @@ impl Kind {
 
     const fn needs_namespaces(self) -> Kind {
         Kind { needs_namespaces: true, ..self }
+    }
+
+    const fn outlasts_receipts(self) -> Kind {
+        Kind { outlasts_receipts: true, ..self }
     }
 
     const fn short(self) -> Kind {
@@ -218,4 +227,17 @@ pub const KINDS: &[Kind] = &[
     fault("import, then restore etcd", |nemesis| restore_old_registry(nemesis, import))
         .may_stop_service()
         .loses_disks(),
+    fault("restore etcd after members have left", restore_registry_of_former_members)
+        .may_stop_service()
+        .loses_disks(),
+    fault("wipe two disks of etcd", wipe_etcd_disks),
+    fault("outvote etcd with empty disks", outvote_etcd_with_empty_disks).may_stop_service().loses_disks(),
+    fault("replace a cut-off node by name", replace_by_name).needs_namespaces().loses_disks(),
+    fault("wipe machines with two nodes each", wipe_machines_with_two_nodes).may_stop_service().loses_disks(),
+    fault("recover without a member", recover_without_member).may_stop_service().loses_disks(),
+    fault("fail all ledgers' reads, restart", fail_ledgers_reads).may_stop_service(),
+    fault("drop a leader's large packets", |nemesis| on_leader(nemesis, drop_large_packets))
+        .needs_namespaces(),
+    fault("let relays lag in turn", lag_relays),
+    fault("freeze a machine past its receipts", freeze_past_receipts).outlasts_receipts(),
 ];

@@ -5,7 +5,7 @@
 //! and executors. The last three stand by for storage to grow onto. Each role is its own process.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -24,6 +24,7 @@ pub const APP: &str = "witness";
 const SOURCE: &str = include_str!("../../app/witness/index.ts");
 const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
+const TOOLS: &str = "hardware";
 const PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,7 @@ pub struct Node {
     /// Further roles of the same process.
     also: Vec<Role>,
     pub machine: usize,
+    port: u16,
     pub hardware: Hardware,
     log: PathBuf,
     pub folder: PathBuf,
@@ -73,6 +75,22 @@ pub struct Node {
 }
 
 impl Node {
+    fn new(cluster_folder: &Path, name: String, role: Role, machine: usize) -> Result<Node> {
+        Ok(Node {
+            hardware: Hardware::new(&cluster_folder.join(TOOLS), &name)?,
+            log: cluster_folder.join(format!("logs/{name}.log")),
+            folder: cluster_folder.join("nodes").join(&name),
+            name,
+            role,
+            also: Vec::new(),
+            machine,
+            port: role.port(),
+            member: true,
+            may_stop: false,
+            process: None,
+        })
+    }
+
     pub fn zone(&self) -> usize {
         self.machine % ZONES.len()
     }
@@ -133,8 +151,7 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once the app answers. `settings` are passed to `hence init`.
     pub fn start(program: PathBuf, folder: PathBuf, layout: Layout, settings: &[String]) -> Result<Cluster> {
-        let tools = folder.join("hardware");
-        hardware::compile(&tools)?;
+        hardware::compile(&folder.join(TOOLS))?;
         let beside_gateway = [Role::Executor].into_iter();
         let (within, apart): (Vec<_>, Vec<_>) = beside_gateway.partition(|_| layout.colocated);
         let roles = [
@@ -145,19 +162,10 @@ impl Cluster {
             (Role::Storage, 9..MACHINES),
         ];
         let node = |(role, machine): (Role, usize)| {
-            let name = format!("{}-{machine}", role.name());
-            Ok(Node {
-                hardware: Hardware::new(&tools, &name)?,
-                log: folder.join(format!("logs/{name}.log")),
-                also: if role == Role::Gateway { within.clone() } else { Vec::new() },
-                folder: folder.join("nodes").join(&name),
-                name,
-                role,
-                machine,
-                member: machine < 9,
-                may_stop: false,
-                process: None,
-            })
+            let mut node = Node::new(&folder, format!("{}-{machine}", role.name()), role, machine)?;
+            node.also.extend(within.iter().filter(|_| role == Role::Gateway));
+            node.member = machine < 9;
+            Ok(node)
         };
         let places = roles
             .into_iter()
@@ -243,9 +251,34 @@ impl Cluster {
         })
     }
 
+    /// One more storage node, as for a second disk. It comes last in the cluster, and has yet to be started.
+    pub fn add_second_storage(&mut self, machine: usize) -> Result<()> {
+        let mut node = Node::new(&self.folder, format!("second-{machine}"), Role::Storage, machine)?;
+        node.port += 1000;
+        self.nodes.push(node);
+        Ok(())
+    }
+
+    /// `hence verify` says nothing of etcd, so this waits until each of its members is a part of it.
+    pub fn await_etcd(&self) -> Result<()> {
+        let health = |cluster: &Cluster| {
+            let mut command = Command::new("etcdctl");
+            command.env("ETCDCTL_API", "3").current_dir(cluster.folder.join("cluster/credentials"));
+            command.args(["--cacert", "authority.pem", "--cert", "member.pem", "--key", "member.key"]);
+            command.args(["--endpoints", &cluster.addresses(Role::Etcd).join(","), "endpoint", "health"]);
+            output_of(&mut command)
+        };
+        self.insist(health).map(drop).context("etcd did not get all its members back")
+    }
+
     pub fn start_the_dead(&mut self) -> Result<()> {
-        for node in self.nodes.iter_mut().filter(|node| node.member && node.process.is_none()) {
-            let (address, port) = (self.network.address(node.machine), node.role.port().to_string());
+        self.start_those(|_| true)
+    }
+
+    /// The dead members that pass the test.
+    pub fn start_those(&mut self, test: impl Fn(&Node) -> bool) -> Result<()> {
+        for node in self.nodes.iter_mut().filter(|node| node.member && node.process.is_none() && test(node)) {
+            let (address, port) = (self.network.address(node.machine), node.port.to_string());
             let mut command = self.network.command(node.machine, &self.program);
             let roles = node.also.iter().fold(node.role.name(), |roles, role| roles + "," + &role.name());
             node.hardware.attach(&mut command);

@@ -16,7 +16,7 @@
 #include <time.h>
 #include <unistd.h>
 
-struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent; };
+struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger; };
 // A write is followed by the bytes that it replaced. A sync covers the first `offset` bytes of the list.
 struct entry { uint64_t is_sync, inode, offset, old_size, replaced; };
 
@@ -75,14 +75,22 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 
-// Only a store's reads fail, and nothing on the disk changes.
+// Only a store's reads fail, or only a ledger's, and nothing on the disk changes.
+static int fails_to_read(int file) {
+    if (!controls->failing_reads_percent || random() % 100 >= controls->failing_reads_percent) return 0;
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, controls->fails_ledger ? "/ledger/" : "/store/");
+}
+
 ssize_t pread64(int file, void *bytes, size_t length, off_t offset) {
-    if (controls->failing_reads_percent && random() % 100 < controls->failing_reads_percent) {
-        char link[32], path[4096] = {0};
-        snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-        if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/")) return errno = EIO, -1;
-    }
+    if (fails_to_read(file)) return errno = EIO, -1;
     return syscall(SYS_pread64, file, bytes, length, offset);
+}
+
+ssize_t read(int file, void *bytes, size_t length) {
+    if (controls->fails_ledger && fails_to_read(file)) return errno = EIO, -1;
+    return syscall(SYS_read, file, bytes, length);
 }
 
 static int sync_by(long call, int file) {

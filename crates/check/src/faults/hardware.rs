@@ -30,6 +30,8 @@ pub struct Condition {
     pub lists_writes: bool,
     /// This share of a store's reads fail with an I/O error.
     pub failing_reads_percent: i64,
+    /// Those are the ledger's reads instead.
+    pub fails_ledger: bool,
 }
 
 impl Condition {
@@ -41,6 +43,7 @@ impl Condition {
         sync_error: 0,
         lists_writes: false,
         failing_reads_percent: 0,
+        fails_ledger: false,
     };
 }
 
@@ -94,6 +97,7 @@ impl Hardware {
             condition.sync_error.into(),
             condition.lists_writes.into(),
             condition.failing_reads_percent,
+            condition.fails_ledger.into(),
         ];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;

@@ -7,7 +7,6 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustix::process::{Signal, kill_process};
 
-use super::aimed::{kill_node, on_leader};
 use super::catalogue::REFILLED;
 use super::cluster::{APP, Role, Role::*, ZONES};
 use super::{Nemesis, disks};
@@ -61,6 +60,15 @@ pub fn stutter_executors(nemesis: &mut Nemesis) -> Result<()> {
 pub fn signal_serving_machines(nemesis: &mut Nemesis, count: usize, signal: Signal) -> Result<()> {
     let machines = nemesis.machines_with(count, Gateway);
     signal_machines(nemesis, &machines, signal)
+}
+
+/// It wakes to calls in its sockets that were answered elsewhere, and whose receipts have gone since.
+pub fn freeze_past_receipts(nemesis: &mut Nemesis) -> Result<()> {
+    signal_serving_machines(nemesis, 1, Signal::STOP)?;
+    // A receipt may be kept for somewhat longer than it must be.
+    let seconds = 1.5 * nemesis.clients.receipt_life().as_secs_f64();
+    nemesis.pause(seconds..seconds + 2.0);
+    Ok(())
 }
 
 /// The executors run on, and can still read all that the cache held. Barriers must not be fooled by that.
@@ -131,37 +139,6 @@ pub fn kill_storage_without_etcd(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.kill(&nemesis.all(|node| node.role == Etcd));
     kill(nemesis, 2, Storage)?;
     nemesis.require_explanation()
-}
-
-/// The map goes back to before a ledger changed its members. The operator does as `hence status` says.
-/// `meanwhile` comes after the copy is made.
-pub fn restore_old_registry(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Result<()>) -> Result<()> {
-    let etcd = nemesis.all(|node| node.role == Etcd);
-    nemesis.signal(&etcd, Signal::STOP);
-    nemesis.pause(0.02..0.05);
-    etcd.iter().try_for_each(|&member| disks::back_up(&nemesis.cluster.nodes[member].folder))?;
-    nemesis.signal(&etcd, Signal::CONT);
-    meanwhile(nemesis)?;
-    on_leader(nemesis, kill_node)?;
-    kill_everything(nemesis)?;
-    etcd.iter().try_for_each(|&member| disks::restore(&nemesis.cluster.nodes[member].folder))?;
-    let restarted = nemesis.recording.now();
-    nemesis.cluster.start_the_dead()?;
-    for _ in 0..20 {
-        nemesis.pause(0.5..1.0);
-        let waiting_for = nemesis.cluster.waiting_for().unwrap_or_default();
-        if let Some((_, advice)) = waiting_for.split_once("`hence ledger recover ") {
-            let ledger = advice.split('`').next().unwrap_or_default();
-            nemesis.name_victim(format!("recover {ledger}"));
-            // The ledger may have recovered meanwhile. All that counts is that service resumes.
-            let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover", ledger]);
-        }
-        // In the outage's first second nobody has waited long, though nobody has been served.
-        if nemesis.clients.longest_wait() < nemesis.recording.since(restarted).min(Duration::from_secs(1)) {
-            break;
-        }
-    }
-    Ok(())
 }
 
 pub fn signal_zone(nemesis: &mut Nemesis, signal: Signal) -> Result<()> {
@@ -375,9 +352,14 @@ pub fn move_storage(nemesis: &mut Nemesis, meanwhile: fn(&mut Nemesis) -> Result
     let nodes = nemesis.any(usize::MAX, Storage);
     let in_zone = |zone| nodes.iter().copied().find(|&place| nemesis.cluster.nodes[place].zone() == zone);
     let leaving: Vec<usize> = (0..ZONES.len()).filter_map(in_zone).collect();
+    retire(nemesis, &leaving)
+}
+
+/// Drains these storage nodes, and takes them out of the cluster.
+pub fn retire(nemesis: &mut Nemesis, leaving: &[usize]) -> Result<()> {
     let names = leaving.iter().map(|&place| nemesis.cluster.nodes[place].name.as_str());
     nemesis.cluster.hence(&["storage", "drain"].into_iter().chain(names).collect::<Vec<_>>())?;
-    for place in leaving {
+    for &place in leaving {
         let node = &mut nemesis.cluster.nodes[place];
         node.kill();
         node.member = false;

@@ -87,6 +87,18 @@ pub fn fail_reads_and_recover(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.cluster.hence(&["storage", "recover"]).map(drop)
 }
 
+/// Every ledger node starts while it can read none of its files. No byte changes, so none may stop or lose anything.
+pub fn fail_ledgers_reads(nemesis: &mut Nemesis) -> Result<()> {
+    let storage = nemesis.all(|node| node.role == Storage);
+    nemesis
+        .tamper(&storage, Condition { failing_reads_percent: 100, fails_ledger: true, ..Condition::SOUND })?;
+    nemesis.hold();
+    nemesis.kill(&storage);
+    nemesis.cluster.start_the_dead()?;
+    nemesis.hold();
+    Ok(())
+}
+
 /// Two disks are not enough, even those of a leader and its backup.
 pub fn hang_all_disks_but_two(nemesis: &mut Nemesis) -> Result<()> {
     let sound = nemesis.any_ledger()?.members();

@@ -9,8 +9,10 @@ mod hardware;
 mod harms;
 pub mod imports;
 mod machines;
+mod membership;
 mod network;
 mod process;
+mod registry;
 mod status;
 
 use std::thread::sleep;

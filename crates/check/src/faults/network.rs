@@ -86,6 +86,12 @@ impl Network {
         self.drop_packets(called, callers, &format!("tcp sport < {FIRST_CALLER_PORT}"))
     }
 
+    /// Drops the packets of over 1,400 bytes between the two sides, as a link with a wrong MTU does.
+    pub fn drop_large(&self, one: &[usize], other: &[usize]) -> Result<()> {
+        self.drop_packets(one, other, "meta length gt 1400")?;
+        self.drop_packets(other, one, "meta length gt 1400")
+    }
+
     fn drop_packets(&self, from: &[usize], to: &[usize], which: &str) -> Result<()> {
         let [from, to] = [from, to]
             .map(|side| side.iter().map(|&machine| self.address(machine)).collect::<Vec<_>>().join(","));

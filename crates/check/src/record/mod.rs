@@ -83,6 +83,7 @@ struct Shared {
 /// Running clients, as their director sees them.
 pub struct Clients {
     name: String,
+    receipt_life: Duration,
     shared: Arc<Shared>,
     audits: mpsc::UnboundedSender<()>,
     done: std::sync::mpsc::Receiver<()>,
@@ -103,7 +104,7 @@ impl Clients {
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
         let (say_done, done) = std::sync::mpsc::channel();
         let (name, for_thread) = (format!("{:x}", fastrand::u32(..)), shared.clone());
-        let run = name.clone();
+        let (run, receipt_life) = (name.clone(), Duration::from_secs(load.receipt_life_s));
         let thread = std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             LocalSet::new().block_on(&runtime, async {
@@ -129,12 +130,16 @@ impl Clients {
                 }
             })
         });
-        Ok(Clients { name, shared, audits, done, thread })
+        Ok(Clients { name, receipt_life, shared, audits, done, thread })
     }
 
     /// Begins the id of every key that these clients use.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    pub fn receipt_life(&self) -> Duration {
+        self.receipt_life
     }
 
     pub fn set_mood(&self, mood: Mood) {
