@@ -1,0 +1,63 @@
+# The promises, checked from outside after the fixes to b050f8b
+
+Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+Every run is listed, and none was repeated on the same build. All were release builds with two rooms, on two cores, unless the row says otherwise. The machine and its disk were
+shared, at a load average of 50 to 170. **No run on the fixed code lost a write, applied one twice or broke causality.**
+
+## `hence-check run`
+
+"Small" is `--colocated -- --ledgers 2 --shards 2 --cache-mb 1 --relay-cache-mb 1 --memo-mb 1 --range-mb 1 --store-memory-mb 16 --history-s 35 --purge-after-s 180`.
+
+| Platform | Seed | Faults | Result |
+|---|--:|---|---|
+| fc93874 | 912408 | `--short`, debug build, four cores | Passed |
+| fc93874 | 488817 | The 107 that the check had, in four shares | Three passed. Share 4 **failed** (a) |
+| fc93874 | 839748 | The same, small | Shares 1 and 2 **failed** (a), share 3 **failed** (b), share 4 passed |
+| fc93874 | 70101 | Four new faults, and imports as all controllers restart | Passed |
+| fc93874 | 70102 | Five more, with two shards and 1 MB caches | **Failed** (c). The fault of ledgers' reads did not yet reach them |
+| 309d82e | 488817 | Three long outages, with `--history-s 35`, after the fix for (a) | Passed |
+| a05737a | 708226 | `--short`, debug build | Passed |
+| a05737a | 70105 | Ledgers' reads, large packets, and a pause past `--receipt-life-s 90` | Passed |
+| a05737a | 303744 | [The overload](../seniority-for-retries.md), share 1 of 2, on four cores | Passed in 321 s: 599,525 operations, 661,808 refusals with 429, and a longest wait of 7.7 s |
+
+**(a) A late remove left the client's own add**, with a 200, if an outage had made its token older than half the history. The first fix for
+[old tokens](../bug-old-token-undoes-unseen-hide.md) had caused that. It was fixed in 0b9d2ed, and the judge was not changed.
+
+**(b) `hence verify` passed 12.2 s after executors were killed**, against a limit of 10. Until then it said that both ledgers had two of their three copies. No member had failed, but the
+ledgers moved five times in 12 s, one of them back to the node that it had left. A move off a disk that looks slow does not wait for the newcomer's copy (`crates/ledger/src/balancer.rs`).
+That the shared disk set those off is an inference, as a move does not log its reason. That code is as it was at b050f8b, which missed this limit once too. **It is not fixed.**
+
+**(c) After `hence ledger recover`, keys that were seconds old got 410**, although two members had every write and nothing was lost. The fix for
+[retries after a recovery](../bug-recover-applies-retry-twice.md) had caused that: b050f8b passes the same fault. bdb3d2f is meant to fix it.
+
+## Faults that `hence-check run` lacks
+
+These scripts are not in this repository. They inject faults and do operators' work under `hence-check record`, and `hence-check judge` has the last word. Each seed is in brackets.
+
+| Platform | Script | Result |
+|---|---|---|
+| fc93874 | Blackouts, with one or two machines away and `hence ledger recover` (412) | **Failed** (c), for 35 attempts |
+| 309d82e | Old registry (268), five machines (511), monkey (797), recover after (238), namesakes (139), councils (598), attrition (946), drains (449), spares (709), ledger rot (560) | Passed |
+| 309d82e | Settings (914), down and up (883), from zero (763), role pauses (261), node pauses (778), repairs (410), pauses past receipts (611), long pauses (341) | Passed |
+| a05737a | Name taken back, in a form that expects the replaced folder to be refused (311) | Passed |
+
+## What changed in the check
+
+- **Its overload run did not end.** Between faults it waited for a moment at which no request was a second old. It now also goes on once all that began in the first 15 s of that wait have been answered.
+- **It failed on an import that its judge had excused**, one that found no controller at its very start. The judge's rule is as it was, and any other failure of the command still counts.
+- **It has ten more faults.** `--short` has none of them.
+
+| New fault | On b050f8b (seeds 70103 and 70104) |
+|---|---|
+| Restore etcd after members have left | **Caught**: the cluster did not recover, and the run was stopped after 300 s without a verdict |
+| Outvote etcd with empty disks | **Caught**: acknowledged writes were lost, and most promises broken |
+| Wipe two disks of etcd | Not tried alone. In the fault above, two such members never came back |
+| Replace a cut-off node by name | **Caught**: the old process ran on |
+| Fail all ledgers' reads, restart | **Caught**: all six storage nodes ended. The first form failed only `pread`, which ledgers do not use, and passed |
+| Recover without a member | Passes, as it should. It found (c) |
+| Wipe machines with two nodes each | **Not caught** in two tries. It picks its two machines blindly, as `hence status` does not say where a range is |
+| Drop a leader's large packets | **Not caught** in five rounds |
+| Let relays lag in turn | **Not caught** in four rounds, with two shards and 1 MB caches |
+| Freeze a machine past its receipts | Not yet judged |
+
+It still has no large or lopsided requests beyond those it had, no slow fetches under lagging shards, and no recovery that really loses records or ids.
