@@ -25,5 +25,10 @@ the registry's branch, and the other's files are set aside.
 **An independent check** found that a fork went unnoticed after 16 restarts, and after a `hence ledger recover` that was run for another reason. Branches are now dropped only when every
 node is heard, and an epoch names those that an operator was told of and gave up. The tests are `rule_102_…` and `rule_72_a_recovery_for_another_reason_…`.
 
+It also found that a store from the other branch folded the registry's into its rows, or had them replaced, unless the ledger beside it had loaded and objected first. A store now
+keeps each ledger's branches in its manifest's appendix. If they have diverged it stays closed, and objects by itself. After `hence ledger recover` it sets its folder aside, once other stores
+have every range. The test is `rule_72_a_store_from_another_branch_…`. `Pulse` has a new field.
+
 **Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that the map does not list, and that stays away for 16 branches, cannot tell that it was on another.
-After `hence ledger recover`, a store that had folded writes of the other branch differs from its peers until its folder is emptied.
+If some range is only on stores that knew the other branch, all such stores keep their rows after `hence ledger recover`, as to drop them would lose older keys too. They can then
+differ from their peers until their folders are emptied (`known_issue_replicas_that_all_knew_…`). The two branches cannot be compared by time, so the settling of a loss (rule 92) does not serve.

@@ -13,7 +13,7 @@
 //! zone are lost. With more nodes silent, as when dead ones have not been removed, the word of members whose
 //! disks are all intact is taken instead: they stopped together, so none of them outlived the epoch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::{Time, rules};
@@ -53,8 +53,8 @@ pub struct RollCall {
     pub is_behind_a_controller: bool,
     /// The last node to say that it has a later epoch, and when.
     later: Option<(NodeId, Moment)>,
-    /// The nodes whose epochs are on another branch, and which that is.
-    diverged: BTreeMap<NodeId, Branch>,
+    /// The nodes whose epochs are on another branch, and which that is. A node's store has its own.
+    diverged: BTreeSet<(NodeId, Branch)>,
 }
 
 impl RollCall {
@@ -74,12 +74,16 @@ impl RollCall {
     }
 
     pub fn other_branches(&self) -> impl Iterator<Item = Branch> {
-        self.diverged.values().copied()
+        self.diverged.iter().map(|&(_, branch)| branch)
     }
 
     /// A node that has shown that the registry has gone back. Only an operator can then end the recovery.
     pub fn objector(&self) -> Option<NodeId> {
-        self.diverged.keys().next().copied().or(self.later.map(|(node, _)| node)).filter(|_| rules::holds(70))
+        self.diverged
+            .first()
+            .map(|&(node, _)| node)
+            .or(self.later.map(|(node, _)| node))
+            .filter(|_| rules::holds(70))
     }
 
     /// Whether a node has had a later epoch within `span`. It will lead an operator's recovery from there.
@@ -92,7 +96,7 @@ impl RollCall {
     }
 
     pub fn has_diverged(&self, node: NodeId) -> bool {
-        self.diverged.contains_key(&node)
+        self.diverged.iter().any(|&(other, _)| other == node)
     }
 
     /// Begins the roll call if need be, and returns whom to ask.

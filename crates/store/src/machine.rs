@@ -1,12 +1,14 @@
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use causal::Time;
+use causal::{LedgerId, Time};
 use follow::{Identity, Uplink};
 use wire::flow::Flow;
-use wire::map::{Map, Role};
+use wire::map::{Epoch, Map, Role};
 use wire::message::control::{Detail, Effort, Report};
 use wire::message::read::{Read, Unable};
+use wire::message::replicate::{Replicate, Step};
 use wire::message::survey::Survey;
 use wire::{Io, Machine, Message, Moment, Peer};
 
@@ -22,6 +24,9 @@ use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::{Question, Surveys};
 use crate::workers::{Done, Lane, Workers};
 
+/// After this long, a controller's pulse no longer rests on what a store reported before it closed.
+const REPORTS_LAPSE: Duration = Duration::from_secs(1);
+
 /// The state machine of the store role.
 pub struct Store {
     uplink: Uplink,
@@ -34,6 +39,12 @@ pub struct Store {
     may_open: bool,
     /// The version of the map that the disk was last written under, as of then.
     disk_version: u64,
+    /// The replica has followed another branch than the map's. It hears nothing more, and closes after its write.
+    is_closing: bool,
+    /// The epochs that the rows are of, where a ledger has forked and no operator has chosen yet.
+    forks: Vec<(LedgerId, Epoch)>,
+    /// When it found that an operator has given up the rows' branch.
+    overruled: Option<Moment>,
     server: Server,
     surveys: Surveys,
     stager: Stager,
@@ -87,6 +98,9 @@ impl Store {
             replica: None,
             may_open: false,
             disk_version: 0,
+            is_closing: false,
+            forks: Vec::new(),
+            overruled: None,
             server: Server::default(),
             surveys: Surveys::default(),
             stager: Stager::default(),
@@ -109,7 +123,7 @@ impl Store {
     }
 
     fn survey(&mut self, from: Peer, message: Survey, io: &mut dyn Io) {
-        let (id, outcome) = match (message, &mut self.replica) {
+        let (id, outcome) = match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
             (Survey::Begin { id, spans, snapshot, purpose }, replica) => {
                 let begin = |replica: &mut Replica| {
                     let question = Question { spans, snapshot, purpose };
@@ -121,7 +135,7 @@ impl Store {
                         io.now(),
                     ))
                 };
-                (id, replica.as_mut().and_then(begin).unwrap_or(Err(Unable::NotHere)))
+                (id, replica.and_then(begin).unwrap_or(Err(Unable::NotHere)))
             }
             (Survey::Next { id }, _) => (id, self.surveys.next((from, id))),
             (answer, Some(replica)) => return replica.copied(from, answer, io.now()),
@@ -132,7 +146,7 @@ impl Store {
         }
     }
 
-    fn open(&mut self) -> Result<()> {
+    fn open(&mut self, now: Moment) -> Result<()> {
         let Some(map) = self.uplink.map() else { return Ok(()) };
         let engine = match &self.engine {
             Some(engine) => engine,
@@ -157,8 +171,57 @@ impl Store {
             }
         };
         self.disk_version = engine.version().checkpoint.as_ref().map_or(0, |saved| saved.map_version);
+        self.forks =
+            engine.version().checkpoint.iter().flat_map(|it| it.lineage.forks(map, it.base)).collect();
+        if !self.forks.is_empty() {
+            self.replica = None;
+            self.forks.retain(|(ledger, own)| !map.ledgers[usize::from(*ledger)].overrules(own));
+            if !self.forks.is_empty() {
+                return Ok(());
+            }
+            let (since, pulse) = (*self.overruled.get_or_insert(now), self.uplink.pulse());
+            let is_replaceable = pulse.asked > since + REPORTS_LAPSE && pulse.synced_once > Time::ZERO;
+            // No job may be left that writes to the old folder.
+            if is_replaceable && Arc::strong_count(engine) == 1 {
+                return self.begin_again(now);
+            }
+            if now.since(since) < REPORTS_LAPSE + map.settings.repair_after {
+                self.reopen = now + REPORTS_LAPSE / 4;
+                return Ok(());
+            }
+            tracing::warn!(
+                "it keeps rows of a branch that was given up, as they may be the last; run `hence verify`"
+            );
+        }
+        self.overruled = None;
         self.replica = Replica::open(self.uplink.node(), map, engine.clone(), self.default_memory)?;
         Ok(())
+    }
+
+    fn begin_again(&mut self, now: Moment) -> Result<()> {
+        tracing::warn!(
+            "an operator has given up the branch of its rows; they are set aside, and copied afresh"
+        );
+        self.engine = None;
+        (self.stager, self.scrub, self.compactor) = Default::default();
+        (self.first_frontier, self.has_removed_set_aside) = (None, false);
+        self.disk.set_aside()?;
+        self.open(now)
+    }
+
+    /// Tells the members of each ledger that has forked.
+    fn object(&self, io: &mut dyn Io) {
+        let Some(map) = self.uplink.map() else { return };
+        for (ledger, own) in &self.forks {
+            let members = map.ledgers[usize::from(*ledger)].members.iter();
+            for address in members.filter_map(|member| map.address(member.node, Role::Ledger)) {
+                let step = Step::Objection(own.clone());
+                io.send(
+                    Peer::At(address),
+                    Replicate { ledger: *ledger, from: self.uplink.node(), step }.into(),
+                );
+            }
+        }
     }
 
     fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
@@ -201,6 +264,12 @@ impl Store {
                 }
             }
         }
+        if self.is_closing {
+            if self.replica.as_ref().is_some_and(Replica::is_writing) {
+                return Ok(Moment::NEVER);
+            }
+            (self.replica, self.is_closing, self.may_open) = (None, false, true);
+        }
         if now >= self.reopen {
             self.reopen = Moment::NEVER;
             self.may_open = self.replica.is_none();
@@ -208,7 +277,7 @@ impl Store {
         if std::mem::take(&mut self.may_open)
             || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now))
         {
-            self.open()?;
+            self.open(now)?;
         }
         self.surveys.poll(self.frontier(), &mut self.workers, io);
         let Some(engine) = &self.engine else { return Ok(self.reopen) };
@@ -217,7 +286,7 @@ impl Store {
         let space = self.space.update(self.replica.as_ref(), settings);
         let is_full = space.is_some_and(wire::Space::is_full);
         let is_short = space.is_some_and(|space| space.share() >= wire::Space::CROWDED);
-        let Some(replica) = &mut self.replica else { return Ok(next) };
+        let Some(replica) = &mut self.replica else { return Ok(next.min(self.reopen)) };
         let next = next.min(replica.advance(io));
         let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
         for damage in engine.take_damage() {
@@ -278,7 +347,7 @@ impl Store {
 
 impl Machine for Store {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        match (message, &mut self.replica) {
+        match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
             (Message::Read(Read::Get { id, query, time_left }), replica) => {
                 let get = Get::new(from, id, query, time_left, io.now());
                 match replica {
@@ -294,6 +363,7 @@ impl Machine for Store {
             (Message::Control(message), replica) => {
                 let changed = self.uplink.receive(from, message, io);
                 match (replica, self.uplink.map().filter(|_| changed)) {
+                    (Some(replica), Some(map)) if replica.has_diverged_from(map) => self.is_closing = true,
                     (Some(replica), Some(map)) => replica.adopt(map.clone()),
                     _ => self.may_open |= changed,
                 }
@@ -330,13 +400,21 @@ impl Machine for Store {
         let now = io.now();
         if now >= self.uplink.next_heartbeat() {
             self.effort = self.measure_effort(now);
+            self.object(io);
         }
         let (effort, trim) = (self.effort, self.uplink.pulse().trim);
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
             if self.replica.is_none() {
-                report.waiting_for.push("a map that has ranges, and is no older than its disk".into());
+                report.waiting_for.push(match (self.forks.first(), self.overruled) {
+                    (Some((ledger, _)), _) => format!(
+                        "ledger {ledger} has forked, and this store keeps rows of the other branch. Copy this node's \
+                         folder; `hence ledger recover {ledger}` then gives those up"
+                    ),
+                    (None, Some(_)) => "other stores to have every range, before it gives up its rows of a fork".into(),
+                    (None, None) => "a map that has ranges, and is no older than its disk".into(),
+                });
                 report.detail = Detail::AwaitsMap(self.disk_version);
             }
             self.space.report(&mut report);

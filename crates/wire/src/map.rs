@@ -250,7 +250,7 @@ pub struct Epoch {
 
 /// Begun by a founding, and by any recovery that has fewer than two members which never stopped. If the
 /// registry had gone back in time, the same epochs may have been made before, on another branch.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Branch {
     /// The number of its first epoch.
     pub first: u64,

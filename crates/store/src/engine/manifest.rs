@@ -17,6 +17,7 @@ use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Newest, Purge, Run, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared};
 use crate::import::Progress;
+use crate::lineage::Lineage;
 use lattice::spans::Spans;
 
 const NAME: &str = "manifest";
@@ -44,6 +45,7 @@ struct Appendix {
     /// For each entry of `set_aside`.
     given_up: Vec<Option<Time>>,
     newest: Option<Newest>,
+    lineage: Lineage,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,6 +109,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
     let appendix = Appendix {
         given_up: version.set_aside.iter().map(|kept| kept.given_up).collect(),
         newest: Some(version.newest.clone()),
+        lineage: version.checkpoint.as_ref().map(|saved| saved.lineage.clone()).unwrap_or_default(),
     };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest, appendix), 0, shared.sector);
@@ -168,7 +171,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     let base = manifest.checkpoint.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.base);
     let mut version = Version {
         newest: appendix.newest.unwrap_or_else(|| Newest::all(base)),
-        checkpoint: manifest.checkpoint,
+        checkpoint: manifest.checkpoint.map(|saved| Checkpoint { lineage: appendix.lineage, ..saved }),
         folds: manifest.folds,
         merges: manifest.merges,
         purge: manifest.purge,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::set_aside::SetAside;
 use super::staging::{Imports, Staging};
 use super::table::Table;
+use crate::lineage::Lineage;
 use lattice::spans::Spans;
 
 /// What the rows are. It is in the manifest, so it changes together with them.
@@ -21,6 +22,9 @@ pub struct Checkpoint {
     /// The rows in `whole` are the fold of every record up to `base`. Other rows mean nothing.
     pub base: Time,
     pub whole: Spans,
+    /// The manifest has this in its appendix.
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 /// The rows that a table has in a span. Its other rows are as good as gone.

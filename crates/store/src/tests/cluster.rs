@@ -13,7 +13,7 @@ use wire::message::admin::{Admin, Command, Edit, Reply, Status};
 use wire::message::control::{Amendment, Detail, LedgerReport, Report};
 use wire::message::publish::Publish;
 use wire::message::read::{Query, Read, Want};
-use wire::message::replicate::{Part, Stretch};
+use wire::message::replicate::{Part, Replicate, Step, Stretch};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 use world::{Host, World};
 
@@ -33,6 +33,8 @@ pub struct Ledger {
     pub is_idle: bool,
     /// Each is published in a record of its own, which has seen no other. The model knows only of discards.
     pub extra_writes: Vec<Write>,
+    /// How often a store has said that its rows are of another branch.
+    pub objections: usize,
     /// It proposes an epoch for any that the map lacks.
     losses: Vec<Loss>,
     records: VecDeque<Arc<Record>>,
@@ -48,6 +50,11 @@ impl Ledger {
         self.losses.push(Loss { part: Some(Part::Records), stretch, date: Time::ZERO });
         self.closed = self.closed.max(stretch.through);
     }
+
+    /// Goes on as if it had never had its records after this time.
+    pub fn fork_at(&mut self, time: Time) {
+        self.records.retain(|record| record.stamp().time() <= time);
+    }
 }
 
 impl Machine for Ledger {
@@ -60,6 +67,7 @@ impl Machine for Ledger {
                 self.streams.remove(&(from, true));
                 self.streams.extend((!spans.is_empty()).then_some(((from, true), (stream, after, spans))));
             }
+            Message::Replicate(Replicate { step: Step::Objection(_), .. }) => self.objections += 1,
             Message::Control(message) => _ = self.uplink.receive(from, message, io),
             _ => {}
         }
@@ -207,6 +215,7 @@ impl Cluster {
             stalled: false,
             is_idle: false,
             extra_writes: Vec::new(),
+            objections: 0,
             losses: Vec::new(),
             records: VecDeque::new(),
             streams: BTreeMap::new(),

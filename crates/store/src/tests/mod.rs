@@ -7,6 +7,7 @@ mod damage;
 mod deadlines;
 mod disk;
 mod faults;
+mod forks;
 mod garbage;
 mod importing;
 mod jobs;

@@ -39,7 +39,7 @@ pub fn fold_with_horizon(
     let contested =
         fold(engine.version().rows(), &[backlog], horizon, &mut |key, cell| writer.push(key, cell));
     let slices = writer.finish(&whole).unwrap();
-    let checkpoint = Checkpoint { cluster: 0, map_version: 0, base, whole };
+    let checkpoint = Checkpoint { cluster: 0, map_version: 0, base, whole, lineage: Default::default() };
     engine.commit(|version| version.add_fold(slices, checkpoint)).unwrap();
     contested.unwrap()
 }

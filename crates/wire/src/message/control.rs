@@ -241,6 +241,8 @@ pub struct Pulse {
     pub headroom: Option<u64>,
     /// Every range has two replicas that are up, whole and synced up to here. Zero if one has not.
     pub synced_twice: Time,
+    /// The same of one replica.
+    pub synced_once: Time,
     /// The ledgers that this controller remembers to have got further than its map says.
     pub forgotten: Vec<(LedgerId, Milestone)>,
 }
