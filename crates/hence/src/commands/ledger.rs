@@ -120,6 +120,12 @@ pub fn advice(status: &Status) -> Option<String> {
         [one] => format!("ledger {one} waits"),
         several => format!("ledgers {} wait", several.join(", ")),
     };
+    if status.roles.iter().any(|role| role.up && role.report.has_forked()) {
+        return Some(format!(
+            "{who} after a fork. `hence ledger recover` gives up the acknowledged writes that only the other branch \
+             has, so first copy the folders of the nodes that know of those"
+        ));
+    }
     let mut advice = format!(
         "{who} rather than risk acknowledged writes. Starting the nodes that are down loses nothing. If they \
          are gone for good, `hence ledger recover` goes on with what is left, for every such ledger"
