@@ -12,3 +12,5 @@ Stores and the embedded registry do not have the fault. They write each file onc
 **Test.** `a_write_whose_sync_failed_is_on_three_disks_before_its_200`, in which a preloaded library plays the kernel. It has not been tried on a real device.
 
 **Cost.** A ledger node that restarts without a reboot now reads its files from the disk. Not measured.
+
+An independent check read the stores and the embedded registry again. Both sync their folder before they act on a name that the last process may not have synced.

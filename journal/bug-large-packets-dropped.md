@@ -10,3 +10,6 @@ large batch, and is replaced in the usual way.
 **Test.** `a_leader_that_no_attempt_reaches_is_replaced_and_one_that_answers_detours_is_not`.
 
 **Cost.** Such writes still wait about four seconds. A leader so overloaded that it answers no detour for that long is now replaced; not measured.
+
+**An independent check** found that one detour lost with its connection, and another three seconds later, replaced a sound leader. The last detour now has the usual
+timeout in which to be answered (`one_detour_that_is_lost_with_its_connection_replaces_no_leader`). A leader whose queue is full answers at once, and so is not suspected; that is by reading.
