@@ -10,3 +10,5 @@ is still answered. The kernel holds a connection back until it has sent somethin
 **Test.** `strangers::callers_that_never_finish_do_not_keep_a_health_check_out`.
 
 **Cost.** During such a flood, a request that comes in slow pieces may be cut off.
+
+**An independent check** opened connections as fast as it could, each with half a request. 9 of 60 probes then took over a second. That was not traced or fixed.

@@ -17,3 +17,6 @@ Refusing new callers at the limit would have let the same flood keep members out
 
 **Cost.** If more members than that dial one port at once, some must dial again. Not measured. A flood of handshakes can still use what time the
 role's thread has to spare.
+
+**An independent check** flooded every port from the members' own address, with silence and half handshakes, under a limit of 1,024 files. Storage nodes that were
+killed meanwhile were whole again within a second.

@@ -11,3 +11,5 @@ without them. Any other option that it cannot apply is an error, and nothing is 
 **Test.** `strangers::an_option_that_up_cannot_apply_is_an_error`.
 
 **Cost.** A script that repeats `hence up --storage 3` after `hence storage add` now fails, and must leave the option out.
+
+**An independent check** started folders of b050f8b, made with and without `--tls`, with the same options, on another port and after a move. Data, keys, tokens and receipts held.

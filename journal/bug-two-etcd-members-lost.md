@@ -14,3 +14,7 @@ operator and no flag, so `deploy/machine` does it too. Removing and adding by ha
 address, which the certificate lists.
 
 An independent check emptied two members, booted all five in random orders, and killed a replacement as it made its log. All of 16 runs ended with five members.
+
+It then found a race, which failed `two_empty_disks_and_a_stale_one_are_no_majority` now and then. Two members can be added at once, and the first one's list
+is then out of date, so its etcd ended with "member count is unequal". By the code, it could also have taken its old id from a member that was behind. A replacement
+now waits until all the members that answer have one list, with its new id. That costs a fifth of a second. No test forces the race.

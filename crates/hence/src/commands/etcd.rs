@@ -13,6 +13,7 @@
 //!
 //! A disk also counts as empty if its member has never had an entry from a leader. So a founding that is cut short begins again.
 
+use std::collections::BTreeSet;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -72,7 +73,7 @@ impl Etcd {
             self.set_remains_aside()?;
             identity
         } else {
-            let members = planned.iter().map(|it| Member { name: it.name(), peer_url: it.peer_url() });
+            let members = planned.iter().map(|it| Member { id: 0, name: it.name(), peer_url: it.peer_url() });
             as_existing(own, &Vec::from_iter(members))
         };
         let mut command = Command::new("etcd");
@@ -205,7 +206,7 @@ impl Newcomer<'_> {
             let error = match self.members.replace(&self.own.peer_url(), &self.founder_name) {
                 // The others have founded it since they were asked.
                 Ok(members) if self.founds(&members) => return Ok(self.as_founder(members)),
-                Ok(members) => return Ok(self.as_replacement(members)),
+                Ok(members) => return Ok(self.as_replacement(self.settled(members))),
                 Err(error) => error.to_string(),
             };
             let waiting = if error.contains("unhealthy cluster") {
@@ -231,7 +232,7 @@ impl Newcomer<'_> {
         let (mut founders, mut absent) = (Vec::new(), Vec::new());
         for member in self.planned {
             if let Some(name) = self.founder_name_of(member) {
-                founders.push(Member { name, peer_url: member.peer_url() });
+                founders.push(Member { id: 0, name, peer_url: member.peer_url() });
             } else if let Some(list) =
                 self.members.known_to(&member.peer_url()).ok().filter(|it| self.founds(it))
             {
@@ -271,6 +272,24 @@ impl Newcomer<'_> {
         let token = blake3::hash(list.as_bytes());
         let name = format!("--name={}", self.founder_name);
         vec![name, list, "--initial-cluster-state=new".into(), format!("--initial-cluster-token={token}")]
+    }
+
+    /// Waits until the members that answer have one list, with this one's new id. etcd takes its id from any of them, and
+    /// exits if that list is not the one that it was given, as when two members were added at once.
+    fn settled(&self, added: Vec<Member>) -> Vec<Member> {
+        let ids = |list: &[Member]| BTreeSet::from_iter(list.iter().map(|member| member.id));
+        let own = added.iter().find(|it| it.peer_url == self.own.peer_url()).map_or(0, |it| it.id);
+        let mut list = added;
+        loop {
+            std::thread::sleep(RETRY_AFTER);
+            let others = list.iter().filter(|it| it.id != own);
+            let lists = Vec::from_iter(others.filter_map(|it| self.members.known_to(&it.peer_url).ok()));
+            let Some(first) = lists.first().filter(|first| ids(first).contains(&own)) else { continue };
+            if lists.iter().all(|it| ids(it) == ids(&list)) {
+                return list;
+            }
+            list = first.clone();
+        }
     }
 
     fn as_replacement(&self, mut members: Vec<Member>) -> Vec<String> {

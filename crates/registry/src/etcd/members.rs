@@ -9,6 +9,8 @@ use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE};
 /// A member of etcd, as another lists it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
+    /// Zero until etcd has given it one.
+    pub id: u64,
     /// Empty if it was added and has yet to start.
     pub name: String,
     /// Where the other members reach it.
@@ -49,6 +51,9 @@ impl Members {
 
 fn listed(members: &Value) -> Vec<Member> {
     let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-    let member = |it: &Value| Member { name: text(&it["name"]), peer_url: text(&it["peerURLs"][0]) };
+    // The port for peers gives a number, and that for clients a string.
+    let id = |it: &Value| it["id"].as_u64().or_else(|| it["ID"].as_str()?.parse().ok()).unwrap_or(0);
+    let member =
+        |it: &Value| Member { id: id(it), name: text(&it["name"]), peer_url: text(&it["peerURLs"][0]) };
     members.as_array().into_iter().flatten().map(member).collect()
 }
