@@ -24,3 +24,7 @@ store keeps what it has.
 **Cost.** Stores stand still after a recovery until all that are up have reported, and caches start afresh. One that is up and has no
 room to fold holds up the others. New: `Epoch::losses`, `Map::settlements`, `Report::remnants`, `Publish::Lost`, and each ledger's newest
 record in the appendix of a store's manifest. Speed was not measured.
+
+**An independent check** lost up to four ledgers at once on real processes, and found [one new bug](bug-two-losses-strand-a-range.md).
+What stays has two `known_issue_` tests in `losses.rs`. A request cannot be made whole, since the stores that have folded it hold only their
+own ranges' part and cannot undo it. To use the older rows, a range would have to be settled again on an operator's word, which is not built.

@@ -14,3 +14,6 @@ by binary search whether it covers anything. Reads and folds of versions share o
 **Tests.** The three `a_record_that_…_over_and_over_…` in `store/src/tests/reads.rs`. None ended within 90 s before.
 
 **Cost.** A copy of each such member's stamps in the memo. Speed was not measured.
+
+**An independent check** tried eleven other mutations of 150,000 to 300,000 ops on real processes (adds and removes in turn, distinct members,
+fields, versions, feeds, one id many times in a fan-out, `onlySeen`). None held up other reads for a second.

@@ -11,16 +11,19 @@ use wire::message::control::MissingFile;
 
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
+use super::roster::Roster;
 use super::set_aside::{ClosedRun, SetAside, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Newest, Purge, Run, Slice, Version};
-use super::{Damage, FORMAT, Fault, Result, Shared};
+use super::{Damage, FORMAT, Fault, Result, Shared, lock};
 use crate::import::Progress;
 use crate::lineage::Lineage;
 use lattice::spans::Spans;
 
 const NAME: &str = "manifest";
+/// The most ids in all of a manifest's rosters, as every commit writes them.
+const MAX_ROSTER_IDS: usize = 8192;
 
 /// It comes first, so that a build of any format can read it.
 type Format = u8;
@@ -46,6 +49,8 @@ struct Appendix {
     given_up: Vec<Option<Time>>,
     newest: Option<Newest>,
     lineage: Lineage,
+    /// Those of the newest tables, by number.
+    rosters: BTreeMap<u64, Roster>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,10 +115,27 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         given_up: version.set_aside.iter().map(|kept| kept.given_up).collect(),
         newest: Some(version.newest.clone()),
         lineage: version.checkpoint.as_ref().map(|saved| saved.lineage.clone()).unwrap_or_default(),
+        rosters: rosters(version),
     };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest, appendix), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
+}
+
+/// The rosters of the newest tables that are each a whole run. All others are let go.
+fn rosters(version: &Version) -> BTreeMap<u64, Roster> {
+    let (mut rosters, mut room) = (BTreeMap::new(), MAX_ROSTER_IDS);
+    for run in &version.runs {
+        let tables =
+            BTreeMap::from_iter(run.slices.iter().map(|slice| (slice.table.file.number(), &slice.table)));
+        for (&number, table) in &tables {
+            let mut roster = lock(&table.roster);
+            *roster = roster.take().filter(|roster| tables.len() == 1 && roster.ids() <= room);
+            room -= roster.as_ref().map_or(0, Roster::ids);
+            rosters.extend(roster.clone().map(|roster| (number, roster)));
+        }
+    }
+    rosters
 }
 
 /// The claims on all the files that a version needs, by number.
@@ -124,7 +146,7 @@ pub fn claims(version: &Version) -> BTreeMap<u64, &Arc<Claim>> {
 }
 
 /// Opens all that the manifest lists, and removes the files that it does not. A table that cannot be
-/// opened is set aside, and its spans are no longer whole.
+/// opened is set aside, and the places at which it may have had rows are no longer whole.
 pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     let folder = &shared.folder;
     let numbers = Vec::from_iter(folder.list()?.iter().filter_map(|name| file_number(name)));
@@ -154,7 +176,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     }
     shared.skip_numbers_through(numbers.iter().copied().fold(manifest.next_number, u64::max));
 
-    let mut opener = Opener { shared, claims: BTreeMap::new(), blob_files: BTreeMap::new() };
+    let mut opener =
+        Opener { shared, rosters: &appendix.rosters, claims: BTreeMap::new(), blob_files: BTreeMap::new() };
     let mut tables = BTreeMap::new();
     // An import that was voted for may be committed, and nothing could then send its rows again. So the store does
     // not start without them while the disk fails their reads.
@@ -192,6 +215,14 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     version.runs = manifest.runs.into_iter().map(|run| run.open(&tables, &mut lost)).collect();
     version.staging = manifest.staging.map(|staging| staging.open(&tables));
 
+    let listed =
+        BTreeMap::from_iter(appendix.rosters.iter().map(|(&number, roster)| (number, roster.places())));
+    let all = Spans::from(Span::ALL);
+    let with_rows = |&(number, span): &(u64, Span)| {
+        listed.get(&number).unwrap_or(&all).within(span).map(move |span| (number, span))
+    };
+    let lost = Vec::from_iter(lost.iter().flat_map(with_rows));
+
     let mut damage = None;
     if let Some(&(first, _)) = lost.first() {
         let spans: Spans = lost.iter().map(|(_, span)| *span).collect();
@@ -222,7 +253,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
 /// Opens the runs that were set aside, and returns them with the tables that do not open.
 pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Vec<MissingFile>)> {
     let claims = kept.files.iter().map(|claim| (claim.number, claim.clone())).collect();
-    let mut opener = Opener { shared, claims, blob_files: BTreeMap::new() };
+    let mut opener = Opener { shared, rosters: &BTreeMap::new(), claims, blob_files: BTreeMap::new() };
     let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), Vec::new());
     for closed in &kept.runs {
         let mut slices = Vec::new();
@@ -275,6 +306,7 @@ impl ListedStaging {
 /// Opens each file once.
 struct Opener<'a> {
     shared: &'a Shared,
+    rosters: &'a BTreeMap<u64, Roster>,
     claims: BTreeMap<u64, Arc<Claim>>,
     blob_files: BTreeMap<u64, Option<Arc<DataFile>>>,
 }
@@ -322,7 +354,13 @@ impl Opener<'_> {
             let Some(file) = &self.blob_files[&number] else { return Ok(None) };
             blob_files.push(file.clone());
         }
-        let table = Table::new(file, footer, blob_files, self.shared.cache.clone());
+        let table = Table::new(
+            file,
+            footer,
+            blob_files,
+            self.rosters.get(&address.number).cloned(),
+            self.shared.cache.clone(),
+        );
         if !is_sound {
             table.note_damage("one copy of a footer");
         }

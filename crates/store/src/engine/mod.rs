@@ -28,6 +28,7 @@ mod memory;
 pub mod pack;
 mod reader;
 mod real;
+mod roster;
 mod row;
 mod scrub;
 mod set_aside;

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
 use super::index::SegmentBuilder;
 use super::pack::{begin_frame, end_frame, padding, put_twice};
+use super::roster::Roster;
 use super::row::{Blob, BlockEncoder, Cell, RowKey};
 use super::table::{Footer, SegmentHandle, Table};
 use super::version::{Slice, width};
@@ -28,6 +29,8 @@ pub struct RunWriter {
     encoder: BlockEncoder,
     current: Option<TableWriter>,
     tables: Vec<Arc<Table>>,
+    /// Its ids, until they are too many or have filled a table.
+    roster: Option<Roster>,
 }
 
 struct TableWriter {
@@ -83,7 +86,16 @@ impl Appender {
 impl RunWriter {
     pub(super) fn new(shared: Arc<Shared>, folder: Arc<dyn Folder>, sizes: Sizes) -> RunWriter {
         let (relocated, encoder, current, tables) = Default::default();
-        RunWriter { shared, folder, sizes, relocated, encoder, current, tables }
+        RunWriter {
+            shared,
+            folder,
+            sizes,
+            relocated,
+            encoder,
+            current,
+            tables,
+            roster: Some(Roster::default()),
+        }
     }
 
     /// Whether a row at a new place would begin another table.
@@ -126,6 +138,7 @@ impl RunWriter {
         }
         table.block.get_or_insert_with(|| (begin_frame(&mut table.file.buffer), limit));
         table.segment.note(key.place);
+        self.roster = self.roster.take().and_then(|roster| roster.with(key.place));
         table.footer.has_resets |= key.resets;
 
         let moved;
@@ -160,6 +173,7 @@ impl RunWriter {
     }
 
     fn end_table(&mut self) -> Result<()> {
+        let roster = self.roster.take().filter(|_| !self.is_full());
         let Some(mut table) = self.current.take() else { return Ok(()) };
         table.end_block(&mut self.encoder)?;
         table.end_segment(None, self.sizes.sector);
@@ -171,7 +185,8 @@ impl RunWriter {
         let offset = table.file.end();
         put_twice(&mut table.file.buffer, &table.footer, offset, self.sizes.sector);
         let blob_files = table.referred.into_values().map(|(file, _)| file).collect();
-        let table = Table::new(table.file.finish()?, table.footer, blob_files, self.shared.cache.clone());
+        let table =
+            Table::new(table.file.finish()?, table.footer, blob_files, roster, self.shared.cache.clone());
         self.tables.push(Arc::new(table));
         Ok(())
     }

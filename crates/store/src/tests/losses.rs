@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use causal::Time;
-use lattice::{Place, Write};
+use lattice::{Family, Kind, Op, Place, Write};
 use wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
 use super::damage::{assert_whole, corrupt, has_value, put_extra, restart, seconds, start_all};
 use super::rows::open;
-use crate::Lost;
+use crate::{Lost, MemoryDisk};
 use lattice::spans::Spans;
 
 /// Stops every store, one after another. Returns how far each has folded, and what it has whole.
@@ -202,4 +202,50 @@ fn rule_121_a_store_that_holds_nothing_does_not_make_the_others_seem_far_behind(
     cluster.start(3);
     cluster.run(seconds(8));
     assert_whole(&mut cluster);
+}
+
+/// The first store alone has folded a write to these registers, when the ledger loses its whole log.
+fn with_one_store_ahead(stores: usize, ids: &[&str]) -> Cluster {
+    let mut cluster = Cluster::new(1, stores, stores);
+    put_extra(&mut cluster, &["old"]);
+    (1..stores).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let (family, op) = (Family::new("test", "extra", Kind::Register), Op::Assign(Some("1".into())));
+    let write = Write { family, op, ids: ids.iter().map(|&id| id.into()).collect() };
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
+    cluster.world.run_for(seconds(1));
+    cut_power(&mut cluster);
+    cluster.with_ledger(|ledger| {
+        ledger.lose(Stretch { after: Time::ZERO, through: ledger.closed });
+        ledger.trimmed = Time::ZERO;
+    });
+    cluster.world.run_for(seconds(2));
+    cluster
+}
+
+/// A store cannot undo a fold, and has only its own ranges' part of a record.
+#[test]
+#[should_panic(expected = "it is there in part")]
+fn known_issue_a_request_that_a_ledger_has_lost_may_be_kept_in_part() {
+    let ids = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let mut cluster = with_one_store_ahead(6, &ids);
+    start_all(&mut cluster);
+    cluster.world.run_for(seconds(6));
+    let kept = ids.map(|id| has_value(&mut cluster, id).unwrap());
+    assert!(kept.iter().all(|&is_kept| is_kept == kept[0]), "it is there in part");
+}
+
+#[test]
+#[should_panic(expected = "a key that two disks have cannot be read")]
+fn known_issue_a_range_is_lost_with_the_store_that_had_most_of_a_loss_until_it_is_copied() {
+    let mut cluster = with_one_store_ahead(3, &["new"]);
+    cluster.world.set_filter(|envelope| match envelope.message {
+        wire::Message::Survey(_) => world::Fate::Break,
+        _ => world::Fate::Deliver,
+    });
+    start_all(&mut cluster);
+    cluster.world.run_for(seconds(2));
+    restart(&mut cluster, 0, MemoryDisk::wipe);
+    cluster.world.clear_filter();
+    cluster.world.run_for(seconds(6));
+    assert!(has_value(&mut cluster, "old").is_some(), "a key that two disks have cannot be read");
 }
