@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
+use lattice::spans::Spans;
 use lattice::{Place, Span};
 use medium::budget::Pacer;
 use wire::Space;
@@ -37,7 +38,6 @@ use crate::engine::{
 };
 use crate::layout::Merger;
 use crate::workers::{Done, Lane, Workers};
-use lattice::spans::Spans;
 
 /// More would write each row less often, and give reads more runs to look in.
 const FANOUT: usize = 6;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use causal::{Stamp, Time, View, assert_rule};
+use lattice::spans::Spans;
 use lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Text, Write};
 use medium::budget::{self, Pacer};
 
 use crate::engine::{Mode, Reader, Result, RowKey, Rows, Sink};
 use crate::layout::{self, Delta, collection, feed, scalar, versions};
-use lattice::spans::Spans;
 
 /// Sets, maps and versions are read before they are written. This many go to the disk together.
 const KEYS_A_PREFETCH: usize = 64;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use causal::Time;
 use lattice::Span;
+use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 use wire::message::control::MissingFile;
 
@@ -19,7 +20,6 @@ use super::version::{Checkpoint, Merge, Newest, Purge, Run, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared, lock};
 use crate::import::Progress;
 use crate::lineage::Lineage;
-use lattice::spans::Spans;
 
 const NAME: &str = "manifest";
 /// The most ids in all of a manifest's rosters, as every commit writes them.

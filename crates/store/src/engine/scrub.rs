@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lattice::Place;
+use lattice::spans::Spans;
 
 use super::pack::{take_either, take_frame};
 use super::row::{Blob, BlockDecoder, Cell};
 use super::table::{Footer, Table};
 use super::{Engine, Fault, Result};
-use lattice::spans::Spans;
 
 const STEP_BYTES: u64 = 1 << 20;
 

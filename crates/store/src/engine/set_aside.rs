@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use causal::Time;
 use lattice::Span;
+use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 
 use super::files::Claim;
 use super::table::Table;
 use super::version::{Run, Slice};
-use lattice::spans::Spans;
 
 /// All that is needed to open a table.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use causal::{Stamp, Time};
+use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 
 use super::version::Run;
 use crate::import::Progress;
-use lattice::spans::Spans;
 
 /// The runs of an import that has no record yet. No read looks at them.
 #[derive(Clone)]

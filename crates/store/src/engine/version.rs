@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causal::{LedgerId, Stamp, Time};
+use lattice::spans::Spans;
 use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,6 @@ use super::set_aside::SetAside;
 use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::lineage::Lineage;
-use lattice::spans::Spans;
 
 /// What the rows are. It is in the manifest, so it changes together with them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

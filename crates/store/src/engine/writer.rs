@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lattice::Span;
+use lattice::spans::Spans;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
@@ -14,7 +15,6 @@ use super::row::{Blob, BlockEncoder, Cell, RowKey};
 use super::table::{Footer, SegmentHandle, Table};
 use super::version::{Slice, width};
 use super::{Fault, Result, Shared, Sizes};
-use lattice::spans::Spans;
 
 /// What is handed to the file system at a time.
 const BUFFER_BYTES: usize = 512 << 10;

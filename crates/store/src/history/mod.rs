@@ -20,13 +20,13 @@ use std::time::Duration;
 
 use causal::Time;
 pub use generation::{Generation, weigh};
+use lattice::spans::Spans;
 use lattice::{Record, Span};
 pub use read::Unread;
 use wire::Moment;
 use wire::message::read::Unable;
 
 use crate::engine::{Rows, Version};
-use lattice::spans::Spans;
 
 /// A fold stops short of the frontier, so the next generation begins behind. It takes in records this many times as
 /// fast as they come until it has caught up. All at once would stop reads for milliseconds.

@@ -1,13 +1,13 @@
 //! Some megabytes of an import's lines, parsed and sorted by key, so that each store's share of them is a
 //! few stretches of bytes.
 
+use lattice::spans::Spans;
 use lattice::{Family, Place, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::json::Schema;
 use crate::engine::Result;
 use crate::engine::pack::{FRAME_BYTES, Packed, begin_frame, end_frame, put_chunk, put_number};
-use lattice::spans::Spans;
 
 /// One line, as it goes from the command to a store.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

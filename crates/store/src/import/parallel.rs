@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use lattice::spans::Spans;
 use medium::budget;
 
 use crate::engine::{Engine, Result, RunWriter, Slice};
-use lattice::spans::Spans;
 
 /// Each thread writes about this many tables in a step. Each step opens all its runs again.
 const TABLES_A_STEP: f64 = 4.0;

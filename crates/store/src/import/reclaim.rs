@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use lattice::spans::Spans;
 use medium::budget::Pacer;
 
 use crate::engine::{Engine, Mode, Reader, Result, Rows, RunCursor, Slice, Staging};
-use lattice::spans::Spans;
 
 /// A file is worth rewriting if less than this share of it is in use.
 const MIN_USED_SHARE: f64 = 0.99;

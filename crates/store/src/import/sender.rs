@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use causal::Time;
+use lattice::spans::Spans;
 use wire::import::Position;
 use wire::map::{Map, NodeId, Role};
 use wire::message::import::{Piece, Stage};
@@ -16,7 +17,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
 use super::progress::Progress;
-use lattice::spans::Spans;
 
 /// Each store is asked this often where it stands, which repairs whatever has been lost on the way.
 const ASK_EVERY: Duration = Duration::from_millis(500);

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use causal::Stamp;
+use lattice::spans::Spans;
 use lattice::{Kind, Place};
 use medium::budget::Pacer;
 use smallvec::SmallVec;
@@ -26,7 +27,6 @@ use super::batch::Line;
 use crate::engine::pack::{Packed, put_chunk, put_number};
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
 use crate::layout::feed::{CHUNK_BYTES, put_entry};
-use lattice::spans::Spans;
 
 const AGE_BYTES: usize = 10;
 type Age = [u8; AGE_BYTES];

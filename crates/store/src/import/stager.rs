@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use causal::{Time, rules};
+use lattice::spans::Spans;
 use medium::budget::Pacer;
 use wire::import::{Import, Phase};
 use wire::message::control::Prepared;
@@ -28,7 +29,6 @@ use crate::engine::pack::take_frame;
 use crate::engine::{Engine, Fault, Imports, Result, Run, Sink, Slice, Staging};
 use crate::space::RETRY_WHEN_FULL;
 use crate::workers::{Done, Lane, Workers};
-use lattice::spans::Spans;
 
 /// Pieces may take this part of a store's memory, and the cursors of a merge twice as much.
 const MEMORY_SHARE: u64 = 8;

@@ -4,12 +4,12 @@
 //! waits for the map to say what is kept. Its spans that hold more or less than that stop being whole (rule 92).
 
 use causal::{LedgerId, Time};
+use lattice::spans::Spans;
 use wire::loss::{Prefix, Remnant};
 use wire::message::replicate::Stretch;
 
 use super::Replica;
 use crate::history::History;
-use lattice::spans::Spans;
 
 impl Replica {
     /// What it has of a loss that its frontier has not left, or will have on coming to it.

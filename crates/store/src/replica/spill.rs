@@ -12,6 +12,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use lattice::spans::Spans;
 use lattice::{Family, Place, Record, Span};
 use medium::budget::Pacer;
 
@@ -21,7 +22,6 @@ use crate::engine::{
 use crate::fold::{Backlog, fold};
 use crate::history::weigh;
 use crate::layout::Merger;
-use lattice::spans::Spans;
 
 /// A temporary file of records, in order. Its clones share the file.
 #[derive(Clone)]

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causal::Time;
+use lattice::spans::Spans;
 use lattice::{Kind, Place, Span};
 use wire::import::{Import, Phase, Position};
 use wire::map::Declaration;
@@ -20,7 +21,6 @@ use super::rows::{open, put, write};
 use crate::engine::{Disk, MemoryDisk};
 use crate::import::{Batch, Schema, Situation, Stager};
 use crate::workers::{Done, Workers};
-use lattice::spans::Spans;
 
 /// How many of the outcomes of each power cut are tried.
 const DRAWS: usize = 3;

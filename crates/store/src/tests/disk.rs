@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use causal::Time;
+use lattice::spans::Spans;
 use lattice::{Kind, Op, Place, Span};
 use world::Random;
 
@@ -13,7 +14,6 @@ use super::model::Model;
 use super::rows::{NEVER, compact, exported, fold_into, get, hashes, open, put, write};
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, Pass, RealDisk};
-use lattice::spans::Spans;
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use causal::Time;
+use lattice::spans::Spans;
 use lattice::{Place, Record, Span};
 use world::Random;
 
@@ -17,7 +18,6 @@ use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
 use crate::import::Progress;
 use crate::layout;
-use lattice::spans::Spans;
 
 /// Each makes one commit at most.
 #[derive(Clone)]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use causal::Time;
+use lattice::spans::Spans;
 use lattice::{Family, Kind, Op, Place, Write};
 use wire::message::replicate::Stretch;
 
@@ -10,7 +11,6 @@ use super::cluster::Cluster;
 use super::damage::{assert_whole, corrupt, has_value, put_extra, restart, seconds, start_all};
 use super::rows::open;
 use crate::{Lost, MemoryDisk};
-use lattice::spans::Spans;
 
 /// Stops every store, one after another. Returns how far each has folded, and what it has whole.
 fn cut_power(cluster: &mut Cluster) -> Vec<(Time, Spans)> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
+use lattice::spans::Spans;
 use lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
 use wire::Moment;
 use wire::message::read::Want;
@@ -16,7 +17,6 @@ use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk};
 use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
 use crate::history::{History, Unread};
-use lattice::spans::Spans;
 
 fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let mut random = Random::new(seed);

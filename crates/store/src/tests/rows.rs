@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
+use lattice::spans::Spans;
 use lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
 use wire::message::read::Want;
 
@@ -13,7 +14,6 @@ use crate::export::Export;
 use crate::fold::{Backlog, Contested, fold};
 use crate::history::{History, Unread};
 use crate::layout;
-use lattice::spans::Spans;
 
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
 
