@@ -11,5 +11,6 @@ large batch, and is replaced in the usual way.
 
 **Cost.** Such writes still wait about four seconds. A leader so overloaded that it answers no detour for that long is now replaced; not measured.
 
-**An independent check** found that one detour lost with its connection, and another three seconds later, replace a sound leader (`known_issue_one_detour_that_is_lost_…`). That costs one failover.
-Giving the last detour the usual timeout mended it, but the large write then took 14 s and not 5 in two runs of six, for a reason that was not traced. So that was undone. A leader whose queue is full answers at once, and so is not suspected; that is by reading.
+**An independent check** found that one detour lost with its connection, and another three seconds later, replaced a sound leader. The last detour now has the usual
+timeout in which to be answered (`one_detour_that_is_lost_with_its_connection_replaces_no_leader`). A leader whose queue is full answers at once, and so is not suspected; that is by reading.
+That adds about 0.6 s to the wait. With it or without, about a third of such writes took 11 to 14 s and not 5 (2 of 6 runs, and 3 of 8). That was not traced.

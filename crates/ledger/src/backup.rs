@@ -45,7 +45,8 @@ pub struct Backup {
     timeout: Option<Duration>,
     /// Connections with the leader that have broken or failed since then.
     losses: u32,
-    /// When it passed on the first and the last of the attempts since the leader's last verdict.
+    /// When it passed on the first and the last of the attempts since the leader's last verdict. The last stays
+    /// once they are far enough apart.
     unanswered: Option<(Moment, Moment)>,
 }
 
@@ -85,7 +86,9 @@ impl Backup {
     /// Notes that it has passed an attempt on to the leader.
     pub fn passed_on(&mut self, now: Moment) {
         let run = self.unanswered.filter(|&(_, last)| now.since(last) < DETOURS_ENDED);
-        self.unanswered = Some((run.map_or(now, |(first, _)| first), now));
+        if run.is_none() || !self.leader_is_deaf() {
+            self.unanswered = Some((run.map_or(now, |(first, _)| first), now));
+        }
     }
 
     pub fn heard_a_verdict(&mut self) {
@@ -103,11 +106,14 @@ impl Backup {
 
     /// When to give up on the leader. `default` holds until the leader has named a timeout.
     pub fn deadline(&self, default: Duration, cx: &Context) -> Moment {
-        match self.timeout {
-            _ if self.leader_is_gone() || self.leader_is_deaf() => self.heard,
+        let silence = match self.timeout {
+            _ if self.leader_is_gone() => self.heard,
             Some(timeout) if self.losses == 0 => self.heard + timeout,
             // A heartbeat may have been lost with the connection.
             timeout => self.heard + batch_interval(cx) + timeout.unwrap_or(default),
-        }
+        };
+        // The earlier attempts may only have been lost with a connection, so the last has its chance too.
+        let deafness = self.unanswered.filter(|_| self.leader_is_deaf()).map(|(_, last)| last + default);
+        silence.min(deafness.unwrap_or(Moment::NEVER))
     }
 }
