@@ -2,7 +2,8 @@
 //! nodes. This decides on a move, and `handover` makes it.
 //!
 //! First the newcomer serves as a **learner**: it copies the
-//! history, and so shows that it can be reached and can sync. There are three copies throughout.
+//! history, and so shows that it can be reached and can sync. There are three copies throughout, unless a
+//! member is short of room.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub struct Balancer {
 
 struct Learner {
     node: NodeId,
+    /// All that was saved when it was chosen.
+    history: Time,
     /// It is ready if it is whole up to here: all that was saved when it was last told.
     goal: Option<Time>,
     told: Time,
@@ -95,8 +98,7 @@ impl Balancer {
         let slow = unfit(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole);
-        // A slow or full member holds up every write, so unlike one that only lags a little it waits
-        // neither for a turn nor for the copying.
+        // A slow or full member holds up every write, so unlike one that only lags a little it does not wait for a turn.
         let urgent = !placement::slow_or_full(disks.clone()).is_empty();
         let may_act = urgent || (calm && has_the_turn(cx));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
@@ -108,11 +110,13 @@ impl Balancer {
             let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
             let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
             cx.send(node, Step::Epoch(epoch.clone()));
-            self.learner = Some(Learner { node, goal: None, told: marks.saved, heard: now, standing: None });
+            let history = marks.saved;
+            self.learner =
+                Some(Learner { node, history, goal: None, told: history, heard: now, standing: None });
         }
 
         let learner = self.learner.as_mut()?;
-        let Learner { node, goal, told, heard, standing } = *learner;
+        let Learner { node, history, goal, told, heard, standing } = *learner;
         // A newcomer's speed always counts, or a ledger could go back to the disk that it has just left.
         let measured = health.iter().map(|(&node, &health)| (node, health));
         let is_slow = |it: Standing| unfit(measured.chain([(node, it.health)])).contains(&node);
@@ -136,8 +140,12 @@ impl Balancer {
             self.learner = None;
             return None;
         }
+        // A learner that copies from a slow member may never keep up with new writes.
+        let goal = if urgent { Some(history) } else { goal };
         let caught_up = |it: Standing| it.health.whole && goal.is_some_and(|goal| it.last >= goal);
-        if may_act && standing.is_some_and(|it| urgent || caught_up(it)) {
+        // A full member refuses writes, where a slow one only delays them.
+        let is_full = health.values().any(|health| health.room != Room::Ample);
+        if may_act && standing.is_some_and(|it| is_full || caught_up(it)) {
             // Other ledgers may have moved meanwhile, and perhaps to the same node.
             self.learner = None;
             return placement::improve(cx.map, cx.ledger, members, &slow, for_balance, |other| other == node);
