@@ -13,7 +13,7 @@ use super::damage::{assert_whole, put_extra, restart, seconds};
 use super::model::family;
 use super::rows::open;
 use crate::MemoryDisk;
-use crate::engine::Disk;
+use crate::engine::{Disk, Version};
 use crate::export::Export;
 use crate::fold::Backlog;
 
@@ -57,6 +57,10 @@ fn read_errors_on_every_store_need_no_room_for_a_second_copy() {
 fn a_store_that_has_lost_a_table_needs_no_room_for_a_second_copy() {
     let mut cluster = with_large_values(70);
     restart(&mut cluster, 0, |disk| {
+        // As if they had too many ids to list, so that each costs its whole span.
+        let unlist =
+            |version: &mut Version| version.slices().for_each(|it| *it.table.roster.lock().unwrap() = None);
+        open(disk).commit(unlist).unwrap();
         // One of the widest of each run.
         for run in &open(&disk.fork()).version().runs {
             let widest =
