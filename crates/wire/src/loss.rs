@@ -4,7 +4,9 @@
 //! Each reports its [`Remnant`], a controller picks the longest for every span, and the map records that as a
 //! [`Settlement`]. A replica that holds just what was picked goes on, and any other copies from one that does.
 
-use causal::{LedgerId, Time};
+use std::collections::BTreeMap;
+
+use causal::{LedgerId, Stamp, Time};
 use lattice::Span;
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,41 @@ pub struct Loss {
 impl Loss {
     pub fn lacks(&self, part: Part) -> bool {
         self.part.is_none_or(|own| own == part)
+    }
+}
+
+/// For each ledger, a time after which some rows have none of its records. It goes wherever the rows go (rule 123).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Newest {
+    /// That of any ledger which is not listed. Nothing more is known of rows that an earlier build wrote.
+    others: Time,
+    ledgers: BTreeMap<LedgerId, Time>,
+}
+
+impl Newest {
+    /// That of rows which may have any record up to `time`.
+    pub fn all(time: Time) -> Newest {
+        Newest { others: time, ledgers: BTreeMap::new() }
+    }
+
+    pub fn of(&self, ledger: LedgerId) -> Time {
+        self.ledgers.get(&ledger).map_or(self.others, |time| self.others.max(*time))
+    }
+
+    /// Takes in a record.
+    pub fn note(&mut self, stamp: Stamp) {
+        self.raise(stamp.ledger(), stamp.time());
+    }
+
+    /// Takes in other rows.
+    pub fn join(&mut self, other: &Newest) {
+        self.others = self.others.max(other.others);
+        other.ledgers.iter().for_each(|(&ledger, &time)| self.raise(ledger, time));
+    }
+
+    fn raise(&mut self, ledger: LedgerId, time: Time) {
+        let newest = self.ledgers.entry(ledger).or_default();
+        *newest = time.max(*newest);
     }
 }
 

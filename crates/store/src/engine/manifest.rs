@@ -8,6 +8,7 @@ use causal::Time;
 use lattice::Span;
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
+use wire::loss::Newest;
 use wire::message::control::MissingFile;
 
 use super::files::{Claim, DataFile, file_name, file_number};
@@ -16,7 +17,7 @@ use super::roster::Roster;
 use super::set_aside::{ClosedRun, SetAside, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
-use super::version::{Checkpoint, Merge, Newest, Purge, Run, Slice, Version};
+use super::version::{Checkpoint, Merge, Purge, Run, Slice, Version};
 use super::{Damage, FORMAT, Fault, Result, Shared, lock};
 use crate::import::Progress;
 use crate::lineage::Lineage;
@@ -51,6 +52,8 @@ struct Appendix {
     lineage: Lineage,
     /// Those of the newest tables, by number.
     rosters: BTreeMap<u64, Roster>,
+    /// For each entry of `set_aside`.
+    newest_set_aside: Vec<Newest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,6 +119,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         newest: Some(version.newest.clone()),
         lineage: version.checkpoint.as_ref().map(|saved| saved.lineage.clone()).unwrap_or_default(),
         rosters: rosters(version),
+        newest_set_aside: version.set_aside.iter().map(|kept| kept.newest.clone()).collect(),
     };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest, appendix), 0, shared.sector);
@@ -204,7 +208,9 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     for (index, ListedSetAside { spans, base, runs, files }) in manifest.set_aside.into_iter().enumerate() {
         let given_up = appendix.given_up.get(index).copied().flatten();
         let files = files.into_iter().map(|number| opener.claim(number)).collect();
-        version.set_aside.push(SetAside { spans, base, given_up, runs, files });
+        let newest = appendix.newest_set_aside.get(index).cloned();
+        let newest = newest.unwrap_or_else(|| Newest::all(base.unwrap_or_default()));
+        version.set_aside.push(SetAside { spans, base, given_up, newest, runs, files });
     }
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
@@ -228,7 +234,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         let spans: Spans = lost.iter().map(|(_, span)| *span).collect();
         // Without a table's footer it is not known which files are its blobs, so all are kept.
         let files = numbers.iter().map(|&number| opener.claim(number)).collect();
-        let mut kept = SetAside { spans: spans.clone(), base: None, given_up: None, runs, files };
+        let newest = version.newest.clone();
+        let mut kept = SetAside { spans: spans.clone(), base: None, given_up: None, newest, runs, files };
         if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
             kept.base = Some(*base);
             kept.remove(&whole.complement());

@@ -54,7 +54,7 @@ pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
 pub use set_aside::SetAside;
 pub use staging::{Imports, Staging};
-pub use version::{Checkpoint, Merge, Newest, Rows, Run, Slice, Sweep, Version};
+pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
 use wire::message::control::MissingFile;
 pub use writer::RunWriter;
 

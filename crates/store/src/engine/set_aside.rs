@@ -8,6 +8,7 @@ use causal::Time;
 use lattice::Span;
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
+use wire::loss::Newest;
 
 use super::files::Claim;
 use super::table::Table;
@@ -41,6 +42,7 @@ pub struct SetAside {
     pub base: Option<Time>,
     /// The time of the record that gave up all until `base`, if that is why there are no rows.
     pub given_up: Option<Time>,
+    pub newest: Newest,
     /// Newest first. Only what lies in `spans` counts.
     pub(super) runs: Vec<ClosedRun>,
     pub(super) files: Vec<Arc<Claim>>,
@@ -57,7 +59,8 @@ impl SetAside {
             run.slices.iter().filter(is_needed).map(|it| (TableAddress::of(&it.table), it.span)).collect()
         };
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
-        SetAside { spans, base, given_up: None, runs, files: files.into_values().collect() }
+        let newest = Newest::all(base.unwrap_or_default());
+        SetAside { spans, base, given_up: None, newest, runs, files: files.into_values().collect() }
     }
 
     /// Lets go of `spans`, and of the tables that only they needed.

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causal::{LedgerId, Stamp, Time};
+use causal::Time;
 use lattice::spans::Spans;
 use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
+use wire::loss::Newest;
 
 use super::set_aside::SetAside;
 use super::staging::{Imports, Staging};
@@ -137,31 +138,6 @@ pub struct Sweep {
     pub next: Option<Place>,
 }
 
-/// For each ledger, a time after which the rows have none of its records.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Newest {
-    /// That of any ledger which is not listed. Nothing more is known of copied rows.
-    others: Time,
-    ledgers: BTreeMap<LedgerId, Time>,
-}
-
-impl Newest {
-    /// That of rows which may have any record up to `time`.
-    pub fn all(time: Time) -> Newest {
-        Newest { others: time, ledgers: BTreeMap::new() }
-    }
-
-    pub fn of(&self, ledger: LedgerId) -> Time {
-        self.ledgers.get(&ledger).map_or(self.others, |time| self.others.max(*time))
-    }
-
-    /// Takes in a record.
-    pub fn note(&mut self, stamp: Stamp) {
-        let newest = self.ledgers.entry(stamp.ledger()).or_default();
-        *newest = stamp.time().max(*newest);
-    }
-}
-
 /// All that the manifest says.
 #[derive(Clone, Default)]
 pub struct Version {
@@ -285,7 +261,8 @@ impl Version {
     pub fn set_aside(&mut self, spans: &Spans) {
         let mut others = spans.difference(&self.damaged());
         if let Some(Checkpoint { base, whole, .. }) = &self.checkpoint {
-            self.set_aside.push(SetAside::new(spans.intersection(whole), Some(*base), &self.runs));
+            let kept = SetAside::new(spans.intersection(whole), Some(*base), &self.runs);
+            self.set_aside.push(SetAside { newest: self.newest.clone(), ..kept });
             others = others.difference(whole);
         }
         self.set_aside.push(SetAside::new(others, None, &self.runs));

@@ -107,6 +107,51 @@ fn a_loss_of_which_no_store_had_anything_makes_none_copy() {
     assert_whole(&mut cluster);
 }
 
+/// Every store has its rows from a copy that was made after the ledger's last record.
+#[test]
+fn rule_123_copied_rows_claim_no_record_that_their_source_lacked() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    let after = cluster.ledger().closed;
+    for store in 0..3 {
+        cluster.run(seconds(3));
+        restart(&mut cluster, store, |disk| disk.wipe());
+    }
+    cluster.run(seconds(3));
+    cut_power(&mut cluster);
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed }));
+    start_all(&mut cluster);
+    let first = (0..300).find_map(|_| {
+        cluster.world.run_for(Duration::from_millis(10));
+        cluster.map().settlements.pop()
+    });
+    assert!(first.expect("it is settled").keeps_nothing());
+    cluster.run(seconds(3));
+    assert_whole(&mut cluster);
+}
+
+/// They were last folded, and found damaged, well after the ledger's last record.
+#[test]
+fn rule_123_rows_that_are_set_aside_claim_no_record_that_they_lack() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["lost"]);
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    let after = cluster.ledger().closed;
+    cluster.run(seconds(3));
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "lost"));
+    cluster.run(seconds(2));
+    assert_eq!(has_value(&mut cluster, "lost"), None);
+    cluster.with_ledger(|ledger| {
+        ledger.lose(Stretch { after, through: ledger.closed + seconds(1) });
+        ledger.is_idle = false;
+    });
+    cluster.world.run_for(seconds(3));
+    restart(&mut cluster, 0, |disk| assert!(disk.corrupt_text(b"walue of lost.") > 0));
+    cluster.run(seconds(5));
+    assert_eq!(has_value(&mut cluster, "lost"), Some(true));
+    assert_whole(&mut cluster);
+}
+
 #[test]
 fn empty_disks_do_not_pass_for_replicas_after_a_ledger_has_lost_everything() {
     let mut cluster = Cluster::new(1, 3, 3);

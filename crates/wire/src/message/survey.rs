@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 pub use serde_bytes::ByteBuf;
 
 use super::read::Unable;
+use crate::loss::Newest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Survey {
@@ -90,6 +91,8 @@ pub enum Content {
         stops_before: Option<Place>,
         /// In the last page: the id and the time of each import so far, which rows may refer to.
         imports: Vec<(Time, Time)>,
+        /// In the first page: the newest records that the rows may have.
+        newest: Box<Newest>,
     },
     /// Spans are named by their indexes in the question.
     Digests {
