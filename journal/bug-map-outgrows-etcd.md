@@ -11,12 +11,19 @@ past which none is split. A node that is already in the map is never refused for
 value for its size all the same, the error says that.
 
 **The tests.** `etcd_holds_the_largest_map…` (`registry/tests/backends.rs`) stores in a real etcd 4,000 nodes padded to their bound, the most ranges with a
-quarter of them moving, and 64 ledgers: 4.1 MB as JSON, and 1.1 MB stored. The nodes alone take 138 KB.
+quarter of them moving, and the most ledgers. With 64 that was 4.1 MB as JSON, and 1.1 MB stored. The nodes alone take 138 KB.
 `new_names_are_refused_before…` and `ranges_stop_splitting…` have the bounds. The first reproductions grew the map with names of 100 KB,
 which are now refused, so their passing shows little.
 
 **What it cost.** A second format, `hence-registry-2-gzip`, for large maps alone. Each new name, key or deploy compresses the nodes and apps on the
-controller's thread; not measured. Past 16,384 ranges, ranges grow, and moves take longer. The number of ledgers has no bound, and takes about 0.7 KB each.
+controller's thread; not measured. Past 16,384 ranges, ranges grow, and moves take longer. A new cluster may have 256 ledgers, and no longer 4,096: each takes about 0.7 KB.
 
 **What did not work.** Compressing from 1 MiB kept the test of etcd's alarm, whose map is just over that, from filling etcd. Nothing needs compression
 that early. One bound on the whole document was not tried: placement would have to compress every draft, and ranges could crowd out keys.
+
+**An independent check** found three ways past the bounds, which are now closed: a known name could come back with a zone or a path of any length
+(`a_known_name_is_no_way_round…`), an import's copy of the families was not counted (`an_imports_copy_of_the_families…`), and `--ledgers` allowed more than fit.
+A real cluster whose map had 1.7 MB of JSON went on through two lost leaders, a restart of its controller and a deploy.
+
+**What is left.** What is kept of a ledger's lost records is listed by span, with no bound: up to about 0.3 MB for each ledger that is given up, at 16,384 ranges. So `hence ledger recover` of
+several ledgers at that size can need a larger `--max-request-bytes`, as the error then says. `known_issue_the_largest_map_has_no_room…` shows the size; no cluster was run so, and no fix was tried.

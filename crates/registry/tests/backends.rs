@@ -11,11 +11,13 @@ use std::time::{Duration, Instant};
 use causal::Time;
 use hence_registry::{Backend, EtcdConfig, Location, Tls, document, open};
 use lattice::{Place, Span};
+use wire::loss::{Kept, Prefix, Settlement};
 use wire::map::{
-    App, Branch, CodeId, End, Epoch, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map, Member, Move, Node, Range,
-    Role, Scale,
+    App, Branch, CodeId, End, Epoch, MAX_LEDGERS, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map, Member, Move,
+    Node, Range, Role, Scale,
 };
 use wire::message::invoke::Bundle;
+use wire::message::replicate::Stretch;
 
 fn first_map() -> Map {
     let (settings, nodes, ledgers, ranges, apps) = Default::default();
@@ -328,7 +330,7 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
         branches: Vec::from_iter((0..16).map(|first| Branch { first, run: random.u64(..) })),
         ..Epoch::default()
     };
-    Map { nodes, ranges, ledgers: (0..64).map(epoch).collect(), ..first_map() }
+    Map { nodes, ranges, ledgers: (0..MAX_LEDGERS).map(epoch).collect(), ..first_map() }
 }
 
 #[test]
@@ -361,4 +363,23 @@ fn etcd_holds_the_largest_map_and_names_the_cause_if_one_is_too_large() {
     (0..40).for_each(|_| grow(&mut map));
     let refusal = store(&map).unwrap_err().to_string();
     assert!(refusal.contains("--max-request-bytes"), "{refusal}");
+}
+
+/// Stores that were sent different amounts of a lost log divide the key space between them, and the map lists each share.
+#[test]
+#[should_panic(expected = "etcd would refuse")]
+fn known_issue_the_largest_map_has_no_room_to_settle_the_loss_of_several_ledgers() {
+    let mut map = largest_map(&mut fastrand::Rng::with_seed(1));
+    let loss = Stretch { after: Time(1), through: Time(9) };
+    let share = |first: usize| Kept {
+        spans: map.ranges[first..].iter().step_by(2).map(|range| range.span).collect(),
+        prefix: Prefix { frontier: Time(2 + first as u64), newest: Time(2 + first as u64) },
+        version: 1,
+    };
+    let kept = vec![share(0), share(1)];
+    let settlement =
+        |ledger| Settlement { ledger, loss, floor: Time(1), changed: Time(9), kept: kept.clone() };
+    map.settlements = (0..4).map(settlement).collect();
+    let bytes = document::encode_compressed(&map).len();
+    assert!(bytes < 1536 << 10, "etcd would refuse {bytes} bytes");
 }

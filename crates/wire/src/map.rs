@@ -25,7 +25,9 @@ pub const MIN_ZONES: usize = 2;
 
 /// No range is split once there are this many.
 pub const MAX_RANGES: usize = 16_384;
-/// The most that nodes and apps may take together, compressed.
+/// Each takes about 0.7 KB once it has had many failovers.
+pub const MAX_LEDGERS: u16 = 256;
+/// The most that nodes and apps may take together, compressed. An import's copy of its app's families counts too.
 pub const MAX_NODES_AND_APPS_BYTES: usize = 384 << 10;
 
 /// Tells the nodes that are lost together when a machine is.

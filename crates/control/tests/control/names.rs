@@ -1,9 +1,12 @@
 //! A name, an address and a process are not the same thing.
 
+use causal::Time;
 use follow::Identity;
 use hence_control::Controller;
+use lattice::Kind;
 use registry::{Backend, Memory};
-use wire::map::{Map, Node, NodeId, Role};
+use wire::import::ImportEdit;
+use wire::map::{Declaration, Manifest, Map, Node, NodeId, Role};
 use wire::message::admin::{Command, Declined, Edit};
 use world::Host;
 
@@ -204,5 +207,44 @@ fn new_names_are_refused_before_the_map_outgrows_etcd_and_known_ones_never() {
     let long = node(&"n".repeat(256), &[(Role::Gateway, ([127, 0, 0, 9], 52).into())]);
     assert!(
         matches!(cluster.edit(0, Edit::Join(long)), Err(Declined::Invalid(why)) if why.contains("255 bytes"))
+    );
+}
+
+/// So many words that do not compress, of 16 bytes each.
+fn noise(words: u64) -> impl Iterator<Item = String> {
+    let mut random = words;
+    (0..words).map(move |_| {
+        random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        format!("{random:016x}")
+    })
+}
+
+#[test]
+fn a_known_name_is_no_way_round_the_maps_bounds() {
+    let mut cluster = cluster_with_an_app();
+    let machine = node("m", &[(Role::Gateway, ([127, 0, 0, 9], 1).into())]);
+    cluster.edit(0, Edit::Join(machine.clone())).unwrap();
+    for (node, advice) in [
+        (Node { zone: "z".repeat(256), ..machine.clone() }, "255 bytes"),
+        (Node { dir: noise(60_000).collect(), ..machine }, "too little room"),
+    ] {
+        let refusal = cluster.edit(0, Edit::Join(node)).err();
+        assert!(matches!(&refusal, Some(Declined::Invalid(why)) if why.contains(advice)), "{refusal:?}");
+    }
+}
+
+#[test]
+fn an_imports_copy_of_the_families_counts_towards_the_maps_bound() {
+    let mut cluster = Cluster::start();
+    let words = Vec::from_iter(noise(24_000));
+    let family =
+        |words: &[String]| (words.concat().into(), Declaration { kind: Kind::Counter, keep: u64::MAX });
+    let families = words.chunks(4).map(family).collect();
+    cluster.edit(0, deploy("many", Manifest { families, ..Manifest::default() })).unwrap();
+    let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
+    let refusal = cluster.edit(0, Edit::Import(begin)).err();
+    assert!(
+        matches!(&refusal, Some(Declined::Invalid(why)) if why.contains("too little room")),
+        "{refusal:?}"
     );
 }
