@@ -11,3 +11,8 @@ and each leader refuses, with 507, fan-outs that would take its last three secon
 `a_burst_of_fan_outs_is_cut_off_before_the_stores_can_report_it`.
 
 **Cost.** Near the limit a fan-out is counted twice for three seconds. A new leader begins its count afresh. The pulse has a new field.
+
+**What stays.** A fan-out that is above one ledger's share is refused however often it is tried, even if the others are idle. An independent check ran
+eight ledgers on three empty disks of 400 MB: fan-outs of 40 and 60 MB got 507, and before the fix the larger was saved. With one ledger, 40 MB was
+saved. To let each ledger take one of any size that fits would bring the bug back, as all may do so at once. A leader would have to
+reserve the room with a controller. `known_issue_a_fan_out_that_fits_is_refused_if_it_is_above_one_ledgers_share` shows it.

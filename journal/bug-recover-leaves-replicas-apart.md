@@ -27,4 +27,17 @@ record in the appendix of a store's manifest. Speed was not measured.
 
 **An independent check** lost up to four ledgers at once on real processes, and found [one new bug](bug-two-losses-strand-a-range.md).
 What stays has two `known_issue_` tests in `losses.rs`. A request cannot be made whole, since the stores that have folded it hold only their
-own ranges' part and cannot undo it. To use the older rows, a range would have to be settled again on an operator's word, which is not built.
+own ranges' part and cannot undo it.
+
+**Tried and undone: using the older rows.** That a range can be lost with one store is new with this fix. In the attempt, a store that gave
+way set its rows aside and went on offering them, and a controller settled a span again once every store was up and none had it whole.
+The range then came back, but two other things broke, each of which now has a test:
+
+- Stores that were 65% full never finished their copies, as the old rows stayed beside the new and rule 94 frees them only once two
+  replicas are whole. So the range kept one replica for good (`stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy`).
+- A value that had been read since the recovery vanished with nobody asked, and nothing told the caches
+  (`a_value_that_was_read_after_a_recovery_does_not_vanish_unasked`).
+
+**Left to try.** Set the rows aside only where there is room, and go back to them by a new bulk record, which `hence storage recover` saves
+and which empties the caches as a discard does. The settlements stay meanwhile, since the old bug needed no second fault and gave wrong
+answers in silence. Here the keys are refused and listed as lost.

@@ -198,19 +198,37 @@ fn copies_do_not_begin_a_receipts_life_again() {
     });
 }
 
+/// An attempt that takes about 100,000 bytes in rows.
+fn fan_out(script: &mut Script, key: u64) -> Attempt {
+    let mut attempt = script.attempt(key);
+    attempt.writes[0].op = lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
+    attempt.writes[0].ids.extend((0..100).map(|id| id.to_string().into()));
+    attempt
+}
+
 #[test]
 fn a_burst_of_fan_outs_is_cut_off_before_the_stores_can_report_it() {
     let mut script = Script::new(3, Tuning::default());
     script.registry.borrow_mut().headroom = Some(250_000);
     script.wait(seconds(1));
-    let fan_out = |script: &mut Script, key| {
-        let mut attempt = script.attempt(key);
-        attempt.writes[0].op = lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
-        attempt.writes[0].ids.extend((0..100).map(|id| id.to_string().into()));
+    let is_saved = |script: &mut Script, key| {
+        let attempt = fan_out(script, key);
         matches!(script.ask(attempt), Verdict::Saved(_))
     };
-    assert_eq!([1, 2, 3].map(|key| fan_out(&mut script, key)), [true, true, false]);
+    assert_eq!([1, 2, 3].map(|key| is_saved(&mut script, key)), [true, true, false]);
     script.write(4);
     script.wait(seconds(4));
-    assert!(fan_out(&mut script, 3));
+    assert!(is_saved(&mut script, 3));
+}
+
+/// No leader knows what the others have just saved, so each keeps to its share even if they are idle.
+#[test]
+#[should_panic(expected = "a fan-out that fits is refused")]
+fn known_issue_a_fan_out_that_fits_is_refused_if_it_is_above_one_ledgers_share() {
+    let mut script = Script::new(3, Tuning::default());
+    script.edit(|map| map.ledgers.resize(4, map.ledgers[0].clone()));
+    script.registry.borrow_mut().headroom = Some(250_000);
+    script.wait(seconds(1));
+    let attempt = fan_out(&mut script, 1);
+    assert!(!matches!(script.ask(attempt), Verdict::StorageFull), "a fan-out that fits is refused");
 }

@@ -279,9 +279,8 @@ fn known_issue_a_request_that_a_ledger_has_lost_may_be_kept_in_part() {
     assert!(kept.iter().all(|&is_kept| is_kept == kept[0]), "it is there in part");
 }
 
-#[test]
-#[should_panic(expected = "a key that two disks have cannot be read")]
-fn known_issue_a_range_is_lost_with_the_store_that_had_most_of_a_loss_until_it_is_copied() {
+/// The store that had most of a loss serves the register `new`, and loses its disk before any other has copied from it.
+fn with_the_store_ahead_lost() -> Cluster {
     let mut cluster = with_one_store_ahead(3, &["new"]);
     cluster.world.set_filter(|envelope| match envelope.message {
         wire::Message::Survey(_) => world::Fate::Break,
@@ -289,8 +288,25 @@ fn known_issue_a_range_is_lost_with_the_store_that_had_most_of_a_loss_until_it_i
     });
     start_all(&mut cluster);
     cluster.world.run_for(seconds(2));
+    assert_eq!(has_value(&mut cluster, "new"), Some(true));
     restart(&mut cluster, 0, MemoryDisk::wipe);
     cluster.world.clear_filter();
     cluster.world.run_for(seconds(6));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "a key that two disks have cannot be read")]
+fn known_issue_a_range_is_lost_with_the_store_that_had_most_of_a_loss_until_it_is_copied() {
+    let mut cluster = with_the_store_ahead_lost();
     assert!(has_value(&mut cluster, "old").is_some(), "a key that two disks have cannot be read");
+}
+
+/// Caches and sessions may have seen the value. Nor may the older rows be erased without the flag.
+#[test]
+fn a_value_that_was_read_after_a_recovery_does_not_vanish_unasked() {
+    let mut cluster = with_the_store_ahead_lost();
+    assert_ne!(has_value(&mut cluster, "new"), Some(false));
+    let lost = Lost::of(&cluster.status());
+    assert!(lost.contains("old") && lost.may_have_sound_rows(), "{lost:?}");
 }

@@ -7,9 +7,10 @@ use causal::{Stamp, Time, View};
 use lattice::{Kind, Op, Origin, Record, Span, Write};
 use medium::Volume;
 use wire::Settings;
+use wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, put_extra, restart, seconds};
+use super::damage::{assert_whole, has_value, put_extra, restart, seconds, start_all};
 use super::model::family;
 use super::rows::open;
 use crate::MemoryDisk;
@@ -103,4 +104,23 @@ fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
     assert!(disk.bytes() > 10_000_000);
     drop(export);
     assert!(disk.bytes() < 10_000);
+}
+
+/// Only the first store has the last write, so that the others must copy everything from it.
+#[test]
+fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
+    let mut cluster = with_large_values(65);
+    (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let after = cluster.ledger().closed;
+    let family = lattice::Family::new("test", "extra", Kind::Register);
+    let write = Write { family, op: Op::Assign(Some("1".into())), ids: ["new".into()].into() };
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
+    cluster.world.run_for(seconds(1));
+    cluster.world.kill(cluster.stores[0].0);
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed }));
+    cluster.world.run_for(seconds(2));
+    start_all(&mut cluster);
+    cluster.run(seconds(15));
+    assert_eq!(has_value(&mut cluster, "new"), Some(true));
+    assert_whole(&mut cluster);
 }
