@@ -50,7 +50,7 @@ mod tuning;
 pub use audit::Auditor;
 pub use disk::{Chore, Counts, Damage, Disk, FolderDisk, FreeSpace, Image, Inspection, MemoryDisk};
 pub use node::LedgerNode;
-pub use replica::folder_format;
 #[doc(hidden)]
 pub use replica::fuzz;
+pub use replica::{NEWCOMERS_NOTE, folder_format};
 pub use tuning::Tuning;

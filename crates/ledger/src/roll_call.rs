@@ -49,6 +49,8 @@ pub struct RollCall {
     present: BTreeSet<NodeId>,
     /// Those of them that would not know, as their disks were empty.
     blank: BTreeSet<NodeId>,
+    /// And those whose disks have been emptied since they joined. The others have never been in an epoch.
+    emptied: BTreeSet<NodeId>,
     /// A controller remembers a later epoch (rule 100).
     pub is_behind_a_controller: bool,
     /// The last node to say that it has a later epoch, and when.
@@ -62,6 +64,7 @@ impl RollCall {
         self.present.insert(node);
         if standing.is_blank && rules::holds(103) {
             self.blank.insert(node);
+            self.emptied.extend((!standing.is_new).then_some(node));
         }
     }
 
@@ -125,7 +128,7 @@ impl RollCall {
         let are_down = in_doubt.iter().all(|node| cx.uplink.pulse().down.contains(node));
         in_doubt.extend(harmed);
         // Before the first epoch every disk is empty.
-        in_doubt.extend(self.blank.iter().filter(|_| epoch.number > 0));
+        in_doubt.extend(self.emptied.iter().filter(|_| epoch.number > 0));
         let could_be_an_epoch = in_doubt.len() >= 3 && cx.map.zones(&Vec::from_iter(in_doubt)) >= 2;
         // Before the first epoch there are no members whose word could be taken.
         if could_be_an_epoch && !(are_down && harmed.is_empty() && epoch.number > 0) {

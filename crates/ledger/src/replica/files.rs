@@ -26,6 +26,9 @@ use crate::slow_disks::Slowest;
 /// The version of the files and their frames. A change to the types inside them needs no new one.
 const LAYOUT: u32 = 3;
 const LABEL: &str = "label";
+/// The name and the text of a file that a node puts in its folder just before it first joins. It tells a new disk from
+/// an emptied one (rule 103), until the epochs that are written there do.
+pub const NEWCOMERS_NOTE: (&str, &[u8]) = ("new", b"This node joined its cluster with this folder.\n");
 const SET_ASIDE: &str = ".damaged";
 /// The most that the ages of a ledger's receipts can take.
 const AGES_BYTES: usize = 1 + 25 * super::ages::MAX_NOTES;
@@ -84,6 +87,9 @@ pub struct Files {
     label: Label,
     /// How often this process has written it.
     pub label_writes: u64,
+    /// Whether it had the [`NEWCOMERS_NOTE`] when it was opened, and whether it still has.
+    pub is_new: bool,
+    has_note: bool,
     /// The ledgers whose epochs have a file.
     has_epoch: BTreeSet<LedgerId>,
     sequence: u64,
@@ -126,10 +132,13 @@ impl Files {
         let set_aside = listing.iter().filter(|name| name.ends_with(SET_ASIDE));
         let mut names: Vec<Name> = listing.iter().filter_map(|name| Name::parse(name)).collect();
         names.sort();
+        let is_new = listing.iter().any(|name| name == NEWCOMERS_NOTE.0);
         let mut files = Files {
             disk,
             label,
             label_writes: 0,
+            is_new,
+            has_note: is_new,
             has_epoch: BTreeSet::new(),
             sequence: names.iter().map(|name| name.sequence).max().unwrap_or(0),
             salt: io.random() as u32,
@@ -236,6 +245,13 @@ impl Files {
         Framing::new(0).append_encoded(&serde_json::to_vec(epoch).expect("an epoch serializes"), &mut bytes);
         self.queue(Chore::Put { name: epoch_file(ledger), bytes: Arc::new(bytes) });
         self.has_epoch.insert(ledger);
+    }
+
+    /// Removes the [`NEWCOMERS_NOTE`], if each of so many ledgers has its epoch here.
+    pub fn remove_newcomers_note(&mut self, ledgers: usize) {
+        if self.has_epoch.len() >= ledgers && std::mem::take(&mut self.has_note) {
+            self.queue(Chore::Remove { name: NEWCOMERS_NOTE.0.into() });
+        }
     }
 
     /// Logs and counts damage to a file, and sees to it that the file is kept.

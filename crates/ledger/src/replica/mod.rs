@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use causal::{Stamp, Time, assert_rule, rules};
 use files::Ticket;
-pub use files::{Files, folder_format};
+pub use files::{Files, NEWCOMERS_NOTE, folder_format};
 pub use frames::{FRAME_HEADER, Name};
 use lattice::Record;
 use log::Log;

@@ -442,6 +442,24 @@ fn rule_103_an_emptied_node_is_no_witness_though_it_was_no_member() {
     script.expect_receipt(1, stamp);
 }
 
+/// One member is emptied and another node is down, which is no more than may be lost.
+#[test]
+fn a_node_that_has_only_just_joined_is_not_taken_for_an_emptied_one() {
+    let mut script = Script::new(5, Tuning::default());
+    let (stamp, members) = (script.write(0), script.members());
+    let stranger = others(&script, &members)[0];
+    nodes(&script).for_each(|node| script.kill(node));
+    script.disk(members[0]).wipe();
+    script.add_node();
+    script.kill(5);
+    let (name, text) = hence_ledger::NEWCOMERS_NOTE;
+    script.disk(5).clone().commit(name, 0, text).unwrap();
+    start(&mut script, &[&members[..], &[stranger, 5]].concat());
+    script.wait(seconds(6));
+    script.expect_receipt(0, stamp);
+    assert!(!files(&script, 5).contains(&name.to_owned()));
+}
+
 #[test]
 fn rule_101_an_operator_gives_up_no_members_that_the_registry_cannot_show_to_be_down() {
     let mut script = Script::new(6, Tuning::default());

@@ -115,6 +115,12 @@ impl Disks {
         self.failing.get() || self.damaged.get()
     }
 
+    /// Does what a node does before it asks to join under a new name.
+    pub fn note_joining(&self) {
+        let (name, text) = ledger::NEWCOMERS_NOTE;
+        _ = self.ledger.clone().commit(name, 0, text);
+    }
+
     pub fn wipe(&self) {
         self.ledger.wipe();
         self.store.wipe();

@@ -255,6 +255,8 @@ pub struct Standing {
     pub is_named: bool,
     /// It started on an empty disk, and has seen no epoch begin since. So it may have forgotten a later one.
     pub is_blank: bool,
+    /// It joined the cluster with this disk, so a blank one has forgotten nothing.
+    pub is_new: bool,
     /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
     /// Its log's last entry.
