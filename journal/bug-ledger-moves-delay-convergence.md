@@ -16,3 +16,7 @@ after the move. A member that is short of room is still left at once, as it refu
 
 **What it cost.** A disk that is slow, but not late enough for a failover (syncs of 15 to about 100 ms), now delays writes until the copy is done. With gigabytes of receipts that may be
 a minute; not measured. It is not left at all while the history has a hole that waits for an operator. Failovers are as before, so disks that stall for longer than that can still cause one after another.
+
+**What is left.** One `hence-check run --short` with the fix **failed `convergence` in another way**: after executors were killed, a single `hence verify` took 15.1 s, and passed. No copy was reported missing.
+The host's load was near 300, and writes took 1.2 s at the median. Its logs were not kept, so whether the stores or the ledgers were slow to read is not known. In three more
+such faults, in other runs, it took under a second.
