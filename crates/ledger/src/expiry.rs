@@ -26,7 +26,7 @@ use wire::loss::Loss;
 use wire::message::append::{Issued, Verdict};
 use wire::message::invoke::UNNOTICED_WAIT;
 use wire::message::replicate::{Horizon, Part, Stretch};
-use wire::{Dates, Moment, Settings, Table};
+use wire::{Dates, Moment, Table};
 
 use crate::clock::MAX_DATE_ERROR;
 use crate::context::Context;
@@ -45,8 +45,10 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, cx: &Context) -> bool
             Issued::After(floor) => floor < horizon.forgotten,
             Issued::Dated(date) => horizon.dates.contains(date),
             Issued::Undated { sent } => {
-                let is_late =
-                    horizon.forgotten > Time::ZERO && sent + max_delay(&cx.map.settings) < cx.time();
+                // The life may have been raised since a receipt went. If this call came within the old one,
+                // that was at least as long as from the horizon to the call.
+                let life = cx.map.settings.receipt_life.min(sent.since(horizon.forgotten));
+                let is_late = horizon.forgotten > Time::ZERO && sent + max_delay(life, cx) < cx.time();
                 is_late || sent < horizon.forgotten
             }
         }
@@ -85,9 +87,8 @@ fn may_have_had(loss: &Loss, issued: Issued, cx: &Context) -> bool {
 
 /// How long a call whose key has no date may take to reach the leader. That is far longer than a request
 /// may take, unless receipts have a very short life.
-fn max_delay(settings: &Settings) -> Duration {
-    let Settings { receipt_life, request_limit, .. } = *settings;
-    (receipt_life / 16).max(request_limit.min(receipt_life / 4) + FLOOR_LAG)
+fn max_delay(life: Duration, cx: &Context) -> Duration {
+    (life / 16).max(cx.map.settings.request_limit.min(life / 4) + FLOOR_LAG)
 }
 
 /// Whether a new key's date agrees with neither opinion. [`MisdatedKeys`] decides what becomes of such a key.
@@ -125,7 +126,7 @@ pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     let life = cx.map.settings.receipt_life;
     let today = cx.date();
     // Cluster time, by which delays are judged, may run a sixteenth slow.
-    let grace = (max_delay(&cx.map.settings) + UNNOTICED_WAIT) * 16 / 15;
+    let grace = (max_delay(life, cx) + UNNOTICED_WAIT) * 16 / 15;
     for table in replica.receipts.after(horizon.forgotten) {
         let (through, dates) = (table.summary.stretch.through, &table.summary.dates);
         let life = if table.may_hold_undated { life + grace } else { life };

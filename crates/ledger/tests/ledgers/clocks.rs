@@ -1,6 +1,7 @@
 //! Wall clocks that are all wrong. The stand-in controller's clock is their median.
 
 use causal::Time;
+use wire::Settings;
 use wire::map::NodeId;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::control::Detail;
@@ -175,10 +176,45 @@ fn a_retry_that_came_within_the_life_is_not_applied_however_late_it_is_judged() 
         }
         assert!(verdicts.iter().all(|it| matches!(it, Verdict::Earlier { .. } | Verdict::Late(_))));
         assert!(matches!(verdicts[..], [Verdict::Earlier { .. }, .., Verdict::Late(_)]));
+        // Nor when its gateway has dated it again, by its age and the time that it was told.
+        let Some(Verdict::Late(time)) = verdicts.pop() else { unreachable!() };
+        let sent = time - script.wall().since(sent);
+        assert!(matches!(undated(&mut script, 0, sent), Verdict::Late(_)));
         // In a call that comes now, the key is new.
         let sent = script.wall();
         stamp_of(undated(&mut script, 0, sent));
     }
+}
+
+/// The verdict on a retry that came just within the life, and was held up until the receipt had gone and a setting had changed.
+fn held_up_retry(life: u64, request_limit: u64, change: impl FnOnce(&mut Settings)) -> Verdict {
+    let mut script = script();
+    script.edit(|map| {
+        (map.settings.receipt_life, map.settings.request_limit) = (seconds(life), seconds(request_limit))
+    });
+    let first = script.wall();
+    stamp_of(undated(&mut script, 0, first));
+    script.wait(seconds(life));
+    let sent = script.wall();
+    while matches!(undated(&mut script, 0, sent), Verdict::Earlier { .. }) {
+        script.wait(millis(100));
+    }
+    script.edit(|map| change(&mut map.settings));
+    script.wait(seconds(1));
+    undated(&mut script, 0, sent)
+}
+
+#[test]
+fn a_retry_that_was_held_up_is_not_applied_because_the_life_has_been_raised() {
+    let verdict = held_up_retry(LIFE, 30, |settings| settings.receipt_life = seconds(3600));
+    assert!(matches!(verdict, Verdict::Late(_)), "{verdict:?}");
+}
+
+#[test]
+#[should_panic(expected = "it was applied again")]
+fn known_issue_a_retry_that_was_held_up_is_applied_if_the_request_limit_has_just_been_raised() {
+    let verdict = held_up_retry(60, 1, |settings| settings.request_limit = seconds(30));
+    assert!(!matches!(verdict, Verdict::Saved(_)), "it was applied again");
 }
 
 #[test]
