@@ -12,7 +12,8 @@ says so. A file that threw is forgotten, and `require` of an ES module gives get
 
 **An independent check** found that a `.js` file with no imports or exports had become sloppy in a `"type": "module"` package; it is now
 a module. A `require` of a plain template was not bundled, which a `try` hid, and now is. One of a computed name still throws
-`MODULE_NOT_FOUND`, which a package can take for an optional part that is absent.
+`MODULE_NOT_FOUND`, which a package can take for an optional part that is absent
+(`known_issue_a_file_that_is_required_by_a_computed_name_is_not_bundled`).
 
 **Test.** One for each, from `namespaces_that_would_change_their_meaning_are_refused` on, in `bundler/tests/bundling.rs`.
 

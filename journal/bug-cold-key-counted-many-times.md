@@ -15,7 +15,7 @@
 - A call was billed 128 bytes and twice its names for each miss, so `hasMany` of one set 100,000 times, with a member of 1 KB, took "200 MB" cold and 3 warm. A miss now keeps the function's own
   string, and 24 bytes. The names that a job asks for count towards the executor's bound, which refuses and is no outcome. `askAtLength` in `hostile.rs` had pinned that 422, and is now answered.
 - A merge began its round again after each miss, and was billed again for all that it had read. With cut-short reads, 50 MB of cold feeds broke 128 MiB. It now goes on with the feeds that it lacks.
-- A large object was decoded once if it was cached, but for each read if it came as a copy. Copies now share the executor's decoded values (`a_copy_that_is_read_many_times_is_decoded_once`).
+- A large object was decoded once if it was cached, but for each read if it came as a copy. Copies now share the executor's decoded values (`a_copy_that_is_read_many_times_is_decoded_once`). Those that the executor lets go are billed again (`a_call_cannot_hold_copies_without_bound`).
 
 The tests of the first two are `a_read_of_many_keys_that_fits_when_they_hit…` and `feeds_that_hit_are_billed_once…` in `crates/runtime/tests`. A merge now allocates one more list; not measured.
 

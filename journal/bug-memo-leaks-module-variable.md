@@ -7,7 +7,8 @@
 **The fix.** Rule 57: a deploy refuses a memo that can reach a variable which one of the app's functions assigns, and names both. The
 search (`runtime/engine/closures.c`) follows the closures and objects that the top level has really left, so imports, aliases, methods
 and wrappers hide nothing. Packages' own assignments are left out, since nearly all are tables built on first use, which an app cannot
-change. An object that is changed is not caught either. [The guarantees](../docs/guarantees.md#not-promised) list all that is not.
+change. An object that is changed is not caught either (`known_issue_a_memo_that_reads_an_object_which_a_function_changes_keeps_its_first_result`).
+[The guarantees](../docs/guarantees.md#not-promised) list all that is not.
 
 **An independent check** got past it by handing an `import * as` to a helper, spreading it, or indexing it. A memo that does anything
 with one but read properties by name now reaches all of it.

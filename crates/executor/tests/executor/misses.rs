@@ -23,6 +23,11 @@ const APP: &str = "import { query, register, set } from 'hence';
     export const long = query(async (ctx) => (await sets.hasMany(ctx, ids(70_000), 'x'.repeat(1024))).length);
     const pages = register('pages');
     export const often = query(async (ctx) => (await pages.getMany(ctx, Array(2000).fill('a'))).length);
+    export const hoard = query(async (ctx) => {
+      const all = [];
+      while (all.length < 40) all.push(await pages.getMany(ctx, ids(100).map((id) => `${all.length}/${id}`)));
+      return all.length;
+    });
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -142,4 +147,25 @@ fn a_copy_that_is_read_many_times_is_decoded_once() {
     let page = Value::Register(Some(format!(r#"["{}"]"#, "x".repeat(100_000)).as_str().into()));
     let replies = run(&["often"], |_| Ok(vec![Some(page.clone())]));
     assert_eq!(replies, [Ok(Outcome::Returned("2000".into()))]);
+}
+
+/// The decoded values that the executor keeps are billed to no call, but those that only a call holds are.
+#[test]
+fn a_call_cannot_hold_copies_without_bound() {
+    let page = Value::Register(Some(format!(r#"["{}"]"#, "x".repeat(100_000)).as_str().into()));
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    request(&mut executor, 0, "hoard", io);
+    connect_cache(&mut executor, io);
+    while let Some((server, id, wants)) = next_read(io) {
+        let (values, timing) = (Ok(vec![Some(page.clone()); wants.len()]), Default::default());
+        executor.receive(server, Miss::Filled { id, values, timing }.into(), io);
+        executor.poll(io);
+    }
+    let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
+    assert!(
+        matches!(&answer.outcome, Outcome::Threw(why) if why.contains("128 MiB")),
+        "{:?}",
+        answer.outcome
+    );
 }
