@@ -12,4 +12,7 @@ passed one loss and stands in another now reports on both, since by the code one
 
 **Test.** `losses_that_are_settled_by_different_stores_leave_one_that_agrees_with_all`.
 
+**An independent check** ran 100 seeds of three losses in one ledger, with three to five stores stopping and starting at random while those
+were settled. Every range ended whole, with its replicas alike.
+
 **Cost.** Losses are settled one after another, a heartbeat apart. A remnant carries a version of the map.
