@@ -2,7 +2,7 @@
 import { mutation, type QueryContext } from "hence";
 import { timeOf } from "./delivery";
 import { checkNames, checkText } from "./limits";
-import { inbox, outbox, posts, reactionCounts, replies, replyCounts } from "./state";
+import { archivedPosts, findPost, inbox, outbox, reactionCounts, replies, replyCounts } from "./state";
 
 interface OldThread {
   id: string;
@@ -19,13 +19,13 @@ const LEAST_AGE_MS = 3_600_000;
  * Saves threads that `user` began, oldest first. Followers are not told. A thread that the user has brought in already
  * is left alone, and any other id that is taken fails the batch.
  *
- * Any two batches may bring the same id, so all take turns: they guard on an argument that none may give.
+ * Two batches in flight may each find an id free. The first to be saved keeps it, and as this is a barrier, no other can
+ * be saved before one that has been answered.
  */
 export const archive = mutation(
-  { guard: "turn" },
-  async (ctx, { user, threads, turn }: { user: string; threads: OldThread[]; turn?: never }) => {
-    if (turn !== undefined) throw new TypeError("turn must be left out");
-    const earlier = await posts.getMany(ctx, threads.map((thread) => thread.id));
+  { barrier: true },
+  async (ctx, { user, threads }: { user: string; threads: OldThread[] }) => {
+    const earlier = await Promise.all(threads.map((thread) => findPost(ctx, thread.id)));
     const fresh = threads.filter((_, index) => !(earlier[index]?.author === user && earlier[index].parent === null));
     const all = fresh.flatMap(({ id, text, replies }) => [
       { id, author: user, text, parent: null },
@@ -38,7 +38,7 @@ export const archive = mutation(
     await mustBeFree(ctx, all.map((post) => post.id));
 
     for (const { id, author, text, parent } of all) {
-      posts.put(ctx, id, { author, text, parent });
+      archivedPosts.append(ctx, id, { author, text, parent });
       if (parent !== null) replies.append(ctx, parent, id);
     }
     for (const thread of fresh) {
@@ -52,7 +52,8 @@ export const archive = mutation(
 
 async function mustBeFree(ctx: QueryContext, ids: string[]) {
   if (new Set(ids).size < ids.length) throw new Error("two posts have the same id");
-  const [found, latest] = [await posts.getMany(ctx, ids), Math.max(0, ctx.now() - LEAST_AGE_MS)];
+  const found = await Promise.all(ids.map((id) => findPost(ctx, id)));
+  const latest = Math.max(0, ctx.now() - LEAST_AGE_MS);
   ids.forEach((id, index) => {
     if (found[index] !== undefined) throw new Error(`there is already a post with the id ${id}`);
     if (timeOf(id) > latest) throw new RangeError(`${id} is not the id of an old post`);

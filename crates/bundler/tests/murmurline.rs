@@ -7,6 +7,7 @@ use lattice::{Family, Kind, Op, Text, Write};
 use runtime::{Host, Limits};
 use serde_json::{Value, json};
 use support::App;
+use wire::message::invoke::Outcome;
 
 /// One more than the app lets subscribe to an account.
 const CROWD: usize = 10_001;
@@ -258,11 +259,40 @@ fn a_stranger_who_hides_very_many_posts_from_a_user_breaks_none_of_their_pages()
 }
 
 #[test]
-fn all_archives_take_turns() {
+fn archive_is_a_barrier_and_has_gained_no_guard_for_a_deploy_to_refuse() {
+    let app = Murmurline::new();
+    let archive = &app.0.runtime.manifest().functions["archive"];
+    assert!(archive.barrier && archive.guard.is_none());
+}
+
+/// Eve's batch finds an id free, Ann's takes it, and Eve's ends. Returns Eve's outcome, and whose the post is then.
+fn race_for_an_id() -> (Outcome, Value) {
     let mut app = Murmurline::new();
-    assert_eq!(app.0.runtime.manifest().functions["archive"].guard.as_deref(), Some("turn"));
-    let batch = json!({ "user": "eve", "turn": 1, "threads": [old_thread(&json!("old"), &[])] });
-    assert!(app.call("archive", batch).is_string(), "a caller chose a guard of its own");
+    let batch = json!({ "user": "eve", "threads": [old_thread(&json!("old"), &[&json!("reply")])] });
+    app.0.host.cached = Some(Default::default());
+    let (eve, _) = app.0.start("archive", &batch.to_string());
+    while !app.0.host.missed.iter().any(|(_, id)| &**id == "reply") {
+        assert!(!app.0.host.missed.is_empty());
+        app.0.host.fetch_missed();
+        app.0.runtime.resume(eve, &mut app.0.host);
+    }
+    app.0.host.fetch_missed();
+    let batch = json!({ "user": "ann", "threads": [old_thread(&json!("old"), &[])] });
+    assert_eq!(app.call("archive", batch), Value::Null);
+    let step = app.0.runtime.resume(eve, &mut app.0.host);
+    let outcome = app.0.finish(eve, step);
+    (outcome, app.call("thread", json!({ "user": "ann", "post": "old" }))["post"]["author"].take())
+}
+
+#[test]
+fn an_archive_replaces_no_post_that_was_saved_while_it_ran() {
+    assert_eq!(race_for_an_id().1, "ann");
+}
+
+#[test]
+#[should_panic(expected = "was not told")]
+fn known_issue_an_archive_that_loses_a_race_for_an_id_still_succeeds() {
+    assert!(matches!(race_for_an_id().0, Outcome::Threw(_)), "the loser was not told");
 }
 
 #[test]
