@@ -1,17 +1,59 @@
-//! The limit on the number of calls. It is an outcome, so it must not depend on where they ran, or how often.
+//! The limits on the number of calls. They are outcomes, so they must not depend on where calls ran, or how often.
 //!
 //! A call's count is of the calls that it has made, and of all beneath those that have no affinity. One with an
 //! affinity begins a count of its own, even if it happens to run here. A run that is dropped counts for nothing.
+//!
+//! Calls with affinities could so multiply without end. A wider limit is on a call's *descendants*, which are all the
+//! calls beneath it. In an endless tree few calls return, so a job that is still running reports its own to its caller.
 
-use crate::job::{CallId, Work};
+use wire::Io;
+use wire::message::invoke::{Invoke, Outcome};
+
+use crate::Executor;
+use crate::job::{CallId, Stage, Work};
 
 pub const MAX_CALLS: u32 = 20_000;
+pub const MAX_DESCENDANTS: u32 = 100_000;
 
 pub fn complaint() -> String {
     format!("a request may make at most {MAX_CALLS} calls")
 }
 
+pub fn too_many_descendants() -> Outcome {
+    Outcome::Threw(format!("a request may make at most {MAX_DESCENDANTS} calls on all executors together"))
+}
+
+impl Executor {
+    /// Ends the jobs that have too many descendants, and tells the callers of the others of any change.
+    pub(crate) fn patrol_descendants(&mut self, io: &mut dyn Io) {
+        let mut excessive = Vec::new();
+        for (&id, job) in self.work.jobs.iter_mut().filter(|(_, job)| matches!(job.stage, Stage::Running)) {
+            let Some(descendants) = self.work.calls.get(&job.run.first_call).map(|it| it.descendants) else {
+                continue;
+            };
+            let has_changed = std::mem::replace(&mut job.run.descendants, descendants) != descendants;
+            if descendants > MAX_DESCENDANTS {
+                excessive.push(id);
+            } else if has_changed && !job.is_request() {
+                io.send(job.from, Invoke::Progress { id: job.ticket, descendants }.into());
+            }
+        }
+        excessive.into_iter().for_each(|id| self.fail_run(id, too_many_descendants(), io));
+    }
+}
+
 impl Work {
+    /// Changes the number of a call's descendants, and that of all its callers by as much.
+    pub(crate) fn count_descendants(&mut self, id: CallId, change: impl Fn(u32) -> u32) {
+        let Some(old) = self.calls.get(&id).map(|call| call.descendants) else { return };
+        let new = change(old);
+        let mut next = (new != old).then_some(id);
+        while let Some(call) = next.and_then(|id| self.calls.get_mut(&id)) {
+            call.descendants = call.descendants.saturating_sub(old).saturating_add(new);
+            next = call.caller;
+        }
+    }
+
     /// Changes the count of a call, and of each caller that it counts towards. Returns the last of those counts.
     pub(crate) fn count_calls(&mut self, id: CallId, change: impl Fn(u32) -> u32) -> u32 {
         let (mut next, mut count) = (Some(id), 0);
@@ -25,6 +67,7 @@ impl Work {
 
     /// Takes the calls of a run that is dropped off the counts.
     pub(crate) fn uncount_calls(&mut self, id: CallId) {
+        self.count_descendants(id, |_| 0);
         if let Some(made) = self.calls.get(&id).map(|call| call.calls_made).filter(|&made| made > 0) {
             self.count_calls(id, |count| count.saturating_sub(made));
         }

@@ -28,6 +28,8 @@ struct Middle {
     cancels: Vec<(Peer, u64)>,
     pings: usize,
     roster_requests: usize,
+    /// Each number of descendants that it has reported.
+    reports: Vec<u32>,
     returns: Vec<Result<Returned, Refusal>>,
 }
 
@@ -42,9 +44,19 @@ impl Middle {
                 choices.push(choice);
             }
         }
-        let (silent, calls, cancels, returns) = Default::default();
-        let mut middle =
-            Middle { executor, io, choices, silent, calls, cancels, pings: 0, roster_requests: 0, returns };
+        let (silent, calls, cancels, reports, returns) = Default::default();
+        let mut middle = Middle {
+            executor,
+            io,
+            choices,
+            silent,
+            calls,
+            cancels,
+            pings: 0,
+            roster_requests: 0,
+            reports,
+            returns,
+        };
         middle.call(1);
         connect_cache(&mut middle.executor, &mut middle.io);
         middle.run(1);
@@ -81,6 +93,7 @@ impl Middle {
                 match message {
                     Invoke::Call(call) => self.calls.push((to, call.id)),
                     Invoke::Cancel(id) => self.cancels.push((to, id)),
+                    Invoke::Progress { descendants, .. } => self.reports.push(descendants),
                     Invoke::Return { returned, .. } => self.returns.push(returned),
                     Invoke::AskRoster { .. } => self.roster_requests += 1,
                     Invoke::Ping if self.silent.contains(&to) => self.pings += 1,
@@ -99,6 +112,13 @@ impl Middle {
     fn answer(&mut self, call: usize, returned: Result<Returned, Refusal>) {
         let (callee, id) = self.calls[call];
         self.receive(callee, Invoke::Return { id, returned });
+    }
+
+    /// Has one of the calls that it has sent report its descendants.
+    fn report(&mut self, call: usize, descendants: u32) {
+        let (callee, id) = self.calls[call];
+        self.receive(callee, Invoke::Progress { id, descendants });
+        self.run(10);
     }
 
     fn lose(&mut self, choice: usize) {
@@ -131,6 +151,7 @@ fn wrote(id: usize) -> Returned {
         barrier: false,
         is_guarded: false,
         calls_made: 0,
+        descendants: 0,
         stats: Stats::default(),
         executors: Vec::new(),
         spans: Vec::new(),
@@ -311,4 +332,30 @@ fn a_call_waits_briefly_for_a_newer_roster_which_is_seldom_asked_for() {
         middle.run(10);
     }
     assert_eq!((middle.calls.len(), middle.roster_requests), (12, 2));
+}
+
+#[test]
+fn endless_calls_on_other_executors_are_stopped_before_any_returns() {
+    let mut middle = Middle::new();
+    middle.report(0, 99_999);
+    assert_eq!((middle.reports.last(), middle.returns.len()), (Some(&100_000), 0));
+    middle.report(0, 100_000);
+    let [Ok(returned)] = &middle.returns[..] else { panic!("{:?}", middle.returns) };
+    assert!(matches!(&returned.outcome, Outcome::Threw(why) if why.contains("at most 100000 calls")));
+    assert_eq!((returned.descendants, &middle.cancels), (100_001, &middle.calls));
+}
+
+#[test]
+fn the_descendants_of_a_call_that_is_sent_again_count_once() {
+    let mut middle = Middle::new();
+    middle.report(0, 60_000);
+    middle.lose(0);
+    middle.run(10);
+    assert_eq!(middle.reports.last(), Some(&1));
+    middle.report(1, 60_000);
+    middle.answer(1, Ok(Returned { descendants: 70_000, ..wrote(1) }));
+    middle.run(10);
+    assert!(
+        matches!(&middle.returns[..], [Ok(it)] if it.descendants == 70_001 && it.outcome == wrote(1).outcome)
+    );
 }

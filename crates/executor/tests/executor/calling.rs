@@ -71,6 +71,9 @@ const APP: &str = "import { mutation, query, register } from 'hence';
       // Only the slow lane is told that it is one.
       while (isSlow && !globalThis.isSlowLane);
     });
+    export const wide = query(async (ctx, { count }) => {
+      for (let n = 0; n < 10; n++) await ctx.call(gather, { count }, { affinity: `${n}` }).catch(() => {});
+    });
     export const total = query(async (ctx, { count, isSlow, affinity }) => {
       await Promise.all([1, 2].map(() => ctx.call(gather, { count, isSlow }, { affinity })));
       return ctx.call(one, {});
@@ -185,6 +188,18 @@ fn the_limit_on_calls_does_not_depend_on_where_they_run() {
         let outcome = run("total", arguments, 1, 0);
         assert!(
             matches!(&outcome, Outcome::Threw(why) if why.contains("at most 20000 calls")),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn calls_beneath_affinities_have_one_limit_wherever_they_run() {
+    assert_eq!(run("wide", r#"{"count":9999}"#, 3, 0), returned("null"));
+    for executors in [1, 3] {
+        let outcome = run("wide", r#"{"count":10000}"#, executors, 0);
+        assert!(
+            matches!(&outcome, Outcome::Threw(why) if why.contains("at most 100000 calls")),
             "{outcome:?}"
         );
     }

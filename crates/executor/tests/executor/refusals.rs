@@ -149,6 +149,7 @@ fn what_waiting_callees_have_written_counts_towards_the_bound_on_memory() {
             executor.poll(io);
             io.now = io.now + Duration::from_millis(1);
         }
+        io.sent.retain(|(_, message)| !matches!(message, Invoke::Progress { .. }));
         let has_failed = matches!(&io.sent[..], [(_, Invoke::Return { returned: Ok(it), .. })]
             if matches!(&it.outcome, Outcome::Threw(why) if why.contains("held more than 64 MiB")));
         assert_eq!((has_failed, io.sent.len()), (is_too_much, usize::from(is_too_much)), "{function}");

@@ -26,6 +26,11 @@ pub enum Invoke {
         returned: Result<Returned, Refusal>,
     },
 
+    /// How many calls have been made so far beneath the call with this id, which is still running.
+    Progress {
+        id: u64,
+        descendants: u32,
+    },
     /// Nobody waits for the call with this id any more.
     Cancel(u64),
 
@@ -207,6 +212,8 @@ pub struct Returned {
     pub is_guarded: bool,
     /// The calls that count towards its limit on them.
     pub calls_made: u32,
+    /// All the calls beneath it, with an affinity or without.
+    pub descendants: u32,
     pub stats: Stats,
     /// Where it and its own callees ran.
     pub executors: Vec<Address>,
