@@ -100,6 +100,15 @@ fn an_old_token_still_removes_its_sessions_own_add() {
 }
 
 #[test]
+#[should_panic(expected = "an unseen add was removed")]
+fn known_issue_a_token_from_before_the_upgrade_covers_adds_that_an_earlier_build_collapsed() {
+    // All that such a build kept of the session's add and of an unseen one at 1050.
+    let collapsed = adds(&[1100]);
+    let covered = covered(Duration::from_secs(3600), Settings::default(), &collapsed);
+    assert!(!covered.contains(Stamp::new(Time::from_millis(1100), 0)), "an unseen add was removed");
+}
+
+#[test]
 fn a_function_that_removes_from_another_set_in_each_run_still_ends() {
     let covered = covered_by("unhideAny", Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
     assert_eq!(covered, View::at(token().snapshot()));
