@@ -11,7 +11,8 @@ An independent check had three nodes with empty disks join first, and they found
 tells the ledger nodes if its map is behind that (rule 100). This also covers any restore whose latest members joined after the snapshot.
 
 **What is left.** If the controllers' disks are empty too, nothing that is running has ever met the ledger. The first old node to
-join then stops it, and keeps its files (rule 72).
+join then stops it, and keeps its files (rule 72), but its writes are not brought back. No rule can tell this from a new cluster.
+`known_issue_a_ledger_is_founded_again_if_no_running_node_has_met_it` shows it.
 
 **Tests.** `rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again`, `rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent`
 and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again`. End to end: `rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore`.

@@ -29,6 +29,7 @@ It also found that a store from the other branch folded the registry's into its 
 keeps each ledger's branches in its manifest's appendix. If they have diverged it stays closed, and objects by itself. After `hence ledger recover` it sets its folder aside, once other stores
 have every range. The test is `rule_72_a_store_from_another_branch_…`. `Pulse` has a new field.
 
-**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that the map does not list, and that stays away for 16 branches, cannot tell that it was on another.
+**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that the map does not list, and that stays away for 16 branches, cannot tell that it was on another
+(`known_issue_a_node_that_the_map_lacks_for_16_branches_cannot_find_a_fork`).
 If some range is only on stores that knew the other branch, all such stores keep their rows after `hence ledger recover`, as to drop them would lose older keys too. They can then
 differ from their peers until their folders are emptied (`known_issue_replicas_that_all_knew_…`). The two branches cannot be compared by time, so the settling of a loss (rule 92) does not serve.

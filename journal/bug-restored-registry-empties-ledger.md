@@ -25,6 +25,11 @@ are at least three, in two zones. `Standing` has two new fields, and `Objection`
 - `hence ledger recover`, run before the latest members had joined again, gave up their writes, although `hence status` could not show that they were missing. It now
   refuses without `--without-latest-members` (rule 101). One member is enough, so if that one had left in a yet later epoch which no running node or controller knows, the cluster stops when it hears of that.
 - A node that was no member, and had lost its disk, counted as a witness. It is now in doubt, like a silent one (rule 103). That costs a wait for an operator if
-  a member's disk is empty too and another node is silent. It knows this only until it restarts again. `Standing` has a new field.
+  a member's disk is empty too and another node is silent, which makes three machines lost. A node that [has just joined](bug-stalls-after-recovery.md) does not count. `Standing` has a new field.
 
-The tests are `rule_101_…` and `rule_103_…` in `restores.rs`.
+The tests are `rule_101_…` and `rule_103_…` in `restores.rs`. While every node answers, no two emptied nodes and no new ones make a restart wait
+(`a_restart_of_every_node_needs_no_operator_…`).
+
+**What is left.** A node knows that it was emptied only until it restarts again, and then counts as a witness. If the registry has gone back, a member is empty too, the
+one node that knows better is down and no controller remembers, the ledger then forks (`known_issue_an_emptied_node_that_restarts_again_passes_for_a_witness`).
+A mark on the disk would close that, but would keep the node in doubt until each ledger's next epoch, however far off. It has not been tried.

@@ -529,3 +529,79 @@ fn nodes_that_were_left_running_say_so_if_no_member_is_left_to_record_it() {
     script.recover();
     script.expect_receipt(0, stamp);
 }
+
+#[test]
+fn a_restart_of_every_node_needs_no_operator_with_any_two_emptied_or_with_new_ones() {
+    for (count, added) in [(3, 0), (3, 3), (5, 0), (5, 3)] {
+        for pair in (0..count as NodeId).flat_map(|one| (0..one).map(move |other| [one, other])) {
+            let mut script = Script::new(count, Tuning::default());
+            let stamp = script.write(0);
+            nodes(&script).for_each(|node| script.kill(node));
+            pair.iter().for_each(|&node| script.disk(node).wipe());
+            (0..added).for_each(|_| script.add_node());
+            (0..count as NodeId).for_each(|node| script.start(node));
+            script.await_next_epoch();
+            script.expect_receipt(0, stamp);
+        }
+    }
+}
+
+/// Starts the nodes that have a write, once the others have had time to go on without it.
+#[track_caller]
+fn expect_to_keep_a_write(script: &mut Script, knowing: &[NodeId], key: u64) {
+    script.wait(seconds(20));
+    start(script, knowing);
+    script.wait(seconds(1));
+    script.recover();
+    script.write(9);
+    assert!(script.replay().keys.contains(&key), "an acknowledged write is lost");
+}
+
+/// The scripted controller keeps no epochs, like one whose disk is empty.
+#[test]
+#[should_panic(expected = "an acknowledged write is lost")]
+fn known_issue_a_ledger_is_founded_again_if_no_running_node_has_met_it() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(0);
+    let (members, all) = (script.members(), script.map().nodes);
+    let strangers = restore_from_before_the_founding(&mut script);
+    script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
+    strangers.iter().for_each(|&node| script.disk(node).wipe());
+    start(&mut script, &strangers);
+    script.wait(seconds(20));
+    script.edit(|map| map.nodes = all);
+    expect_to_keep_a_write(&mut script, &members, 0);
+}
+
+/// As for rule 103, but the emptied node writes the restored registry's epoch to its disk, and restarts.
+#[test]
+#[should_panic(expected = "an acknowledged write is lost")]
+fn known_issue_an_emptied_node_that_restarts_again_passes_for_a_witness() {
+    let mut script = Script::new(5, Tuning::default());
+    let (snapshot, members) = (script.map(), script.members());
+    let newcomers = others(&script, &members);
+    members[1..].iter().for_each(|&node| script.kill(node));
+    script.await_next_epoch();
+    script.write(1);
+    script.wait(seconds(1));
+    restore(&mut script, snapshot);
+    [members[0], newcomers[0]].into_iter().for_each(|node| script.disk(node).wipe());
+    script.start(newcomers[0]);
+    script.wait(seconds(1));
+    script.kill(newcomers[0]);
+    start(&mut script, &[&members[..], &newcomers[..1]].concat());
+    expect_to_keep_a_write(&mut script, &newcomers[1..], 1);
+}
+
+#[test]
+#[should_panic(expected = "the fork is not found")]
+fn known_issue_a_node_that_the_map_lacks_for_16_branches_cannot_find_a_fork() {
+    let (mut script, knowing, _) = fork(0, 0);
+    let all = script.map().nodes;
+    script.edit(|map| map.nodes.retain(|node, _| !knowing.contains(node)));
+    (0..20).for_each(|_| restart_every_node_that_is_up(&mut script));
+    script.edit(|map| map.nodes = all);
+    start(&mut script, &knowing);
+    script.wait(seconds(20));
+    assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
+}
