@@ -18,3 +18,8 @@ An independent check emptied two members, booted all five in random orders, and 
 It then found a race, which failed `two_empty_disks_and_a_stale_one_are_no_majority` now and then. Two members can be added at once, and the first one's list
 is then out of date, so its etcd ended with "member count is unequal". By the code, it could also have taken its old id from a member that was behind. A replacement
 now waits until all the members that answer have one list, with its new id. That costs a fifth of a second. No test forces the race.
+
+The test still failed about once in a hundred runs, and a second check traced that. Two members that had been added at once then started at once, and both hung
+for good. Their stacks showed each in etcd's `getVersion`, which has no time limit, asking the other, which listened but did not yet answer. Such members now start in
+the order of their addresses (`registry::of_two_members_that_were_added_at_once_the_second_lets_the_first_start`). If the first never starts, the second loses 30 s.
+A first that is held up for longer than that can still meet the second; restart either.

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use registry::{Member, Members, wal};
@@ -29,6 +29,8 @@ use crate::cluster::{Cluster, ask};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// How long a member that was added gets to start, before the next takes it for gone.
+const LONGEST_TURN: Duration = Duration::from_secs(30);
 const NO_ETCD: &str = "cannot run etcd; install it (on Debian, etcd-server)";
 
 /// Runs this machine's member of the registry in the foreground. It needs `etcd` on the PATH
@@ -276,16 +278,27 @@ impl Newcomer<'_> {
 
     /// Waits until the members that answer have one list, with this one's new id. etcd takes its id from any of them, and
     /// exits if that list is not the one that it was given, as when two members were added at once.
+    ///
+    /// Two such members also take turns, by their addresses. A starting etcd asks every other for its version before it answers
+    /// any, and over TLS it waits without end, so two that start together never do.
     fn settled(&self, added: Vec<Member>) -> Vec<Member> {
         let ids = |list: &[Member]| BTreeSet::from_iter(list.iter().map(|member| member.id));
         let own = added.iter().find(|it| it.peer_url == self.own.peer_url()).map_or(0, |it| it.id);
-        let mut list = added;
+        let (mut list, mut waits_since) = (added, None);
         loop {
             std::thread::sleep(RETRY_AFTER);
             let others = list.iter().filter(|it| it.id != own);
             let lists = Vec::from_iter(others.filter_map(|it| self.members.known_to(&it.peer_url).ok()));
             let Some(first) = lists.first().filter(|first| ids(first).contains(&own)) else { continue };
-            if lists.iter().all(|it| ids(it) == ids(&list)) {
+            let ahead = first.iter().find(|it| it.name.is_empty() && it.peer_url < self.own.peer_url());
+            let has_turn = ahead.is_none_or(|ahead| {
+                let since = waits_since.get_or_insert_with(|| {
+                    eprintln!("The member at {} has been added too, and is to start first", ahead.peer_url);
+                    Instant::now()
+                });
+                since.elapsed() > LONGEST_TURN
+            });
+            if has_turn && lists.iter().all(|it| ids(it) == ids(&list)) {
                 return list;
             }
             list = first.clone();

@@ -112,6 +112,40 @@ fn two_members_that_an_operator_has_removed_come_back_one_by_one() {
     assert_eq!(fleet.etcd_members(4).len(), 5);
 }
 
+/// etcd adds two at once only by a race, so here its check is off.
+#[test]
+fn of_two_members_that_were_added_at_once_the_second_lets_the_first_start() {
+    let fleet = Fleet::init("etcds", 5);
+    let start = |machine| {
+        let mut etcd =
+            fleet.cluster.command(&format!("etcd --address {} --data etcd-{machine}", host(machine)));
+        let log = fleet.cluster.scratch.path().join(format!("etcd-{machine}.log"));
+        Foreground::start(etcd.env("ETCD_STRICT_RECONFIG_CHECK", "false"), &log)
+    };
+    let mut members = Vec::from_iter((0..5).map(start));
+    (0..5).for_each(|machine| drop(fleet.ask_etcd(machine, "put key old")));
+    members.truncate(3);
+    let first = format!("https://{}:{}", host(3), fleet.etcd_port + 1);
+    let listed =
+        |machine| fleet.etcd_members(machine).into_iter().find(|it| it["peerURLs"][0] == json!(first));
+    eventually("the first is added, and has yet to start", || {
+        let words = match listed(0) {
+            Some(member) if member["name"].is_null() => return Some(()),
+            Some(member) => format!("member remove {:x}", member["ID"].as_u64().unwrap()),
+            None => format!("member add first --peer-urls {first}"),
+        };
+        _ = fleet.etcdctl(0, &words).output();
+        None
+    });
+
+    fleet.wipe("etcd-4");
+    let _second = start(4);
+    let has_begun = || fleet.cluster.scratch.path().join("etcd-4/member").exists();
+    let waits = || fleet.log("etcd-4").contains("is to start first");
+    eventually("it waits, or starts", || (waits() || has_begun()).then_some(()));
+    assert!(waits(), "it started beside the first");
+}
+
 /// A founder can miss the others as they start, and then find that they have a majority. If it had itself removed, the new
 /// registry would be short of a member for the five seconds in which etcd adds none.
 #[test]
