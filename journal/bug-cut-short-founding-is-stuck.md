@@ -14,4 +14,4 @@ founders, so that a restart cannot leave two lists; that race was read, and not 
 is not taken for empty.
 
 **Cost.** `hence etcd` reads the start of etcd's log, whose format is not ours. An operator is still needed if most members stop while the first leader's
-first entry is on only one or two disks, or if most restart while one or two founders run on.
+first entry is on only one or two disks, or if most restart while one or two founders run on. Both were read and not reproduced, so no test shows them.

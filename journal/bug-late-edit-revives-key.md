@@ -20,4 +20,4 @@ An independent check found three more ways for an edit to come late, and each no
 | An import's edits had no deadline | They carry tickets, so `Reply::Map` has one more field | `an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late` |
 
 No deadline can bind a registry that is itself frozen with a write in hand: all of etcd, or a local controller just before its rename if no other tries to write meanwhile.
-Such an edit still undoes no later one, and its command has not reported success.
+Such an edit still undoes no later one, and its command has not reported success. This was read and not reproduced, so no test shows it.

@@ -18,3 +18,7 @@ An independent check replaced a folder at its own address, and then started the 
 A controller or storage node that starts in place on another folder now raises its tenure (rule 107), at the cost of a write to the registry. A controller waits
 for that; storage goes on without it if etcd is down. The test is `a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_from_another`.
 It also showed that with no controller up, a replaced controller waited without saying why. It is now refused at once.
+
+**What is left.** That wait falls short of P58, by which nodes start while etcd is down, and it holds up the process's other roles too:
+`known_issue_a_controller_that_has_lost_its_disk_does_not_start_while_etcd_is_down`. It was kept, as the alternative is a barrier that can be missed.
+A second check found that nodes on their own folders do start then, with or without a `tenure.json`, and that the one which waits goes on once etcd is back.

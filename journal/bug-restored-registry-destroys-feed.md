@@ -24,5 +24,8 @@ harmlessly, and `503 held`.
 
 **An independent check** closed what was left: a deploy could succeed before any ledger node had heard of it. It now waits for them (rule 78,
 `rule_78_a_deploy_that_raises_a_keep_…`), which takes up to a heartbeat. While a ledger has no member that hears the controllers, a deploy that
-changes a `keep` fails, though it may have been made; so does any deploy with feeds, if the controller has restarted since. A deploy that never
-succeeded can still be forgotten, as can one that every ledger node's disk was too full to note.
+changes a `keep` fails, though it may have been made; so does any deploy with feeds, if the controller has restarted since. A second check deployed
+feeds to a cluster of one machine, while others joined, and with one machine of five killed and one frozen. Each took a second at most.
+
+**What is left.** A deploy that never succeeded can still be forgotten. So can one that no ledger node's disk had room to note, if they all restart before a later
+map is noted: `known_issue_a_deploy_is_done_though_no_ledger_node_could_note_its_keeps`. Such a node cannot refuse the map, as failovers need it.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use follow::Uplink;
+use follow::{Uplink, Witness};
 use hence_control::code_id;
 use lattice::Kind;
 use registry::Backend;
+use wire::keeps::Keeps;
 use wire::map::{CodeId, Declaration, Function, Manifest, Role};
 use wire::message::admin::{Admin, Command, Declined, Edit};
 use wire::message::invoke::Bundle;
@@ -56,6 +57,18 @@ fn rule_78_a_deploy_that_raises_a_keep_is_not_done_until_the_ledgers_have_heard(
     cluster.edit(0, Edit::Scale { app: "app".into(), min: None, max: Some(1), idle: None }).unwrap();
     cluster.world.resume(member);
     cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "no disk has noted the deploy")]
+fn known_issue_a_deploy_is_done_though_no_ledger_node_could_note_its_keeps() {
+    let mut cluster = Cluster::start();
+    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
+    let member = Listener { uplink, rosters: Vec::new() };
+    cluster.world.start(host, host.address(1), Witness::new(member, Keeps::default(), Box::new(|_| false)));
+    cluster.world.run_for(ms(1000));
+    let outcome = cluster.edit(0, deploy("many", family(Kind::Feed, 1000)));
+    assert!(outcome.is_err(), "no disk has noted the deploy");
 }
 
 #[test]

@@ -253,6 +253,29 @@ fn a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_fro
     assert!(start("old", 1, "moved").1);
 }
 
+/// The price of rule 107. On its own folder it starts, as `machines_join_in_any_order_and_outlive_the_loss_of_two` shows.
+#[test]
+#[should_panic(expected = "it waits for etcd")]
+fn known_issue_a_controller_that_has_lost_its_disk_does_not_start_while_etcd_is_down() {
+    let fleet = Fleet::init("etcd", 1);
+    let etcd = fleet.start("etcd", 0);
+    let [_other, lost] = [0, 1].map(|machine| {
+        let node = fleet.join(machine, "controller");
+        eventually("it joins", || fleet.log(&format!("join-{machine}")).contains("is node").then_some(()));
+        node
+    });
+    eventually("both answer", || (fleet.cluster.nodes("controller").len() == 2).then_some(()));
+    drop((etcd, lost));
+    fleet.wipe("join-1");
+    std::fs::remove_file(fleet.cluster.scratch.path().join("join-1.log")).unwrap();
+
+    let _replacement = fleet.join(1, "controller");
+    let said = eventually("it starts, or says why not", || {
+        Some(fleet.log("join-1")).filter(|log| log.contains("is node") || log.contains("needs the registry"))
+    });
+    assert!(said.contains("is node"), "it waits for etcd");
+}
+
 #[test]
 fn a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one() {
     let fleet = Fleet::init("etcd", 1);
