@@ -22,4 +22,7 @@ now waits until all the members that answer have one list, with its new id. That
 The test still failed about once in a hundred runs, and a second check traced that. Two members that had been added at once then started at once, and both hung
 for good. Their stacks showed each in etcd's `getVersion`, which has no time limit, asking the other, which listened but did not yet answer. Such members now start in
 the order of their addresses (`registry::of_two_members_that_were_added_at_once_the_second_lets_the_first_start`). If the first never starts, the second loses 30 s.
-A first that is held up for longer than that can still meet the second; restart either.
+
+**What is left.** The two can still meet if the first is held up for longer than that. And if the second addition commits over a fifth of a second after every member
+has applied the first, the first's etcd can end with "member count is unequal". Starting it again mends either. With etcd's own check of additions off, and starts
+delayed, 5 of 31 rounds still failed, as one member had set out before the other was added. With the check on that was not seen, so no test shows it.
