@@ -119,6 +119,9 @@ Begin with the first two.
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 
+Each bug that was found after b050f8b has a file `bug-NAME.md`: how it showed, its cause, the fix, its test and what that cost.
+[What the fixes cost](runs/what-the-fixes-cost.md) adds those up.
+
 [`runs/`](runs) has the logs of benchmarks, simulations and checks, failures included.
 
 Two things that entries mention are not in this repository. **The design** is the plan, with its trial

@@ -1,0 +1,52 @@
+# What the fixes cost
+
+Reviews of b050f8b reproduced about a hundred bugs. Each has a file `journal/bug-NAME.md`, which says what its own fix cost. This page adds them up.
+
+## Speed
+
+b050f8b and 858d515 took turns, three times each, on a machine of 32 cores that ran nothing else:
+
+```sh
+scripts/measure -- --users 25000 --posts 4 --rate 16000
+```
+
+| | b050f8b | 858d515 | Medians |
+|---|--:|--:|--:|
+| CPU for a request, µs | 168, 171, 183 | 191, 192, 188 | +12% |
+| Reads' p99, ms | 3.13, 3.21, 3.39 | 3.38, 3.42, 3.49 | +7% |
+| Writes' p99, ms | 13.95, 14.21, 14.59 | 14.59, 14.65, 14.91 | +3% |
+| Barriers' p99, ms | 19.97, 19.71, 19.97 | 20.35, 20.22, 23.42 | +2% |
+| Memory, MB | 787, 754, 833 | 743, 807, 797 | Within the noise |
+
+No run had a wrong answer or a refusal. Every role became dearer, by 6 to 22%. A local cluster now uses TLS between its nodes, and tables of ids
+use a keyed hash; their shares were not measured apart. Nor were the top rate, cold data, or separate machines.
+
+## Availability
+
+- Storage on fewer than three machines serves nothing ([copies](../bug-two-copies-on-one-machine.md)).
+- A new etcd needs all its members up once ([empty disks](../bug-blank-etcd-members-vote.md)).
+- After all three members restart, a ledger waits some seconds for silent nodes, and for an operator if they may know of a later epoch
+  ([old images](../bug-old-disk-images-vote.md), [restores](../bug-restored-registry-empties-ledger.md)).
+- A node that has been replaced from another address does not get its name back without `--take-over` ([replaced nodes](../bug-replaced-node-returns.md)).
+- A restore that brings back a lower `keep` holds the app's mutations until its next deploy, and a deploy that changes a `keep` waits for
+  every ledger ([feeds](../bug-restored-registry-destroys-feed.md)).
+- A fan-out above one ledger's share of the free space is refused ([fan-outs](../bug-fan-out-disk.md)).
+- A refusal after a hedge is a 503, where it was a 400, 409, 410 or 507 ([statuses](../bug-refused-key-applied-later.md)).
+
+## What now fails that passed in silence
+
+Storing a `Map`, a `Set` or a promise; an amount that a counter cannot hold; using a global that is missing; a memo that reads a variable
+which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; and over 256 ledgers in a new cluster.
+
+## Formats and messages
+
+| What | Change | From b050f8b |
+|---|---|---|
+| Messages between nodes | The greeting names the cluster, and many messages have new fields | Builds refuse each other: stop everything, then start the new one |
+| A ledger's folder | New kinds of op and key; files for its epoch and its receipts' ages | Read as it is, and marked anew. There is no way back |
+| A store's folder | An appendix to the manifest; a mark on collapsed stamps | Read as it is |
+| A node's folder | Small files for its tenure, the epochs that it has heard of, and feeds' `keep` | Made when missing |
+| The map | Tenures, recent edits, branches, losses and settlements; gzip above 1.25 MiB | Read with defaults |
+| A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
+| Tokens | A second version, for one that was joined from over 16 references | Still work |
+| HTTP | `POST /v1/apps/{app}/session` joins tokens; `503 held`; a refused date comes with `now` | |
