@@ -1,5 +1,22 @@
 # Long runs of the simulation
 
+## After the reviews of b050f8b
+
+The fixes for what those reviews found brought new failures, about one seed in 400 at first. These runs are far shorter than those below, and so
+say little of anything rarer than one in a few thousand.
+
+| Commit | Seeds | From | Failed |
+|---|--:|--:|---|
+| 89b239c | 4,000 | 5000000 | 9: six [stalls after a recovery](../bug-stalls-after-recovery.md), a [false report of damage](../bug-scrub-blames-a-new-label.md), and two 410s after a recovery that had lost nothing (bdb3d2f) |
+| 8be524a, with the first fixes | 1,281, then stopped | 5004000 | 1: copied rows claimed records that they lacked (858d515) |
+| 822b832, with those of 917cb58 | 2,000 | 5010000 | None |
+| The same | 2,070, then stopped | 5012000 | 1: new nodes were taken for emptied ones (ad856e7) |
+| Just before 858d515, with its fix | 2,942, then stopped | 5020000 | 1: the same |
+| b733424 | 2,000, and 200 with `--focus caches` | 0 | None |
+
+Each seed that failed passes with the fixes, though they may have changed its course. Three of the six stalls (5003174, 5003425, 5003718) and the two 410s
+were not traced: they only showed in the same way as others that were.
+
 ## Since the rebuild
 
 Every run used seeds that no earlier run had. Each failure was fixed before the next run, and its seed was replayed with the fix.
