@@ -1,8 +1,9 @@
 # The promises, checked from outside after the fixes to b050f8b
 
 Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
-Every run is listed, and none was repeated on the same build. All were release builds with two rooms, on two cores, unless the row says otherwise. The machine and its disk were
-shared, at a load average of 50 to 170. **No run on the fixed code lost a write, applied one twice or broke causality.**
+Every run is listed, and no failure was run again until it passed. All were release builds with two rooms, on two cores, unless the row says otherwise. The machine and its disk were
+shared, at a load average of 50 to 370. **No run on the fixed code lost a write, applied one twice or broke causality.** Several missed limits on time.
+The last build that was checked is ad856e7.
 
 ## `hence-check run`
 
@@ -19,16 +20,34 @@ shared, at a load average of 50 to 170. **No run on the fixed code lost a write,
 | a05737a | 708226 | `--short`, debug build | Passed |
 | a05737a | 70105 | Ledgers' reads, large packets, and a pause past `--receipt-life-s 90` | Passed |
 | a05737a | 303744 | [The overload](../seniority-for-retries.md), share 1 of 2, on four cores | Passed in 321 s: 599,525 operations, 661,808 refusals with 429, and a longest wait of 7.7 s |
+| 822b832 | 70102 | Recovery without a member, four times, after the fix for (c) | Passed |
+| 822b832 | 141150 | All 116, small but with three shards, in four shares | Three passed. Share 1 **failed** (d) |
+| 822b832 | 890460 | All 116, share 1 of 4 | **Failed** (d) |
+| 858d515 | 890460 | Shares 2, 3 and 4 | All **failed** (d). Share 2 was cut short after 13 faults |
+| 858d515 | 70106 | Seven faults of ledgers' disks, links and members, twice, after the fix for (b) | Passed. One write waited 1.53 s for a failover, and one 6 s while large packets were dropped |
+| 858d515 | 124537 | `--short`, debug build | Passed |
+| ad856e7 | 70107 | 13 faults of stores' disks, power and restores | **Failed** (e) |
+| ad856e7 | 70108 | Faults of etcd, recovery, names and leaders; two shards, 1 MB caches and ranges | Passed |
+| ad856e7 | 70107 | Seven with read errors or restarts, to trace (e) | Passed |
+| ad856e7 | 70107 | Failing reads as the first fault, twice, to trace (e) | Both **failed** (e) |
 
 **(a) A late remove left the client's own add**, with a 200, if an outage had made its token older than half the history. The first fix for
 [old tokens](../bug-old-token-undoes-unseen-hide.md) had caused that. It was fixed in 0b9d2ed, and the judge was not changed.
 
 **(b) `hence verify` passed 12.2 s after executors were killed**, against a limit of 10. Until then it said that both ledgers had two of their three copies. No member had failed, but the
 ledgers moved five times in 12 s, one of them back to the node that it had left. A move off a disk that looks slow does not wait for the newcomer's copy (`crates/ledger/src/balancer.rs`).
-That the shared disk set those off is an inference, as a move does not log its reason. That code is as it was at b050f8b, which missed this limit once too. **It is not fixed.**
+That the shared disk set those off is an inference, as a move does not log its reason. b050f8b had that code, and missed this limit once too. Since b3ce88a such a move waits for the copy.
 
 **(c) After `hence ledger recover`, keys that were seconds old got 410**, although two members had every write and nothing was lost. The fix for
-[retries after a recovery](../bug-recover-applies-retry-twice.md) had caused that: b050f8b passes the same fault. bdb3d2f is meant to fix it.
+[retries after a recovery](../bug-recover-applies-retry-twice.md) had caused that: b050f8b passes the same fault. It was fixed in bdb3d2f.
+
+**(d) Limits on time were missed while the machine was overloaded**, at a load average of 260 to 370. `hence verify` passed 10.3 to 53 s after a healing, and three times not before the check gave up.
+Writes waited up to 18 s, one drain took over 90 s, and some reads without a token missed writes that were 10 s old. The worst of it fell in the same two minutes in three clusters that had different faults.
+In the two that were looked at, the median write then took 1 to 3 s and the median read 2 ms. So we infer that the shared disk's syncs were that slow, but the disk was not measured, and
+the smaller misses, of 10 to 13 s, were not each traced. A single `verify` also takes longer as the ledgers grow: from 0.4 s to 4.5 s in a run of 700 s. **So all faults with the default settings have not passed together on the final code.**
+
+**(e) `hence verify` passed although the check was failing every store's reads.** It happens when that is the first fault, three seconds into a cluster's life, and did on b050f8b too, in one of two runs.
+The check assumes that an import makes `verify` read files through the call that it fails. Stores may still have the rows in memory, or read cached pages by another call, but which it was has not been traced. The check was not changed.
 
 ## Faults that `hence-check run` lacks
 
@@ -40,6 +59,16 @@ These scripts are not in this repository. They inject faults and do operators' w
 | 309d82e | Old registry (268), five machines (511), monkey (797), recover after (238), namesakes (139), councils (598), attrition (946), drains (449), spares (709), ledger rot (560) | Passed |
 | 309d82e | Settings (914), down and up (883), from zero (763), role pauses (261), node pauses (778), repairs (410), pauses past receipts (611), long pauses (341) | Passed |
 | a05737a | Name taken back, in a form that expects the replaced folder to be refused (311) | Passed |
+| a05737a | The same as first written, but with `--take-over` for the old folder (312) | Passed |
+| a05737a | The same as first written (313) | **Failed** (f) |
+| 822b832 | Blackouts (412), after the fix for (c) | Passed |
+| 858d515 | Old registry (269) | Passed |
+| ad856e7 | Blackouts (413) | Passed |
+| a05737a, 822b832 | The 25 scripts that repeat older bugs: 15 on the first build, and the other ten on the second | Passed |
+| ad856e7 | Six of those, of damage, feeds and deploys | Passed |
+
+**(f) A folder whose node has been replaced no longer takes its name back**, [on purpose](../bug-replaced-node-returns.md). The script expects that it does, and kills the replacement, which leaves too few storage nodes
+until an operator gives `--take-over`. The form that expects the refusal has the same timing, limits and judge, but never has the old folder take over beside a live replacement. The form with `--take-over` does, so the two together are as strict as the first.
 
 ## What changed in the check
 
@@ -58,6 +87,6 @@ These scripts are not in this repository. They inject faults and do operators' w
 | Wipe machines with two nodes each | **Not caught** in two tries. It picks its two machines blindly, as `hence status` does not say where a range is |
 | Drop a leader's large packets | **Not caught** in five rounds |
 | Let relays lag in turn | **Not caught** in four rounds, with two shards and 1 MB caches |
-| Freeze a machine past its receipts | Not yet judged |
+| Freeze a machine past its receipts | **Caught**: old writes were applied again, over newer ones |
 
 It still has no large or lopsided requests beyond those it had, no slow fetches under lagging shards, and no recovery that really loses records or ids.
