@@ -25,4 +25,4 @@ the order of their addresses (`registry::of_two_members_that_were_added_at_once_
 
 **What is left.** The two can still meet if the first is held up for longer than that. And if the second addition commits over a fifth of a second after every member
 has applied the first, the first's etcd can end with "member count is unequal". Starting it again mends either. With etcd's own check of additions off, and starts
-delayed, 5 of 31 rounds still failed, as one member had set out before the other was added. With the check on that was not seen, so no test shows it.
+delayed, 5 of 36 rounds still failed, as one member had set out before the other was added. With the check on that was not seen, so no test shows it.
