@@ -30,6 +30,7 @@ The last build that was checked is ad856e7.
 | ad856e7 | 70108 | Faults of etcd, recovery, names and leaders; two shards, 1 MB caches and ranges | Passed |
 | ad856e7 | 70107 | Seven with read errors or restarts, to trace (e) | Passed |
 | ad856e7 | 70107 | Failing reads as the first fault, twice, to trace (e) | Both **failed** (e) |
+| ad856e7 | 890460 | The faults of the share that was cut short, as shares 2, 6, 10 and 14 of 16 | Two passed, and 14 **failed** (e). Share 10 was **stopped** for lack of time after 250 s, during a drain in its fourth fault, and not judged |
 
 **(a) A late remove left the client's own add**, with a 200, if an outage had made its token older than half the history. The first fix for
 [old tokens](../bug-old-token-undoes-unseen-hide.md) had caused that. It was fixed in 0b9d2ed, and the judge was not changed.
