@@ -209,7 +209,8 @@ impl Watcher {
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => 0,
             _ => {
                 let status = watched.child.kill().and_then(|()| watched.child.wait());
-                tracing::debug!("executor {} ended: {status:?}", watched.child.id());
+                let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+                tracing::info!("the executor with pid {} has ended: {status}", watched.child.id());
                 self.report(Launched::Exited { id });
                 return self.share_out(&watched.app);
             }
