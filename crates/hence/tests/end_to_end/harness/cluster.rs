@@ -106,7 +106,14 @@ impl Cluster {
 
     /// Three storage nodes, serving the app in `tests/apps/contract` on three executors.
     pub fn serving() -> (Cluster, Client) {
-        Cluster::serving_with("--storage 3")
+        let (cluster, client) = Cluster::serving_with("--storage 3");
+        // If some agents are late, all three start on one machine, and are then moved.
+        eventually("an executor in each zone", || {
+            let mut zones = Vec::from_iter(cluster.nodes("executor").into_iter().map(|node| node.zone));
+            zones.sort();
+            (zones == ["a", "b", "c"]).then_some(())
+        });
+        (cluster, client)
     }
 
     pub fn serving_with(options: &str) -> (Cluster, Client) {
