@@ -238,6 +238,8 @@ Someone who did not write that change read it, and found it as strict: it only m
 `a_function_that_breaks_a_limit_harms_no_other` failed once, at 9d553d0 on a host with a load of over 100: two of its three executors had been replaced at about the
 same moment. No log said why, so an agent now logs how each executor ends. It then passed 68 times on starved cores, and 285 calls that broke limits beside 15,000 writes ended no executor.
 
-Pausing two agents for 1.5 s as the app is scaled gives the same picture, on b050f8b too: all three executors start on one machine, and two are then moved, as they should be.
-The failed run's logs show a slow start, but that this was its cause is an inference. The test noted its executors as soon as there were three, which was too early.
-`Cluster::serving` now waits until there is one in each zone. No assertion, limit or load changed.
+Pausing two agents for 1.5 s as the app is scaled also replaces two of three, on b050f8b too: all three executors start on one machine, and two are then moved, as they should be.
+So the test noted its executors too early, as soon as there were three. `Cluster::serving` now waits until there is one in each zone. No assertion, limit or load changed.
+
+Someone who did not write that change read it, and found it as strict. **But the cause of the failure is not established:** that run kept the executor with the highest pid, and
+the experiment keeps the lowest. Moves in the middle of the test may fit better, so it could fail again.

@@ -3,7 +3,7 @@
 Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
 Every run is listed, and no failure was run again until it passed. All were release builds with two rooms, on two cores, unless the row says otherwise. The machine and its disk were
 shared, at a load average of 50 to 370. **No run on the fixed code lost a write, applied one twice or broke causality.** Several missed limits on time.
-The last build that was checked is ad856e7.
+The last build that was checked is 6c0843e.
 
 ## `hence-check run`
 
@@ -31,6 +31,9 @@ The last build that was checked is ad856e7.
 | ad856e7 | 70107 | Seven with read errors or restarts, to trace (e) | Passed |
 | ad856e7 | 70107 | Failing reads as the first fault, twice, to trace (e) | Both **failed** (e) |
 | ad856e7 | 890460 | The faults of the share that was cut short, as shares 2, 6, 10 and 14 of 16 | Two passed, and 14 **failed** (e). Share 10 was **stopped** for lack of time after 250 s, during a drain in its fourth fault, and not judged |
+| 6c0843e | 761830 | Shares 1, 3 and 5 of 5, with disks in memory | Shares 3 and 5 passed, with 23 faults each. Share 1 **failed** progress and convergence in its second: [failovers fed each other](../bug-failovers-feed-each-other.md) |
+| 6c0843e | 761830 | Shares 4 and 9 of 10, 11 and 16 of 20, and 2 of 5, likewise | The first four passed, with 35 faults. The last was **stopped** for lack of time after 18, and not judged |
+| 6c0843e | 934991 | Share 2 of 5, small, likewise | Passed, with 23 faults |
 
 **(a) A late remove left the client's own add**, with a 200, if an outage had made its token older than half the history. The first fix for
 [old tokens](../bug-old-token-undoes-unseen-hide.md) had caused that. It was fixed in 0b9d2ed, and the judge was not changed.
