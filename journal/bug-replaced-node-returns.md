@@ -15,10 +15,14 @@ A folder notes the addresses that it asks for first, so a crash while it moves d
 with `--take-over`. Letting it wait and take the name by itself was rejected: after a power failure it could shut out the machine with the newer data.
 
 An independent check replaced a folder at its own address, and then started the old one at another. It took the name back, and locked the new one out.
-A controller or storage node that starts in place on another folder now raises its tenure (rule 107), at the cost of a write to the registry. A controller waits
-for that; storage goes on without it if etcd is down. The test is `a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_from_another`.
+A controller or storage node that starts in place on another folder now raises its tenure (rule 107), at the cost of a write to the registry. If etcd is down it goes on
+without that. The test is `a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_from_another`.
 It also showed that with no controller up, a replaced controller waited without saying why. It is now refused at once.
 
-**What is left.** That wait falls short of P58, by which nodes start while etcd is down, and it holds up the process's other roles too:
-`known_issue_a_controller_that_has_lost_its_disk_does_not_start_while_etcd_is_down`. It was kept, as the alternative is a barrier that can be missed.
-A second check found that nodes on their own folders do start then, with or without a `tenure.json`, and that the one which waits goes on once etcd is back.
+At first a controller waited for that write, and so did its process's other roles, though P58 says that nodes start while etcd is down. It no longer needs to: an old folder
+that comes to another address now counts only once [that is safe for barriers](bug-replaced-controller-misses-barrier.md) (rule 151). The test is
+`a_controller_that_has_lost_its_disk_starts_while_etcd_is_down`.
+
+**Why a replaced folder is not simply let back in.** Its start looks the same whether an operator wants it back or a supervisor has restarted it. If it took the name, the replacement would
+stop, be restarted, and take it again, and each turn would discard a copy of every range. If it waited for the replacement to fall silent, it would discard the newer copy whenever that
+was merely late or cut off, which turns a fault that heals into a lost disk. Refusing loses nothing: the cluster is as it was before the old machine booted.

@@ -15,8 +15,19 @@ the machines that have one. A range or a ledger whose copies share a machine mov
 **What it cost.** Availability: with storage on only two machines, ledgers no longer fail over onto them, so writes wait for a third.
 That includes an existing cluster on two machines. They used to be acknowledged, and would not have outlived those two. No format changed.
 
-Containers on one host that have addresses of their own cannot be told from machines.
-
 An independent check made clusters with b050f8b in which ranges and ledgers shared machines, some with one machine in several zones, and started them
 with this build. That [was refused](bug-ledger-folders-refused.md) at first. Now `verify` fails, the copies move, and it passes; on two machines that takes a third.
-Waiting for a third is forced: a write that is acknowledged on two machines does not outlive two. A machine whose nodes give different addresses still counts as several.
+Waiting for a third is forced: a write that is acknowledged on two machines does not outlive two. Nothing more is asked for: whenever the storage that is left
+is on three machines in two zones, `Map::may_choose` finds three nodes among it.
+
+**Several addresses.** A machine whose nodes gave different addresses still counted as several. Now a node lists its machine's interfaces, and before its roles start it marks
+every node that the map has at one of those addresses with the same `machine` (rule 150). The mark is written by compare-and-swap, so nodes that start together agree.
+The tests are `nodes_at_different_addresses_of_one_machine_hold_one_copy_between_them` and `a_mark_outlasts_a_restart_but_not_a_move`. It costs a field in the map,
+which an older one reads as empty, and one write to the registry when such a node first starts.
+
+| Also considered | |
+|---|---|
+| `/etc/machine-id` | Clones of one image share it, so a whole fleet could count as one machine, and save nothing |
+| The boot's id and the network namespace | It changes at each boot, so a restart would need the registry, and a node that is down would seem to be elsewhere |
+
+A container with a network of its own is a machine, as a virtual machine is. From inside, it is the same as the namespaces in which the checks play machines.

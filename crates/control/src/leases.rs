@@ -20,8 +20,10 @@
 //! have known of the first for a whole lease, when nothing can be granted under the council before.
 //! Each change is followed by a new probe, which covers what earlier councils cleared.
 //!
-//! A member is one process at a time. If it turns up at another address with its own folder, it has merely
-//! restarted. Without that the old process may be running still, so it leaves the council and joins again.
+//! A member is one process at a time. If it turns up at another address with a new folder, the old process may be
+//! running still, so it leaves the council and joins again. With its own folder it keeps its seat, as all members may
+//! move at once. But that may be a disk's image, so it grants and clears nothing until the members that have not known
+//! of the move for a whole lease are too few to make a majority with the old process.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -129,7 +131,12 @@ impl Leases {
     }
 
     pub fn council_may_change(&self, now: Moment) -> bool {
-        self.council_known.is_some_and(|known| now > known + self.lease)
+        self.have_run_out(self.council_known, now)
+    }
+
+    /// Whether all leases have run out that were granted before a moment, if that has come.
+    pub fn have_run_out(&self, granted_before: Option<Moment>, now: Moment) -> bool {
+        granted_before.is_some_and(|moment| now > moment + self.lease)
     }
 
     pub fn frontier(&self) -> Time {

@@ -360,6 +360,8 @@ fn main() -> io::Result<()> {
                 draining: false,
                 spare: false,
                 tenure: 0,
+                machine: None,
+                has_moved: false,
             },
         )
     };

@@ -195,6 +195,8 @@ mod tests {
                     draining: false,
                     spare: false,
                     tenure: 0,
+                    machine: None,
+                    has_moved: false,
                 },
             )
         };

@@ -303,6 +303,8 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
             draining: false,
             spare: false,
             tenure: 0,
+            machine: None,
+            has_moved: false,
         };
         (id, node)
     };

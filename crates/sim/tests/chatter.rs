@@ -94,6 +94,8 @@ impl Fleet {
                 draining: false,
                 spare: false,
                 tenure: 0,
+                machine: None,
+                has_moved: false,
             });
             hosts.push(host);
         }

@@ -80,6 +80,8 @@ impl Cluster {
                 draining: false,
                 spare: false,
                 tenure: 0,
+                machine: None,
+                has_moved: false,
             });
             hosts.push(host);
         }

@@ -238,6 +238,8 @@ impl Fleet {
                 draining: false,
                 spare: false,
                 tenure: 0,
+                machine: None,
+                has_moved: false,
             });
             tiers.insert(host.address(0).ip(), tier);
             hosts.push(host);

@@ -94,14 +94,14 @@ impl Map {
         (0..nodes.len()).filter(|&at| is_first(at)).count()
     }
 
-    /// The machine that a node is on, which is told by its IP address. If all storage is at 127.0.0.1, where no
+    /// The machine that a node is on, which is told by an IP address. If all storage is at 127.0.0.1, where no
     /// other machine can reach it, this is a local cluster, and each node stands for a machine.
     pub fn machine(&self, node: NodeId) -> MachineId {
         let is_local = || {
             let mut storage = self.with_role(Role::Ledger).chain(self.with_role(Role::Store));
             storage.all(|(_, address)| address.ip() == Ipv4Addr::LOCALHOST || is_nowhere(address.ip()))
         };
-        match self.nodes.get(&node).and_then(|node| node.roles.values().next()).map(Address::ip) {
+        match self.nodes.get(&node).and_then(Node::machine_ip) {
             Some(ip) if ip != Ipv4Addr::LOCALHOST || !is_local() => MachineId::At(ip),
             _ => MachineId::Own(node),
         }
@@ -212,6 +212,24 @@ pub struct Node {
     /// Rises each time that its name goes to other addresses or another folder, to about the version of the map. Zero until then.
     #[serde(default)]
     pub tenure: u64,
+    /// The address that stands for its machine, if the nodes there have different ones (rule 150).
+    #[serde(default)]
+    pub machine: Option<IpAddr>,
+    /// It is a controller that has come from another address, where it may be running still (rule 151).
+    #[serde(default)]
+    pub has_moved: bool,
+}
+
+impl Node {
+    /// The address at which its roles listen.
+    pub fn ip(&self) -> Option<IpAddr> {
+        self.roles.values().next().map(Address::ip)
+    }
+
+    /// The address that it has in common with the other nodes of its machine.
+    pub fn machine_ip(&self) -> Option<IpAddr> {
+        self.machine.or_else(|| self.ip())
+    }
 }
 
 /// Which edits have been carried out, so that none is carried out again after a later one.

@@ -71,7 +71,18 @@ impl Model {
         let (name, zone) = (id.to_string(), zone.to_string());
         self.map.nodes.insert(
             id,
-            Node { name, zone, dir: String::new(), roles, url: None, draining: spare, spare, tenure: 0 },
+            Node {
+                name,
+                zone,
+                dir: String::new(),
+                roles,
+                url: None,
+                draining: spare,
+                spare,
+                tenure: 0,
+                machine: None,
+                has_moved: false,
+            },
         );
     }
 

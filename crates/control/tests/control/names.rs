@@ -64,10 +64,8 @@ fn a_controller_that_brings_its_own_folder_moves_at_once() {
     assert!(map.has_controllers_of(&before) && map.council() != before.council());
 }
 
-/// The near side cannot tell this from a controller that has restarted while another is down, where it must go on.
 #[test]
-#[should_panic(expected = "both sides have a majority")]
-fn known_issue_a_clone_of_a_running_controller_counts_in_a_second_majority() {
+fn a_clone_of_a_running_controller_at_another_address_counts_in_no_second_majority() {
     let mut cluster = cluster_with_an_app();
     let (before, [c1, c2, c3], clone) =
         (cluster.registry.map(), cluster.controllers, cluster.world.add_host("clone"));
@@ -88,6 +86,53 @@ fn known_issue_a_clone_of_a_running_controller_counts_in_a_second_majority() {
     cluster.world.run_for(ms(3000));
     let sides =
         (cluster.granting(before.council(), &[c1, c2]), cluster.granting(map.council(), &[c3, clone]));
+    assert_ne!(sides, (2, 2), "both sides have a majority");
+    assert!(cluster.edit(2, Edit::Remove { node: 2 }).is_err(), "the far side's member can be taken out");
+
+    cluster.world.heal();
+    cluster.world.run_for(ms(5000));
+    assert_eq!(cluster.granting(map.council(), &[clone, c2, c3]), 3);
+    assert!(!cluster.world.is_up(c1));
+}
+
+#[test]
+fn controllers_that_all_move_at_once_grant_leases_again() {
+    let mut cluster = cluster_with_an_app();
+    let (mut map, hosts) =
+        (cluster.registry.map(), ["c1", "c2", "c3"].map(|it| cluster.world.add_host(it.repeat(2))));
+    cluster.controllers.into_iter().for_each(|host| cluster.world.kill(host));
+    for (id, host) in (1..).zip(hosts) {
+        let moved = Node { name: format!("c{id}"), ..first_controller_on(host, id) };
+        hence_control::join(&mut map, &moved).unwrap();
+        map.version += 1;
+        cluster.registry.swap(&map).unwrap();
+    }
+    for (id, host) in (1..).zip(hosts) {
+        let identity = Identity { tenure: map.nodes[&id].tenure, ..cluster.identity(id) };
+        cluster.world.start(
+            host,
+            host.address(CONTROLLER),
+            Controller::new(identity, cluster.registry.client()),
+        );
+    }
+    cluster.world.run_for(ms(3000));
+    assert_eq!(cluster.granting(map.council(), &hosts), 3);
+}
+
+/// The near side cannot tell this from a controller that has restarted while another is down, where it must go on. The
+/// world has one host for each address, so each side is a run of its own, from the same start.
+#[test]
+#[should_panic(expected = "both sides have a majority")]
+fn known_issue_a_clone_of_a_running_controller_at_its_address_counts_in_a_second_majority() {
+    let (mut far, mut near) = (cluster_with_an_app(), cluster_with_an_app());
+    let (council, [c1, c2, c3]) = (far.registry.map().council(), far.controllers);
+    far.world.partition(&[c1, c2], &[c3]);
+    near.world.partition(&[c2], &[c1, c3]);
+    near.world.kill(c1);
+    near.start_controller(0);
+    far.world.run_for(ms(3000));
+    near.world.run_for(ms(3000));
+    let sides = (far.granting(council, &[c1, c2]), near.granting(council, &[c1, c3]));
     assert_ne!(sides, (2, 2), "both sides have a majority");
 }
 

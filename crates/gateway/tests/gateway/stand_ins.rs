@@ -30,6 +30,8 @@ pub fn map(controllers: &[Address]) -> Map {
         draining: false,
         spare: false,
         tenure: 0,
+        machine: None,
+        has_moved: false,
     };
     let function = |name: &str| (name.into(), Function { mutation: name != "echo", ..Function::default() });
     let app = |name: &str| App {

@@ -23,6 +23,8 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         draining: false,
         spare: false,
         tenure: 0,
+        machine: None,
+        has_moved: false,
     };
     let (mut map, span) = (control::found([0; 32], Settings::default(), 1, vec![node]), Span::ALL);
     map.ranges = vec![Range::new(span, vec![1])];

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Client, Cluster, eventually, succeeds, transcript, uuid_v7};
+use crate::harness::{Client, Cluster, eventually, has_namespace, succeeds, uuid_v7};
 
 /// Short, so that folds, trims and repairs come within seconds.
 pub const BRISK: &str =
@@ -88,27 +88,6 @@ fn an_app_gets_out_of_a_full_cluster_by_deleting() {
     assert_readable(&mut client, 15..31);
 }
 
-/// Runs the named test again in a mount namespace, unless this is that run.
-fn may_mount(test: &str) -> bool {
-    if std::env::var_os("HENCE_TEST_MAY_MOUNT").is_some() {
-        return true;
-    }
-    let unshare = || {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount"]);
-        command
-    };
-    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-        eprintln!("{test} is left out: it needs `unshare` and user namespaces");
-        return false;
-    }
-    let mut again = unshare();
-    again.arg(std::env::current_exe().unwrap()).args(["--exact", &format!("full_disks::{test}")]);
-    let output = again.env("HENCE_TEST_MAY_MOUNT", "1").output().unwrap();
-    assert!(output.status.success(), "{}", transcript(&again, &output));
-    false
-}
-
 /// A local cluster whose storage nodes each have a file system in memory.
 struct SmallDisks {
     cluster: Cluster,
@@ -158,7 +137,8 @@ fn fill(folder: &Path, left: u64) -> u64 {
 
 #[test]
 fn a_cluster_on_disks_with_no_byte_free_restarts_and_serves_reads() {
-    if !may_mount("a_cluster_on_disks_with_no_byte_free_restarts_and_serves_reads") {
+    if !has_namespace("--mount", "full_disks::a_cluster_on_disks_with_no_byte_free_restarts_and_serves_reads")
+    {
         return;
     }
     let (disks, mut client) = SmallDisks::serving(3);
@@ -184,7 +164,7 @@ fn a_cluster_on_disks_with_no_byte_free_restarts_and_serves_reads() {
 
 #[test]
 fn a_lost_store_is_not_made_up_for_on_disks_that_have_no_room() {
-    if !may_mount("a_lost_store_is_not_made_up_for_on_disks_that_have_no_room") {
+    if !has_namespace("--mount", "full_disks::a_lost_store_is_not_made_up_for_on_disks_that_have_no_room") {
         return;
     }
     let (disks, mut client) = SmallDisks::serving(6);

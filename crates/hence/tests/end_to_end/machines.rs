@@ -10,7 +10,7 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use wire::message::admin::{self, Admin};
 
 use crate::full_disks::{BRISK, assert_readable, puts};
-use crate::harness::{Client, Cluster, eventually, hence, succeeds};
+use crate::harness::{Client, Cluster, eventually, has_namespace, hence, succeeds};
 
 /// A process that is killed when this is dropped.
 pub struct Foreground(Child);
@@ -253,10 +253,8 @@ fn a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_fro
     assert!(start("old", 1, "moved").1);
 }
 
-/// The price of rule 107. On its own folder it starts, as `machines_join_in_any_order_and_outlive_the_loss_of_two` shows.
 #[test]
-#[should_panic(expected = "it waits for etcd")]
-fn known_issue_a_controller_that_has_lost_its_disk_does_not_start_while_etcd_is_down() {
+fn a_controller_that_has_lost_its_disk_starts_while_etcd_is_down() {
     let fleet = Fleet::init("etcd", 1);
     let etcd = fleet.start("etcd", 0);
     let [_other, lost] = [0, 1].map(|machine| {
@@ -270,10 +268,7 @@ fn known_issue_a_controller_that_has_lost_its_disk_does_not_start_while_etcd_is_
     std::fs::remove_file(fleet.cluster.scratch.path().join("join-1.log")).unwrap();
 
     let _replacement = fleet.join(1, "controller");
-    let said = eventually("it starts, or says why not", || {
-        Some(fleet.log("join-1")).filter(|log| log.contains("is node") || log.contains("needs the registry"))
-    });
-    assert!(said.contains("is node"), "it waits for etcd");
+    eventually("it starts", || fleet.log("join-1").contains("is node").then_some(()));
 }
 
 #[test]
@@ -318,4 +313,43 @@ fn a_name_follows_its_folder_to_any_address_but_never_back_to_a_replaced_one() {
         std::fs::read_to_string(&log).unwrap().contains("waiting to join").then_some(())
     });
     assert!(!std::fs::read_to_string(&log).unwrap().contains("is node"));
+}
+
+#[test]
+fn nodes_at_different_addresses_of_one_machine_hold_one_copy_between_them() {
+    if !has_namespace(
+        "--net",
+        "machines::nodes_at_different_addresses_of_one_machine_hold_one_copy_between_them",
+    ) {
+        return;
+    }
+    let script = "ip link set lo up && ip link add one type veth peer name two && ip link set one up && ip link set two up \
+                  && ip address add 10.0.0.1/24 dev one && ip address add 10.0.0.2/24 dev one \
+                  && ip address add 10.0.1.3/24 dev two";
+    if !Command::new("sh").args(["-c", script]).status().unwrap().success() {
+        return eprintln!("this test is left out: it needs `ip` and virtual links");
+    }
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let _shared = [("10.0.0.1", 0), ("10.0.0.2", 1), ("10.0.1.3", 2)].map(|(address, zone)| {
+        let port = fleet.cluster.ports.first;
+        let words =
+            format!("join --zone z{zone} --port {port} --roles storage --address {address} --data {address}");
+        Foreground::start(
+            &mut fleet.cluster.command(&words),
+            &fleet.cluster.scratch.path().join("shared.log"),
+        )
+    });
+    let _others = [0, 1].map(|machine| fleet.join(machine, EVERYTHING));
+    fleet.wait_until_serving(5);
+    fleet.cluster.wait_until_whole();
+
+    let status: serde_json::Value = serde_json::from_str(&fleet.cluster.run("status --json")).unwrap();
+    let held_at = |address: &str| {
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.filter(|node| node["id"].as_str().unwrap().starts_with(address)).fold((0, 0), |sum, node| {
+            (sum.0 + node["ranges"].as_u64().unwrap(), sum.1 + node["ledgers"].as_array().unwrap().len())
+        })
+    };
+    assert_eq!([held_at(&host(0)), held_at(&host(1))], [held_at("10.0."); 2], "{status}");
 }

@@ -269,5 +269,7 @@ fn node(name: &str, zone: u32, role: Role, host: Host) -> Node {
         draining: false,
         spare: false,
         tenure: 0,
+        machine: None,
+        has_moved: false,
     }
 }

@@ -178,6 +178,8 @@ impl Cluster {
                 draining: (serving..stores).contains(&index),
                 spare: false,
                 tenure: 0,
+                machine: None,
+                has_moved: false,
             }
         };
         let settings = Settings {

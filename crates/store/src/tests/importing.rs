@@ -43,6 +43,8 @@ fn map_with(controller: Address) -> Map {
         draining: false,
         spare: false,
         tenure: 0,
+        machine: None,
+        has_moved: false,
     };
     control::found([0; 32], Settings::default(), 1, vec![node])
 }

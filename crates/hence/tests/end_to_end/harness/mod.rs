@@ -1,6 +1,7 @@
 mod client;
 mod cluster;
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use client::{Client, uuid_v7};
@@ -17,6 +18,27 @@ pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
         assert!(Instant::now() < deadline, "never happened: {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Runs the named test again in a namespace of the `kind` that `unshare` is told, unless this is that run.
+pub fn has_namespace(kind: &str, test: &str) -> bool {
+    if std::env::var_os("HENCE_TEST_HAS_NAMESPACE").is_some() {
+        return true;
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", kind]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        eprintln!("{test} is left out: it needs `unshare` and user namespaces");
+        return false;
+    }
+    let mut again = unshare();
+    again.arg(std::env::current_exe().unwrap()).args(["--exact", test]);
+    let output = again.env("HENCE_TEST_HAS_NAMESPACE", "1").output().unwrap();
+    assert!(output.status.success(), "{}", transcript(&again, &output));
+    false
 }
 
 /// Runs `work(0..count)`, all at once.
