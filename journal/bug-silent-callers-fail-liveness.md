@@ -11,4 +11,4 @@ is still answered. The kernel holds a connection back until it has sent somethin
 
 **Cost.** During such a flood, a request that comes in slow pieces may be cut off.
 
-**An independent check** opened connections as fast as it could, each with half a request. 9 of 60 probes then took over a second. That was not traced or fixed. It depends on the machine's speed, so no test shows it.
+**An independent check** opened connections as fast as it could, each with half a request. 9 of 60 probes then took over a second. See [the second fix](bug-flood-slows-liveness.md).

@@ -1,12 +1,13 @@
 //! `deploy/haproxy.cfg`, as it is shipped, in a real HAProxy.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::{Child, Command};
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
 use serde_json::json;
+use socket2::{Domain, Socket, Type};
 
 use crate::harness::{Client, Cluster, Ports, eventually, uuid_v7};
 use crate::strangers_over_http::{PREFACE, frame};
@@ -34,6 +35,22 @@ impl Balancer {
         Balancer { process, address, _ports: ports }
     }
 
+    /// Makes a call, and keeps its connection if there is an answer.
+    fn user(&self, key: &str) -> Option<TcpStream> {
+        let mut socket = TcpStream::connect(&self.address).ok()?;
+        let request = "POST /v1/apps/contract/call/nothing HTTP/1.1\r\nHost: x\r\nContent-Length: 0";
+        socket.write_all(format!("{request}\r\nAuthorization: Bearer {key}\r\n\r\n").as_bytes()).ok()?;
+        socket.read_exact(&mut [0]).ok().map(|()| socket)
+    }
+
+    /// Connects from another address than the clients'.
+    fn stranger(&self) -> Option<TcpStream> {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+        socket.connect(&self.address.parse::<SocketAddr>().unwrap().into()).ok()?;
+        Some(socket.into())
+    }
+
     fn client(&self, app: &str, key: &str) -> Client {
         Client::new(vec![format!("http://{}", self.address)], app, key.into())
     }
@@ -43,6 +60,19 @@ impl Drop for Balancer {
     fn drop(&mut self) {
         drop(self.process.kill().and_then(|()| self.process.wait()));
     }
+}
+
+/// Each is a literal header, without indexing (RFC 7541).
+fn http2_head(method: &str, path: &str, length: &str) -> Vec<u8> {
+    let headers = [(":method", method), (":scheme", "http"), (":path", path), ("content-length", length)];
+    let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+    headers.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat()
+}
+
+/// Whether the other end has closed it.
+fn is_closed(mut socket: &TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    socket.read_to_end(&mut Vec::new()).err().is_none_or(|error| error.kind() != ErrorKind::WouldBlock)
 }
 
 #[test]
@@ -81,10 +111,7 @@ fn a_strangers_slow_bodies_hold_none_of_the_balancers_connections() {
         ("POST", "/x", "9", 404),
         ("GET", "/health", "9", 400),
     ] {
-        // Each is a literal header, without indexing (RFC 7541).
-        let headers = [(":method", method), (":scheme", "http"), (":path", path), ("content-length", length)];
-        let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
-        let head = headers.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat();
+        let head = http2_head(method, path, length);
         let (before, _stranger) = eventually("a stranger's requests are refused", || {
             let (before, mut stranger) = (descriptors(), TcpStream::connect(&balancer.address).unwrap());
             stranger.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
@@ -101,6 +128,38 @@ fn a_strangers_slow_bodies_hold_none_of_the_balancers_connections() {
         let mut tries = (0..400).inspect(|_| std::thread::sleep(Duration::from_millis(50)));
         assert!(tries.any(|_| descriptors() < before + 30), "{method} {path}");
     }
+}
+
+#[test]
+fn a_stranger_cannot_take_all_connections_but_the_users_of_one_address_can() {
+    let (_cluster, direct) = Cluster::serving();
+    let balancer = Balancer::before(&direct.gateways[0]);
+    balancer.client("contract", &direct.key).call("nothing", json!({})).ok();
+    let user = || balancer.user(&direct.key).expect("a user is let in");
+    drop(Vec::from_iter((0..95).map(|_| user())));
+
+    let strangers = Vec::from_iter((0..120).filter_map(|_| balancer.stranger()));
+    user();
+    let held = strangers.iter().filter(|stranger| !is_closed(stranger)).count();
+    assert!(held >= 32, "the user had to wait until the stranger's connections had timed out");
+}
+
+#[test]
+fn a_stranger_that_takes_no_responses_cannot_hold_all_connections_to_gateways() {
+    let (_cluster, direct) = Cluster::serving();
+    let balancer = Balancer::before(&direct.gateways[0]);
+    let mut client = balancer.client("contract", &direct.key);
+    client.call("nothing", json!({})).ok();
+    let (no_window, head) = (frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]), http2_head("GET", "/health", "0"));
+    let requests = Vec::from_iter((0..100).map(|number| frame(1, 0x05, 2 * number + 1, &head)));
+    let strangers = [(); 3].map(|()| balancer.stranger().unwrap());
+    for mut stranger in &strangers {
+        _ = stranger.write_all(&[PREFACE, &no_window, &requests.concat()].concat());
+    }
+    // Its own time limits would end them after a minute.
+    let mut tries = (0..400).inspect(|_| std::thread::sleep(Duration::from_millis(50)));
+    assert!(tries.any(|_| strangers.iter().all(is_closed)), "the stranger's requests are still held");
+    client.call("nothing", json!({})).ok();
 }
 
 #[test]
