@@ -22,8 +22,10 @@ until it returns, since its writes are lost if it throws.
 **The cost.** Guarded callees no longer run side by side, and an unguarded one above them may run twice for each run of its caller.
 `Returned` has a new field. Speed was not measured.
 
-A callee does not take turns with its own caller, of which it is a part. The reference says so.
+**An independent check** found that a guarded function which spent a balance itself, while its callee did, still spent it twice. Now a turn begins only
+when the caller waits for nothing but its queue, so the caller cannot move during it. An unguarded callee's run counts as a turn only if the caller has written
+nothing since it began, and waits for nothing else (`a_guarded_function_takes_turns_with_a_callee_that_it_has_yet_to_await`). A guarded callee therefore no longer
+overlaps its caller's misses or unguarded callees, and more of those above one run twice. Not measured.
 
-**An independent check** found no way for two callees to overlap. A guarded function that spends a balance itself, while its callee does, still spends it twice
-(`known_issue_a_guarded_function_does_not_take_turns_with_a_callee_that_it_has_yet_to_await`). To run the callee again if its caller has written since would not be enough, as the caller may
-read before the callee returns and write after. To hold the caller's reads back would break "the caller sees its writes once it returns". Neither was built.
+To hold back the caller's reads instead would not cover a read that came before the `ctx.call`. A function that reads, waits for a guarded callee, and then
+writes what it read has put that callee in between by its own words, as any program can. The reference says so.

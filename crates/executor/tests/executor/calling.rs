@@ -55,6 +55,21 @@ const APP: &str = "import { mutation, query, register } from 'hence';
       balances.put(ctx, 'a', 0);
       return own + (await callee);
     });
+    // Its own withdrawal waits for a miss and for a callee, beside those of three callees.
+    export const amid = guarded(async (ctx, { opening }) => {
+      balances.put(ctx, 'a', opening);
+      const own = async () => {
+        const balance = await balances.get(ctx, 'a');
+        await balances.get(ctx, ctx.uuid());
+        await ctx.call(one, {}, anywhere(ctx));
+        if (balance < 10) return 0;
+        balances.put(ctx, 'a', balance - 10);
+        return 10;
+      };
+      const work = [own, () => branch(ctx, { depth: 1 })].sort(() => Math.random() - 0.5);
+      const [first, second] = await Promise.all(work.map((begin) => begin()));
+      return first + second + (await balances.get(ctx, 'a'));
+    });
     export const swap = mutation(async (ctx, { to }) => {
       const old = await balances.get(ctx, 'a');
       balances.put(ctx, 'a', to);
@@ -164,9 +179,13 @@ fn guarded_calls_take_turns_at_any_depth_and_on_any_executors() {
 }
 
 #[test]
-#[should_panic(expected = "both were paid")]
-fn known_issue_a_guarded_function_does_not_take_turns_with_a_callee_that_it_has_yet_to_await() {
+fn a_guarded_function_takes_turns_with_a_callee_that_it_has_yet_to_await() {
     assert_eq!(run("beside", "{}", 1, 0), returned("10"), "both were paid");
+    for seed in 0..60 {
+        let opening = ["15", "1000"][seed as usize % 2];
+        let outcome = run("amid", &format!(r#"{{"opening":{opening}}}"#), 1 + seed as u16 % 3, seed);
+        assert_eq!(outcome, returned(opening), "seed {seed}");
+    }
 }
 
 #[test]
