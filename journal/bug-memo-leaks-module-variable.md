@@ -7,8 +7,7 @@
 **The fix.** Rule 57: a deploy refuses a memo that can reach a variable which one of the app's functions assigns, and names both. The
 search (`runtime/engine/closures.c`) follows the closures and objects that the top level has really left, so imports, aliases, methods
 and wrappers hide nothing. Packages' own assignments are left out, since nearly all are tables built on first use, which an app cannot
-change. An object that is changed is not caught either (`known_issue_a_memo_that_reads_an_object_which_a_function_changes_keeps_its_first_result`).
-[The guarantees](../docs/guarantees.md#not-promised) list all that is not.
+change.
 
 **An independent check** got past it by handing an `import * as` to a helper, spreading it, or indexing it. A memo that does anything
 with one but read properties by name now reaches all of it.
@@ -17,3 +16,24 @@ with one but read properties by name now reaches all of it.
 
 **Cost.** Some harmless apps are refused: one whose memo uses a `let` that is filled on first use, or an object of which another method
 uses such a variable. Code that is already deployed is not checked.
+
+## Objects, and packages' variables
+
+A memo that read `state.viewer` still gave the first user's result to the next. No search of the code can tell which objects will change, so this is
+now checked as calls run (rule 160, `runtime/engine/reach.c`). An engine lists the contents of all that its memos can reach, by the collector's own
+edges and the globals that their code names. It compares them at each lookup and before each turn of a run. A difference begins a new epoch, and
+results are named by their epoch. A package that fills a cache thus costs one more run, and then its memos are kept again.
+
+| Not chosen | |
+|---|---|
+| Freeze what memos reach, or refuse it | Packages with caches, such as zod, would fail |
+| Run memos in an engine of their own | They would silently see the top level's state, and not what running them here would give |
+| A write barrier | The engine writes to objects in dozens of places, and each miss would be a leak |
+
+**Tests.** `a_result_is_good_only_while_all_that_memos_can_reach_is_the_same` and the next two, in `runtime/tests/memos.rs`, and
+`a_memo_follows_the_state_of_other_modules_and_of_packages`, in `bundler/tests/bundling.rs`.
+
+**Cost.** In a debug build, each `get`, each 32 arguments of a `getMany` and each turn of a run take about 2 µs more with state like Murmurline's, 20 µs with
+zod 3 or marked, and 150 µs with zod 4. All of those kept their results after four runs at most.
+State that is too large to compare, that keeps changing, or that cannot be
+compared turns an engine's memos into plain calls. [The guarantees](../docs/guarantees.md#not-promised) list what is not watched.

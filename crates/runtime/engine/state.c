@@ -1,52 +1,86 @@
 /* Whether calls have changed anything that the top level made. It is all that one call can leave for another.
 
-   The objects and variables that exist once the top level has run are kept for good, with a list of what they hold. */
+   A state is some objects and variables, which it keeps alive, with a list of what they held. */
 
 /* Stands for a built-in that is only made on first use, which is no change. */
 #define NOT_YET_MADE JS_EXCEPTION
 
 struct State {
-    DynBuf holders, contents;
+    /* Objects and variables, and the names of globals. */
+    DynBuf holders, globals;
+    DynBuf contents;
+    /* If it is of all that exists. A module that is imported later has state of its own. */
+    size_t module_count;
 };
 
-static void list_value(DynBuf *list, JSValue value) {
-    dbuf_put(list, (uint8_t *)&value, sizeof(value));
+/* Makes a list of contents, or checks one. */
+struct Listing {
+    JSContext *ctx;
+    DynBuf *contents;
+    bool is_check, differs;
+    /* How many values it has come to, and how many bytes of buffers. */
+    size_t count, bytes;
+};
+
+#define FOR_EACH_IN(type, item, list) for (type *item = (type *)(list).buf; (uint8_t *)item < (list).buf + (list).size; item++)
+
+static bool is_identical(JSValue before, JSValue now) {
+    if (JS_VALUE_GET_TAG(before) != JS_VALUE_GET_TAG(now))
+        return false;
+    /* Other values leave a part of their word unset. */
+    bool fills_word = JS_VALUE_HAS_REF_COUNT(now) || JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(now));
+    return fills_word ? JS_VALUE_GET_PTR(before) == JS_VALUE_GET_PTR(now) : JS_VALUE_GET_INT(before) == JS_VALUE_GET_INT(now);
 }
 
-static void list_address(DynBuf *list, void *address) {
+static INLINE void list_value(struct Listing *list, JSValue value) {
+    size_t index = list->count++;
+    JSValue *before = (JSValue *)list->contents->buf;
+    if (list->is_check)
+        list->differs |= index >= list->contents->size / sizeof(value) || !(is_identical(before[index], value) || JS_IsException(before[index]));
+    else if (!dbuf_put(list->contents, (uint8_t *)&value, sizeof(value)))
+        /* So that no other value takes its address. */
+        js_dup(value);
+}
+
+static void list_address(struct Listing *list, void *address) {
     list_value(list, js_float64((uintptr_t)address));
 }
 
 /* By their FNV-1a hash. */
-static void list_bytes(DynBuf *list, JSArrayBuffer *buffer) {
+static void list_bytes(struct Listing *list, JSArrayBuffer *buffer) {
     uint64_t hash = 0xcbf29ce484222325;
     for (int index = 0; index < buffer->byte_length; index++)
         hash = (hash ^ buffer->data[index]) * 0x100000001b3;
+    list->bytes += buffer->byte_length;
     list_value(list, js_int32(hash));
     list_value(list, js_int32(hash >> 32));
 }
 
+static INLINE void list_property(struct Listing *list, JSShapeProperty *key, JSProperty *property) {
+    /* A name is listed as its string, which keeps its number from being used again. */
+    bool has_string = key->atom != JS_ATOM_NULL && !__JS_AtomIsTaggedInt(key->atom);
+    list_value(list, has_string ? JS_MKPTR(JS_TAG_SYMBOL, list->ctx->rt->atom_array[key->atom]) : js_int32(key->atom));
+    switch (key->flags & JS_PROP_TMASK) {
+    case JS_PROP_NORMAL:
+        return list_value(list, property->u.value);
+    case JS_PROP_AUTOINIT:
+        return list_value(list, NOT_YET_MADE);
+    default:
+        return list_address(list, property->u.getset.getter);
+    }
+}
+
 /* False if it cannot tell. */
-static bool list_object(DynBuf *list, JSObject *object) {
+static bool list_object(struct Listing *list, JSObject *object) {
     JSShapeProperty *keys = get_shape_prop(object->shape);
     list_address(list, object->shape->proto);
     list_value(list, js_int32(object->shape->prop_count * 2 + object->extensible));
-    for (int index = 0; index < object->shape->prop_count; index++) {
-        list_value(list, js_uint32(keys[index].atom));
-        switch (keys[index].flags & JS_PROP_TMASK) {
-        case JS_PROP_NORMAL:
-            list_value(list, object->prop[index].u.value);
-            break;
-        case JS_PROP_AUTOINIT:
-            list_value(list, NOT_YET_MADE);
-            break;
-        default:
-            list_address(list, object->prop[index].u.getset.getter);
-        }
-    }
+    for (int index = 0; index < object->shape->prop_count; index++)
+        list_property(list, &keys[index], &object->prop[index]);
     struct list_head *link;
     switch (object->class_id) {
     case JS_CLASS_ARRAY:
+    case JS_CLASS_ARGUMENTS:
         for (uint32_t index = 0; object->fast_array && index < object->u.array.count; index++)
             list_value(list, object->u.array.u.values[index]);
         return true;
@@ -75,60 +109,63 @@ static bool list_object(DynBuf *list, JSObject *object) {
     }
 }
 
-static bool list_contents(JSContext *ctx, DynBuf *list, struct State *state) {
-    JSGCObjectHeader **holders = (JSGCObjectHeader **)state->holders.buf;
-    struct list_head *link;
-    js_dbuf_init(ctx, list);
-    /* One that is imported later has state of its own. */
-    list_for_each(link, &ctx->loaded_modules)
-        list_address(list, link);
-    for (size_t index = 0; index < state->holders.size / sizeof(*holders); index++) {
-        if (JS_GC_TYPE(holders[index]) == JS_GC_OBJ_TYPE_VAR_REF)
-            list_value(list, *((JSVarRef *)holders[index])->pvalue);
-        else if (!list_object(list, (JSObject *)holders[index]))
+static bool list_contents(struct Listing *list, struct State *state) {
+    FOR_EACH_IN(JSGCObjectHeader *, holder, state->holders) {
+        if (JS_GC_TYPE(*holder) == JS_GC_OBJ_TYPE_VAR_REF)
+            list_value(list, *((JSVarRef *)*holder)->pvalue);
+        else if (JS_GC_TYPE(*holder) == JS_GC_OBJ_TYPE_JS_OBJECT && !list_object(list, (JSObject *)*holder))
             return false;
     }
-    return !dbuf_error(list) && !dbuf_error(&state->holders);
+    FOR_EACH_IN(JSAtom, name, state->globals) {
+        JSProperty *property;
+        JSShapeProperty *key = find_own_property(&property, JS_VALUE_GET_OBJ(list->ctx->global_obj), *name);
+        if (key)
+            list_property(list, key, property);
+    }
+    return !dbuf_error(list->contents) && !dbuf_error(&state->holders) && !dbuf_error(&state->globals);
 }
 
-/* Null if no later comparison could tell. It is freed with the engine. */
-struct State *hence_note_state(JSContext *ctx) {
+static struct State *new_state(JSContext *ctx) {
     struct State *state = js_mallocz_rt(ctx->rt, sizeof(*state));
-    if (!state)
-        return NULL;
-    struct list_head *link;
-    js_dbuf_init(ctx, &state->holders);
-    list_for_each(link, &ctx->rt->gc_obj_list) {
-        JSGCObjectHeader *holder = list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_JS_OBJECT || JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_VAR_REF) {
-            JS_REF_COUNT(holder)++;
-            dbuf_put(&state->holders, (uint8_t *)&holder, sizeof(holder));
-        }
+    if (state) {
+        js_dbuf_init(ctx, &state->holders);
+        js_dbuf_init(ctx, &state->globals);
+        js_dbuf_init(ctx, &state->contents);
     }
-    if (!list_contents(ctx, &state->contents, state))
-        return NULL;
-    /* So that no other value takes the address of one. */
-    for (size_t at = 0; at < state->contents.size; at += sizeof(JSValue))
-        js_dup(*(JSValue *)(state->contents.buf + at));
     return state;
 }
 
-static bool is_identical(JSValue before, JSValue now) {
-    if (JS_VALUE_GET_TAG(before) != JS_VALUE_GET_TAG(now))
-        return false;
-    /* Other values leave a part of their word unset. */
-    bool fills_word = JS_VALUE_HAS_REF_COUNT(now) || JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(now));
-    return fills_word ? JS_VALUE_GET_PTR(before) == JS_VALUE_GET_PTR(now) : JS_VALUE_GET_INT(before) == JS_VALUE_GET_INT(now);
+static void hold(struct State *state, JSGCObjectHeader *holder) {
+    if (!dbuf_put(&state->holders, (uint8_t *)&holder, sizeof(holder)))
+        JS_REF_COUNT(holder)++;
+}
+
+static size_t count_modules(JSContext *ctx) {
+    size_t count = 0;
+    struct list_head *link;
+    list_for_each(link, &ctx->loaded_modules)
+        count++;
+    return count;
+}
+
+/* Of all that exists. Null if no later comparison could tell. It is freed with the engine. */
+struct State *hence_note_state(JSContext *ctx) {
+    struct State *state = new_state(ctx);
+    if (!state)
+        return NULL;
+    struct list_head *link;
+    list_for_each(link, &ctx->rt->gc_obj_list) {
+        JSGCObjectHeader *holder = list_entry(link, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_JS_OBJECT || JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_VAR_REF)
+            hold(state, holder);
+    }
+    state->module_count = count_modules(ctx);
+    return list_contents(&(struct Listing){ctx, &state->contents}, state) ? state : NULL;
 }
 
 bool hence_is_state_unchanged(JSContext *ctx, struct State *state) {
-    if (!state)
+    if (!state || (state->module_count && state->module_count != count_modules(ctx)))
         return false;
-    DynBuf list;
-    bool is_same = list_contents(ctx, &list, state) && list.size == state->contents.size;
-    JSValue *before = (JSValue *)state->contents.buf, *now = (JSValue *)list.buf;
-    for (size_t index = 0; is_same && index < list.size / sizeof(JSValue); index++)
-        is_same = JS_IsException(before[index]) || is_identical(before[index], now[index]);
-    dbuf_free(&list);
-    return is_same;
+    struct Listing list = {ctx, &state->contents, .is_check = true};
+    return list_contents(&list, state) && !list.differs && list.count * sizeof(JSValue) == state->contents.size;
 }

@@ -88,6 +88,68 @@ fn a_result_that_used_time_or_chance_is_not_kept() {
 }
 
 #[test]
+fn a_result_is_good_only_while_all_that_memos_can_reach_is_the_same() {
+    for (state, write, read) in [
+        ("const s = { a: [{}] }", "s.a[0].who = who", "s.a[0].who"),
+        ("const s = []", "s.push(who)", "s.at(-1)"),
+        ("const s = {}", "for (const k in s) delete s[k]; s['k' + who] = 0", "+Object.keys(s)[0].slice(1)"),
+        ("const s = new Map", "s.set(0, who)", "s.get(0)"),
+        ("const s = new WeakMap, k = {}; s.set(k, {})", "s.get(k).who = who", "s.get(k).who"),
+        ("const s = new Int32Array(1)", "s[0] = who", "s[0]"),
+        ("const s = new Date(0)", "s.setTime(who)", "+s"),
+        ("const s = /a/g", "s.lastIndex = who", "s.lastIndex"),
+        (
+            "const s = Object.freeze(new class { #a; set(a) { this.#a = a } get() { return this.#a } })",
+            "s.set(who)",
+            "s.get()",
+        ),
+        ("const s = Object.freeze({ a: {} })", "s.a.who = who", "s.a.who"),
+        ("function F() {}", "F.prototype.who = who", "new F().who"),
+        ("const t = {}, s = new Proxy(t, {})", "t.who = who", "s.who"),
+        ("const s = {}", "let own = 0; s.get ??= () => own; (s.set ??= (it) => own = it)(who)", "s.get()"),
+        ("const s = function* () { for (let n = 1; ; n++) yield n }()", "", "s.next().value"),
+        ("const s = { n: 0 }", "", "++s.n"),
+        ("const s = {}, inner = memo(() => s.who)", "s.who = who", "inner.get(ctx)"),
+        ("", "globalThis.s = who", "s"),
+        ("", "(globalThis.s ??= {}).who = who", "globalThis.s.who"),
+    ] {
+        let mut app = App::new(&format!(
+            "{state}; const it = memo((ctx) => {read});
+             export const view = query((ctx, who) => {{ {write}; return it.get(ctx) }});"
+        ));
+        for who in (1..300).map(|who| who.to_string()) {
+            assert_eq!(app.call("view", &who), who, "{read}");
+        }
+    }
+}
+
+#[test]
+fn a_result_is_not_kept_if_the_state_changed_while_its_run_waited() {
+    let mut app = App::new(
+        "const s = { who: 1 }, it = memo(async (ctx) => { await counters.get(ctx, 'a'); return s.who });
+         export const view = query((ctx) => it.get(ctx)), become = query((ctx, who) => s.who = who);",
+    );
+    app.host.cached = Some(Default::default());
+    let (call, step) = app.start("view", "{}");
+    app.start("become", "2");
+    app.finish(call, step);
+    app.call("become", "1");
+    assert_eq!(app.call("view", "{}"), "1");
+}
+
+#[test]
+fn results_are_kept_beside_caches_frozen_tables_and_state_that_no_memo_reaches() {
+    let mut app = App::new(
+        "const cache = new Map, calls = [];
+         const table = Object.freeze(Array.from({ length: 6e4 }, (_, n) => Object.freeze({ n })));
+         const it = memo(() => { console.log('ran'); return cache.get(0) ?? cache.set(0, table[7].n).get(0) });
+         export const view = query((ctx) => { globalThis.last = calls.push(0); return it.get(ctx) });",
+    );
+    (0..10).for_each(|_| assert_eq!(app.call("view", "{}"), "7"));
+    assert_eq!(runs(&mut app), "ran ran");
+}
+
+#[test]
 fn an_error_is_not_kept_and_the_first_argument_s_is_thrown() {
     let body = "async (ctx, id) => { if (id === 'slow') await counters.get(ctx, id); console.log(id); throw Error(id) }";
     let mut app =

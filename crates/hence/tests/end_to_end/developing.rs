@@ -47,14 +47,14 @@ fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_agai
     let folder = cluster.write_app(
         "leaky",
         "import { memo, query } from 'hence';
-        const state = { asker: '', runs: 0 };
+        const state = { asker: '' };
         const greeting = memo<string, string>(async (ctx, page) => {
-          state.runs++;
+          console.log(`ran for ${state.asker}`);
           return `${page} for ${state.asker}`;
         });
         export const view = query(async (ctx, { user }) => {
-          state.asker = user;
-          return [await greeting.get(ctx, 'home'), state.runs];
+          if (state.asker !== user) state.asker = user;
+          return greeting.get(ctx, 'home');
         });",
     );
     let log = cluster.scratch.path().join("log");
@@ -66,14 +66,19 @@ fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_agai
 
     shows("Deployed leaky");
     cluster.run("scale leaky --min 1 --max 1");
-    assert_eq!(view("Ada"), r#"["home for Ada",1]"#);
-    assert_eq!(view("Bob"), r#"["home for Bob",2]"#);
+    assert_eq!(["Ada", "Bob"].map(view), [r#""home for Ada""#, r#""home for Bob""#]);
     shows(
         r#"the memo greeting (index.ts:3) kept "home for Ada" for the argument "home", but now gives "home for Bob""#,
     );
 
     cluster.deploy(&folder);
-    assert_eq!([view("Ada"), view("Ada")], [r#"["home for Ada",1]"#; 2]);
+    for user in ["Cy", "Cy", "Dee"] {
+        assert_eq!(view(user), format!(r#""home for {user}""#));
+    }
+    let logs = eventually("the last run is logged", || {
+        Some(cluster.run("logs leaky")).filter(|logs| logs.contains("ran for Dee"))
+    });
+    assert_eq!(logs.matches("ran for Cy").count(), 1, "{logs}");
     dev.interrupt();
 }
 
