@@ -30,4 +30,7 @@ which an older one reads as empty, and one write to the registry when such a nod
 | `/etc/machine-id` | Clones of one image share it, so a whole fleet could count as one machine, and save nothing |
 | The boot's id and the network namespace | It changes at each boot, so a restart would need the registry, and a node that is down would seem to be elsewhere |
 
+At first that held for any cluster, and those that checks make on one or two hosts, with an address for each pretended machine, no longer started. No node can tell those from real
+machines with several addresses. So the marks count once the map has storage on three machines, whether up or down. Before that no placement could outlast two, as in a local cluster, and `hence status` warns.
+
 A container with a network of its own is a machine, as a virtual machine is. From inside, it is the same as the namespaces in which the checks play machines.

@@ -94,17 +94,30 @@ impl Map {
         (0..nodes.len()).filter(|&at| is_first(at)).count()
     }
 
-    /// The machine that a node is on, which is told by an IP address. If all storage is at 127.0.0.1, where no
-    /// other machine can reach it, this is a local cluster, and each node stands for a machine.
-    pub fn machine(&self, node: NodeId) -> MachineId {
-        let is_local = || {
-            let mut storage = self.with_role(Role::Ledger).chain(self.with_role(Role::Store));
-            storage.all(|(_, address)| address.ip() == Ipv4Addr::LOCALHOST || is_nowhere(address.ip()))
-        };
-        match self.nodes.get(&node).and_then(Node::machine_ip) {
+    /// The machine that a node is on, which is told by an IP address. A cluster with too few machines for three copies
+    /// is taken for a trial, in which each address stands for one. If all storage is at 127.0.0.1, where no other
+    /// machine can reach it, this is a local cluster, and each node stands for a machine.
+    pub fn machine(&self, id: NodeId) -> MachineId {
+        let is_local =
+            || self.storage().flat_map(Node::ip).all(|ip| ip == Ipv4Addr::LOCALHOST || is_nowhere(ip));
+        let ip = |node: &Node| node.machine.filter(|_| !self.lacks_machines()).or_else(|| node.ip());
+        match self.nodes.get(&id).and_then(ip) {
             Some(ip) if ip != Ipv4Addr::LOCALHOST || !is_local() => MachineId::At(ip),
-            _ => MachineId::Own(node),
+            _ => MachineId::Own(id),
         }
+    }
+
+    /// Whether storage nodes share machines under different addresses, and have fewer than three between them.
+    pub fn lacks_machines(&self) -> bool {
+        let mut machines = BTreeSet::new();
+        self.storage().all(|node| !machines.insert(node.machine_ip()) || machines.len() < COPIES)
+            && self.storage().any(|node| node.machine.is_some())
+    }
+
+    fn storage(&self) -> impl Iterator<Item = &Node> {
+        self.nodes
+            .values()
+            .filter(|node| node.roles.contains_key(&Role::Ledger) || node.roles.contains_key(&Role::Store))
     }
 
     /// How many machines these nodes are on.

@@ -69,11 +69,15 @@ mod tests {
             machine: None,
             has_moved: false,
         };
-        let mut map = control::found([0; 32], Default::default(), 1, (1..=3).map(store).collect());
+        let mut map = control::found([0; 32], Default::default(), 1, (1..=4).map(store).collect());
         let (shared, bridge) = ([ip(1), ip(2), ip(9)].into(), ip(9));
         assert!(mark(&mut map, 2, &shared));
         assert!(!mark(&mut map, 1, &shared) && !mark(&mut map, 3, &[ip(3), bridge].into()));
         assert_eq!((map.machines(&[1, 2]), map.machines(&[1, 2, 3])), (1, 2));
+
+        let mut trial = map.clone();
+        trial.nodes.remove(&4);
+        assert_eq!(trial.machines(&[1, 2, 3]), 3, "with too few machines, each address stands for one");
 
         assert!(mark(&mut map, 1, &[ip(1)].into()));
         assert_eq!(map.machines(&[1, 2, 3]), 3);
