@@ -19,5 +19,5 @@ and the last pulse from before the restore is one. Whether it lost them depended
 map and the next pulse. It now waits for a trim above the frontier at which it found them. Such a store also ignored the
 restored map until the version crept past its own, so controllers now raise the version past every store's.
 
-**Not mended.** A controller that runs through a restore spreads the lost map. Answers stay right, but no change can be
-made until all controllers are restarted together.
+**A controller that runs through a restore** spreads the lost map, and no change can be made until all controllers are restarted together.
+That is [now on purpose, and is said](bug-gateway-keeps-lost-map.md).

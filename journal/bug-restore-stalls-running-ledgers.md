@@ -11,4 +11,4 @@ ledger again. Until then every node says so in `hence status`, with what to do i
 
 **Tests.** `members_that_were_left_running_record_their_ledger_again` and `nodes_that_were_left_running_say_so_…`, in the ledger's `restores.rs`.
 
-**Cost.** One failover for each such ledger. No format changed. A gateway that was left running may still keep the lost map. The guide says to restart it, and no test shows that.
+**Cost.** One failover for each such ledger. No format changed. A gateway that was left running [had a like bug](bug-gateway-keeps-lost-map.md).

@@ -98,10 +98,9 @@ fn code_name(id: CodeId) -> String {
 
 impl Backend for Folder {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
-        let map = match self.load::<Map>(MAP)? {
-            None if version > 0 => return Err(crate::lost_map()),
-            stored => stored.filter(|map| map.version > version),
-        };
+        let stored = self.load::<Map>(MAP)?;
+        let is_newer = crate::is_newer(stored.as_ref().map_or(0, |map| map.version), version)?;
+        let map = stored.filter(|_| is_newer);
         if map.is_some() {
             // Its writer may not have synced the rename yet, and nobody may act on a map that a
             // power failure could take back.

@@ -48,6 +48,18 @@ pub fn lost_map() -> io::Error {
     io::Error::other("it has lost the cluster's map: restore it from a snapshot")
 }
 
+/// Whether the `stored` version is above one that is `known` to have been stored. Zero stands for no map.
+fn is_newer(stored: u64, known: u64) -> io::Result<bool> {
+    match stored {
+        _ if stored >= known => Ok(stored > known),
+        0 => Err(lost_map()),
+        _ => Err(io::Error::other(format!(
+            "it has gone back to version {stored} of the map, from {known}. To go on from there, and undo the deploys and \
+             revocations since, stop all the controllers together and start them again"
+        ))),
+    }
+}
+
 /// Tells whether it has become too late for a write. A backend asks as late as it can, and sees to it that a
 /// process which freezes after the answer does not make the write on waking.
 pub type IsLate<'a> = &'a dyn Fn() -> bool;
@@ -62,8 +74,8 @@ fn require_in_time(is_late: IsLate) -> io::Result<()> {
 
 /// Linearizable and durable. A write that returns an error may still have happened.
 pub trait Backend: Send + Sync {
-    /// The map, if there is one and its version is above `version`. If there is none and `version` is not zero, it
-    /// has been [lost](lost_map).
+    /// The map, if there is one and its version is above `version`. It is an error if that version has
+    /// been [lost](lost_map), and the registry has an earlier one or none.
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>>;
 
     /// Stores `map` if the stored version is `expected`, where zero means that there is no map, and

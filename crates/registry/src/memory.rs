@@ -54,7 +54,7 @@ impl Memory {
 impl Backend for Memory {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
         let contents = self.reach()?;
-        Ok((contents.map.version > version).then(|| contents.map.clone()))
+        Ok(crate::is_newer(contents.map.version, version)?.then(|| contents.map.clone()))
     }
 
     fn replace(

@@ -53,6 +53,7 @@ fn keeps_the_contract(location: &Location) {
     assert!(backend.create(&first_map()).unwrap());
     assert!(!backend.create(&Map { secret: [1; 32], ..first_map() }).unwrap());
     assert_eq!(backend.newer_than(1).unwrap(), None);
+    assert!(backend.newer_than(2).unwrap_err().to_string().contains("gone back"));
 
     std::thread::scope(|scope| {
         for writer in 0..3 {

@@ -254,6 +254,13 @@ pub struct RecentEdits {
     pub forgotten: u64,
 }
 
+impl RecentEdits {
+    /// The id of the last one that was carried out by that version. Zero if there is none, or it is forgotten.
+    pub fn last_by(&self, version: u64) -> u64 {
+        self.done.iter().rfind(|&&(_, made)| made <= version).map_or(0, |&(id, _)| id)
+    }
+}
+
 /// Who keeps a ledger for a stretch of its life.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Epoch {

@@ -7,4 +7,5 @@ mod fleet;
 mod imports;
 mod leases;
 mod names;
+mod restores;
 mod stand_ins;

@@ -212,10 +212,8 @@ fn post(http: &ureq::Agent, url: &str, body: &str, patience: Duration) -> io::Re
 
 impl Backend for Etcd {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
-        match self.get_number("version", MAP_PATIENCE)? {
-            None if version > 0 => return Err(crate::lost_map()),
-            stored if stored <= Some(version) => return Ok(None),
-            _ => {}
+        if !crate::is_newer(self.get_number("version", MAP_PATIENCE)?.unwrap_or(0), version)? {
+            return Ok(None);
         }
         self.get("map", MAP_PATIENCE)?.map(|bytes| document::decode(&bytes)).transpose()
     }

@@ -77,6 +77,8 @@ pub struct Heartbeat {
     pub role: Role,
     pub pid: u32,
     pub map_version: u64,
+    /// The [last edit](crate::map::RecentEdits::last_by) in that map. After a restore, two maps can have one version.
+    pub last_edit: u64,
     pub wall: Time,
     /// When it was sent, by the sender's clock. The pulse that answers it says this back.
     pub sent: crate::Moment,

@@ -1,0 +1,79 @@
+//! The registry goes back to a snapshot while other processes run on.
+
+use causal::Time;
+use registry::{Backend, Memory};
+use wire::map::{AppKey, Map};
+use wire::message::admin::{Command, Declined, Edit};
+
+use crate::cluster::{Cluster, deploy, ms};
+use crate::commands::ticket;
+
+/// Makes an edit as a command does, with a ticket of this `id`.
+fn edit(cluster: &mut Cluster, id: u64, edit: Edit) -> Result<(), Declined> {
+    let ticket = ticket(cluster, 0, id);
+    cluster.command(cluster.controller(0), Command::EditOnce(edit, ticket)).map(drop)
+}
+
+fn add_key(number: u8) -> Edit {
+    let key = AppKey { label: number.to_string().into(), hash: [number; 32], made: Time::ZERO };
+    Edit::AddKey { app: "app".into(), key }
+}
+
+/// Returns a snapshot that has the key 1. Since then, so many more keys have been added.
+fn cluster_with_a_snapshot(later_keys: u8) -> (Cluster, Map) {
+    let mut cluster = Cluster::start();
+    edit(&mut cluster, 100, deploy("one", Default::default())).unwrap();
+    edit(&mut cluster, 1, add_key(1)).unwrap();
+    let snapshot = cluster.registry.map();
+    (2..2 + later_keys).for_each(|key| edit(&mut cluster, key.into(), add_key(key)).unwrap());
+    (cluster, snapshot)
+}
+
+fn restore_and_restart_controllers(cluster: &mut Cluster, snapshot: Map) {
+    cluster.controllers.into_iter().for_each(|host| cluster.world.kill(host));
+    cluster.registry = Memory::new(snapshot);
+    (0..3).for_each(|index| cluster.start_controller(index));
+    cluster.world.run_for(ms(20));
+}
+
+fn revoke_first_key(cluster: &mut Cluster) {
+    edit(cluster, 200, Edit::RevokeKey { app: "app".into(), label: "1".into() }).unwrap();
+}
+
+#[test]
+fn a_key_that_is_revoked_after_a_restore_is_gone_from_gateways_that_ran_through_it() {
+    for later_keys in [1, 2, 10] {
+        let (mut cluster, snapshot) = cluster_with_a_snapshot(later_keys);
+        restore_and_restart_controllers(&mut cluster, snapshot);
+        revoke_first_key(&mut cluster);
+        for gateway in 0..2 {
+            assert_eq!(cluster.gateway(gateway).uplink.map().unwrap().apps["app"].keys, [], "{later_keys}");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_was_away_until_the_restored_map_had_overtaken_its_own_is_sent_that() {
+    let (mut cluster, snapshot) = cluster_with_a_snapshot(3);
+    let away = cluster.world.host_of(cluster.gateways[1]);
+    cluster.world.pause(cluster.world.host_of(cluster.gateways[0]));
+    cluster.world.pause(away);
+    restore_and_restart_controllers(&mut cluster, snapshot);
+    revoke_first_key(&mut cluster);
+    (300..305).for_each(|id| edit(&mut cluster, id, Edit::Prune { app: "app".into() }).unwrap());
+    cluster.world.resume(away);
+    cluster.world.run_for(ms(2000));
+    assert_eq!(cluster.gateway(1).uplink.map().unwrap().apps["app"].keys, []);
+}
+
+#[test]
+fn controllers_that_ran_through_a_restore_say_so_and_bring_back_nothing() {
+    let (mut cluster, snapshot) = cluster_with_a_snapshot(0);
+    revoke_first_key(&mut cluster);
+    assert!(cluster.registry.replace(snapshot.version + 1, &snapshot, None, None).unwrap());
+    let refusal = edit(&mut cluster, 2, add_key(2));
+    assert!(matches!(&refusal, Err(Declined::NotNow(why)) if why.contains("gone back")), "{refusal:?}");
+    let complaints = cluster.status(0).roles.into_iter().flat_map(|role| role.report.waiting_for);
+    assert_eq!(complaints.filter(|it| it.contains("stop all the controllers together")).count(), 3);
+    assert_eq!(cluster.gateway(0).uplink.map().unwrap().apps["app"].keys, []);
+}
