@@ -120,6 +120,15 @@ test("later keys have no date if the cluster refuses its own", async (t) => {
   assert.deepEqual([await hence.call("f"), await hence.call("f"), keys(one).size], [7, 7, 3]);
 });
 
+test("a key that was only seconds too old is followed by dated ones", async (t) => {
+  const refuse = (response) => response.writeHead(410).end(JSON.stringify({ code: "key_expired", now: Date.now() + 10_000 }));
+  const one = await gateway(t, (response, count) => (count === 1 ? refuse(response) : ok(response, "t")));
+  const hence = client([one]);
+  await assert.rejects(hence.call("f"), { code: "key_expired", applied: "unknown" });
+  await hence.call("f");
+  assert.match(one.seen[1]["idempotency-key"], /^\w{8}-\w{4}-7/);
+});
+
 test("a refusal says that nothing was applied only of a key that was never sent before", async (t) => {
   const hence = client([await gateway(t, (response) => problem(response, 401, "unauthorized"))]);
   await assert.rejects(hence.call("f"), { applied: "no" });
