@@ -9,3 +9,6 @@
 **Tests.** "more tokens than fit a header are joined first" (client), and `a_gateway_joins_tokens_without_a_call` (end to end).
 
 **What it cost.** One more path, and a round trip for each 150 tokens.
+
+**A later review** found the same in `hence call`, where each command that runs beside others leaves a token in the folder. It now joins them in the same way.
+The test is `the_command_line_joins_more_tokens_than_fit_a_header`.

@@ -16,6 +16,8 @@ use crate::terminal::{print, spinner};
 const GIVE_UP: Duration = Duration::from_secs(30);
 /// Clocks that differ by less than this agree.
 const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
+/// Each call that runs beside others leaves a token, and proxies and gateways take only so long a header.
+const MAX_HEADER: usize = 6000;
 
 /// Calls a function and prints its result. Calls from one folder are one session
 #[derive(clap::Args, serde::Deserialize)]
@@ -77,18 +79,26 @@ impl Call {
         let mut is_in_doubt = false;
         loop {
             let gateway = gateways.next().expect("there is at least one");
-            let tokens = std::fs::read_to_string(&session).unwrap_or_default();
-            let sent = (http.post(format!("{gateway}/v1/apps/{app}/call/{function}")))
+            let held = std::fs::read_to_string(&session).unwrap_or_default();
+            let tokens = first_tokens(&held);
+            // Too many for one header are first joined, a part at a time.
+            let is_call = tokens.len() == held.len();
+            let path = if is_call { format!("call/{function}") } else { "session".into() };
+            let sent = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
                 .header("Authorization", format!("Bearer {key}"))
                 .header("Idempotency-Key", &idempotency_key)
-                .header("Hence-Session", &tokens)
+                .header("Hence-Session", tokens)
                 .send(&arguments)
                 .and_then(|mut answer| Ok((answer.body_mut().read_to_string()?, answer)));
             let problem = match sent {
                 Ok((body, answer)) => {
                     if let Some(token) = answer.headers().get("Hence-Session") {
                         // A read-only folder makes each call a session of its own.
-                        let _ = replace_tokens(&session, &tokens, token.to_str()?);
+                        let replaced = replace_tokens(&session, tokens, token.to_str()?);
+                        if !is_call {
+                            replaced?;
+                            continue;
+                        }
                     }
                     if answer.status() == 200 {
                         return Ok(body);
@@ -132,6 +142,12 @@ fn uuid_v7(date: Time) -> String {
 fn key_after_refusal(refused: Time, now: Time) -> String {
     let agrees = refused.since(now).max(now.since(refused)) < MAX_DATE_ERROR;
     if agrees { crate::random_hex::<16>() } else { uuid_v7(now) }
+}
+
+/// As many of a session's tokens as fit a header.
+fn first_tokens(held: &str) -> &str {
+    let mut commas = held.match_indices(',').map(|(at, _)| at);
+    &held[..commas.find(|&at| at > MAX_HEADER).unwrap_or(held.len())]
 }
 
 /// Puts an answer's token in place of those that its request `sent`. Other calls' tokens stay (rule 13).

@@ -123,6 +123,16 @@ fn a_gateway_joins_tokens_without_a_call() {
 }
 
 #[test]
+fn the_command_line_joins_more_tokens_than_fit_a_header() {
+    let (cluster, mut client) = Cluster::serving();
+    client.write(json!([["counter.add", "a", 1]]));
+    let session = cluster.dir().join("session");
+    std::fs::write(&session, vec![client.token.as_str(); 2000].join(",")).unwrap();
+    cluster.run("call contract nothing");
+    assert!(!std::fs::read_to_string(session).unwrap().contains(','));
+}
+
+#[test]
 fn an_old_key_is_refused_and_never_applied_twice() {
     let (_cluster, mut client) = Cluster::serving_with("--storage 3 --receipt-life-s 2");
     let (key, arguments) = (uuid_v7(SystemTime::now()), json!({"id": "a"}));
