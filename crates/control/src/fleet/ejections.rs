@@ -4,16 +4,20 @@
 //! them. But each of their misses waits for the server, and a request with many never ends.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wire::Moment;
 use wire::map::NodeId;
 
+use crate::census::SlowCaches;
+
 /// A server with no executors has little to be late for, so it stays out this long after it seems well.
 const EJECTION: Duration = Duration::from_secs(30);
 /// One machine in this many may be out. If more are slow the cause is general, and moves would add to it.
 const ONE_IN: usize = 10;
+/// However few the machines, this many silent ones may be out. They serve nothing, and any two may fail.
+const MIN_SILENT: usize = 2;
 
 #[derive(Default)]
 pub struct Ejections {
@@ -22,9 +26,10 @@ pub struct Ejections {
 
 impl Ejections {
     /// Takes the machines that could run executors, and those that are `slow` now.
-    pub fn revise(&mut self, machines: &[NodeId], slow: &BTreeSet<NodeId>, now: Moment) {
-        let allowed = machines.len().div_ceil(ONE_IN).min(machines.len().saturating_sub(1));
-        let slow = Vec::from_iter(machines.iter().copied().filter(|node| slow.contains(node)));
+    pub fn revise(&mut self, machines: &[NodeId], slow: &SlowCaches, now: Moment) {
+        let allowed = machines.len().div_ceil(ONE_IN).max(slow.silent.min(MIN_SILENT));
+        let allowed = allowed.min(machines.len().saturating_sub(1));
+        let slow = Vec::from_iter(machines.iter().copied().filter(|node| slow.nodes.contains(node)));
         let before = std::mem::take(&mut self.last_slow);
         let mut candidates = before.clone();
         candidates.retain(|node, &mut at| now < at + EJECTION && machines.contains(node));
@@ -56,7 +61,8 @@ mod tests {
     fn ejected(machines: NodeId, rounds: &[(u64, &[NodeId])]) -> Vec<NodeId> {
         let (mut ejections, machines) = (Ejections::default(), Vec::from_iter(0..machines));
         for &(second, slow) in rounds {
-            ejections.revise(&machines, &slow.iter().copied().collect(), Moment(second * 1_000_000));
+            let slow = SlowCaches { nodes: slow.iter().copied().collect(), silent: 0 };
+            ejections.revise(&machines, &slow, Moment(second * 1_000_000));
         }
         ejections.last_slow.into_keys().collect()
     }

@@ -9,7 +9,7 @@ mod ejections;
 mod plan;
 mod scaler;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use ejections::Ejections;
 use plan::{Offer, Plan};
 use scaler::{Calls, Scaler};
 
-use crate::census::MISSED;
+use crate::census::{MISSED, SlowCaches};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a
@@ -211,7 +211,7 @@ impl Fleet {
 
     /// A round, given the nodes whose cache servers are `slow`. Returns what gateways must be told of
     /// the rosters.
-    pub fn poll(&mut self, map: &Map, leads: bool, slow: &BTreeSet<NodeId>, io: &mut dyn Io) -> Vec<Invoke> {
+    pub fn poll(&mut self, map: &Map, leads: bool, slow: &SlowCaches, io: &mut dyn Io) -> Vec<Invoke> {
         let now = io.now();
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
@@ -290,7 +290,7 @@ impl Fleet {
         self.called.clear();
     }
 
-    fn assign(&mut self, map: &Map, slow: &BTreeSet<NodeId>, io: &mut dyn Io) {
+    fn assign(&mut self, map: &Map, slow: &SlowCaches, io: &mut dyn Io) {
         let now = io.now();
         let usable = |node| map.nodes.get(node).is_some_and(|node| !node.draining || node.spare);
         let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);

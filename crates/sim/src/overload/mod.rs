@@ -327,6 +327,30 @@ fn an_only_executor_leaves_a_frozen_cache_server() {
 }
 
 #[test]
+fn an_only_executor_leaves_a_second_frozen_cache_server() {
+    simulate(|round_trip| {
+        let (mut rig, traffic) = (Rig::cold(round_trip), [Traffic("page", 20.0, 0..1 << 40)]);
+        rig.cluster.scale_to(1);
+        let (start, mut frozen) = (rig.cluster.world.now(), Vec::new());
+        let server = Rc::new(Cell::new(None));
+        for _ in 0..3 {
+            let (seen, held) = (server.clone(), frozen.clone());
+            rig.cluster.world.set_filter(move |envelope| {
+                if let Message::Miss(Miss::Read { .. }) = envelope.message {
+                    seen.set(Some(envelope.to));
+                }
+                if held.contains(&envelope.from) { Fate::Hold } else { Fate::Deliver }
+            });
+            rig.offer(&traffic, 5 * SECOND);
+            frozen.push(server.get().expect("a page has missed"));
+        }
+        let after = rig.offer(&traffic, SECOND);
+        rig.finish(start);
+        rig.pages(&after).assert_all_answered();
+    });
+}
+
+#[test]
 fn stalls_of_any_node_cause_no_refusal() {
     simulate(|round_trip| {
         let (mut rig, traffic) = (Rig::warm(round_trip, USERS), usual(0.5, USERS));
