@@ -72,4 +72,4 @@ before, and take 1,014 now.
   are then lost, its request ends at once with a 504. (It now [waits 3 s](bug-two-frozen-machines-hold-call.md).)
 - That limit is each call's own. If a frozen executor also held a call further up the chain, that one is hedged too, and makes
   the call anew.
-- `Unavailable` is still tried on three callees and then by the caller, at each level of a chain.
+- `Unavailable` is still tried on three callees and then by the caller, at each level of a chain. (It is now [at one level only](bug-chain-multiplies-tries.md).)

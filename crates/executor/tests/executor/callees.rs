@@ -8,9 +8,10 @@ use hence_executor::Executor;
 use lattice::{Family, Op, Write};
 use wire::flow::{Overloaded, Resource};
 use wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Scope, Stats};
+use wire::message::miss::Miss;
 use wire::{Machine, Peer};
 
-use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, connect_cache, start};
+use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, call, connect_cache, start};
 
 const APP: &str = "import { mutation } from 'hence';
     export const leaf = mutation(() => 'here');
@@ -316,6 +317,37 @@ fn a_call_that_three_callees_cannot_take_runs_here() {
     middle.run(1);
     assert_eq!(middle.callees(), middle.choices[..3]);
     assert!(middle.has_run_it_here());
+}
+
+#[test]
+fn what_no_executor_can_read_is_not_tried_again_at_each_level_of_a_chain() {
+    let app = "import { mutation, register } from 'hence';
+        const things = register('things');
+        export const leaf = mutation((ctx) => things.get(ctx, 'a'));
+        export const middle = mutation((ctx) => ctx.call(leaf, {}, { affinity: 'a' }));";
+    let (io, mut refusal) = (&mut Outbox::default(), None);
+    let mut below = start(app, runtime::Limits::default(), io);
+    call(&mut below, 1, "middle", io);
+    connect_cache(&mut below, io);
+    for _ in 0..10 {
+        for (to, message) in std::mem::take(&mut io.sent) {
+            match message {
+                Invoke::Call(Call { id, .. }) => {
+                    below.receive(to, Invoke::Return { id, returned: Err(Refusal::Unavailable) }.into(), io)
+                }
+                Invoke::Return { returned, .. } => refusal = returned.err(),
+                _ => {}
+            }
+        }
+        if io.misses.iter().any(|(_, miss)| matches!(miss, Miss::Read { .. })) {
+            below.lost(Peer::At(address(1)), io);
+        }
+        below.poll(io);
+    }
+    let mut above = Middle::new();
+    above.answer(0, Err(refusal.expect("the leaf could not read here either")));
+    above.run(10);
+    assert_eq!((above.calls.len(), above.returns.len()), (1, 1));
 }
 
 #[test]

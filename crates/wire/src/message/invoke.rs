@@ -162,6 +162,8 @@ pub enum Refusal {
     /// This executor is leaving, or cannot reach what the request needs. Another may take it.
     Unavailable,
     TimedOut,
+    /// The same as `Unavailable`, after a call beneath it has been tried on several executors. Only the gateway tries again.
+    CalleesUnavailable,
 }
 
 impl Refusal {
