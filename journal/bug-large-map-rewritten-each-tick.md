@@ -12,5 +12,5 @@ Larger patches would have cured only changes up to their size, and every read of
 **Cost.** A cached collection of over 4 MB is missed again after each 4 KB of changes. Not measured.
 
 **An independent check** found the same in feeds, whose rows are copied for each change: one `appendMany` a tick could have a whole cache copied each time. Feeds of 256 KB or more now
-draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick`). Shorter ones still have no bound but the cache's size.
-That was found by reading: nobody has made it hold up a call, so it has no test.
+draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick`). Shorter ones draw at a 256th, so a cache copies at most
+1 GB of them in a second, and then drops those that change. The same test shows that. No call was seen to be held up by them, and the cost was not measured.

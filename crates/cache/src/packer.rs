@@ -16,10 +16,11 @@ const MAX_PARTIAL_BYTES: usize = 128 << 10;
 const REWRITTEN_BYTES_A_SECOND: usize = 4 << 20;
 /// One that is no larger than a few patches does not count.
 const MIN_REWRITTEN_BYTES: usize = 16 << 10;
-/// A feed is copied for each change, which is about this many times as fast. Only long ones count, since one post
-/// may rightly reach thousands of others.
+/// A feed is copied for each change, which is about this many times as fast. Short ones count for less still, since
+/// one post may rightly reach thousands of them.
 const COPYING_SPEEDUP: usize = 32;
-const MIN_COPIED_BYTES: usize = 256 << 10;
+const SHORT_FEED_BYTES: usize = 256 << 10;
+const SHORT_FEED_DISCOUNT: usize = 8;
 const WHOLE: &str = "the writer's own rows are whole";
 
 /// Packs payloads, in buffers that it keeps.
@@ -80,9 +81,9 @@ impl Packer {
         let head = Head { since: change.last, previous, ..Head::default() };
         self.payload.clear();
         if change.key.family.kind() == Kind::Feed {
-            if row.payload().len() >= MIN_COPIED_BYTES {
-                self.spend(row.payload().len() / COPYING_SPEEDUP)?;
-            }
+            let bytes = row.payload().len();
+            let discount = if bytes < SHORT_FEED_BYTES { SHORT_FEED_DISCOUNT } else { 1 };
+            self.spend(bytes / COPYING_SPEEDUP / discount)?;
             payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
             return Some(head);
         }

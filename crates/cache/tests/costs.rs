@@ -71,8 +71,8 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
         |id: usize| Key { family: Family::new("app", "threads", Kind::Feed), id: id.to_string().into() };
     let append = |bytes| Op::Append { entry: "1".repeat(bytes).as_str().into(), keep: 100 };
     let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
-    let kept = |feeds, bytes| {
-        let (mut cache, mut value) = (cache(32 << 20), Value::empty(Kind::Feed));
+    let kept_in = |capacity, feeds, bytes| {
+        let (mut cache, mut value) = (cache(capacity), Value::empty(Kind::Feed));
         let Value::Feed(feed) = &mut value else { unreachable!() };
         feed.widen(100);
         value.apply(&append(bytes), &origin(START));
@@ -84,6 +84,8 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
         }
         cache.keys()
     };
+    let kept = |feeds, bytes| kept_in(32 << 20, feeds, bytes);
     assert_eq!([kept(1, 1_000_000), kept(200, 50_000)], [1, 200]);
     assert!(kept(10, 1_000_000) < 5);
+    assert!(kept_in(512 << 20, 500, 200_000) < 250, "shorter feeds are copied without bound");
 }
