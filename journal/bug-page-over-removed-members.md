@@ -4,11 +4,11 @@
 
 **Cause.** A page is bounded by what it returns, and tombstones return nothing.
 
-**Fix.** After 1,000 tombstones the read counts as cold, so a worker does it.
+**Fix.** After 1,000 tombstones, or as many removes that are not folded yet, the read counts as cold, so a worker does it.
 
-**What stays.** The worker still goes through them all, until a merge drops them. Removes that are not folded yet are still passed on
-the serving thread, and are bounded only by the store's memory.
+**What stays.** The worker still goes through them all, until a merge drops them. The serving thread still lists a key's unfolded
+changes for the worker, as for any cold read. They are bounded by a quarter of the store's memory.
 
-**Test.** `a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker`.
+**Tests.** `a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker`, and the same for `unfolded_removes`.
 
 **Cost.** Such a page goes over its first 1,000 tombstones up to four times. Not measured.

@@ -13,7 +13,7 @@ use world::Random;
 use super::model::{Model, family};
 use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open, write};
 use crate::compaction::{self, Collector, Limits};
-use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk};
+use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk, Rows};
 use crate::export::{Export, Ingest};
 use crate::fold::Backlog;
 use crate::history::{History, Unread};
@@ -189,4 +189,32 @@ fn a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker() {
     }
     reader.mode = Mode::Waiting;
     assert!(matches!(read(&reader).unwrap().value, Value::Set(set) if set.get("05000").is_some()));
+}
+
+#[test]
+fn a_page_that_begins_with_very_many_unfolded_removes_is_left_to_a_worker() {
+    let (family, member) = (lattice::Family(Kind::Set as u64), |index: u32| format!("{index:05}").into());
+    let record = |time, ops: Vec<Op>| {
+        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(time - 1)) };
+        let write = |op| Write { family, op, ids: ["id".into()].into() };
+        Arc::new(Record { origin, writes: ops.into_iter().map(write).collect() })
+    };
+    let inserts = record(1, (0..6000).map(|index| Op::Insert(member(index))).collect());
+    let removes = record(2, (0..5000).map(|index| Op::Remove(member(index))).collect());
+    let mut history = History::new(Rows::default(), Time::ZERO, Span::ALL.into());
+    history.extend(vec![inserts, removes], Time(2), None);
+    let want =
+        Want { key: Key { family, id: "id".into() }, selector: Selector::Page { after: None, limit: 1 } };
+    let mut read = |mode| {
+        history.newest.read(
+            &Reader::new(Rows::default(), mode),
+            &want,
+            Place::of("id"),
+            Time(2),
+            &mut (1 << 20),
+        )
+    };
+    let on_serving_thread = read(Mode::Cached);
+    assert!(matches!(on_serving_thread, Err(Unread::Fault(Fault::Cold))), "it went through them all");
+    assert!(matches!(read(Mode::Waiting).unwrap().value, Value::Set(set) if set.get("05000").is_some()));
 }
