@@ -12,6 +12,8 @@ use wire::map::{Declaration, Map, Node, Role};
 use wire::message::admin::{Admin, Command, Reply};
 use wire::{Address, Machine, Message, Moment, Peer, Settings};
 
+use super::cluster::Cluster;
+use super::damage::seconds;
 use super::serving::Outbox;
 use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, Schema};
 
@@ -25,6 +27,25 @@ impl Input for Slow {
 
     fn next(&mut self) -> Next {
         if self.0.get() { Next::End } else { Next::Pending }
+    }
+}
+
+/// An input of this many batches, each of one line.
+struct Lines(u32, Option<(Schema, u32)>);
+
+impl Input for Lines {
+    fn rewind(&mut self, schema: Schema, _: u32) -> bool {
+        self.1 = Some((schema, 0));
+        true
+    }
+
+    fn next(&mut self) -> Next {
+        let Some((schema, read)) = self.1.as_mut().filter(|(_, read)| *read < self.0) else {
+            return Next::End;
+        };
+        *read += 1;
+        let line = format!(r#"{{"family": "map", "id": "{read}", "value": {{"x": 1}}}}"#);
+        Batch::parse(line.as_bytes(), schema).map_or_else(|bad| Next::Failed(bad.why), Next::Batch)
     }
 }
 
@@ -110,4 +131,27 @@ fn a_map_with_a_field_twice_is_refused() {
     let schema = Schema::of(&import(Time::ZERO, None, Phase::Staging));
     let line = br#"{"family": "map", "id": "a", "value": {"x": 1, "y": 2, "\u0078": 3}}"#;
     assert!(Batch::parse(line, &schema).is_err_and(|bad| bad.why.contains("twice")));
+}
+
+#[test]
+fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let (map, id) = (cluster.map(), cluster.ledger().closed);
+    let import =
+        Some(Import { name: "name".into(), ends: vec![None; 2], ..import(id, None, Phase::Staging) });
+    cluster.restore_registry(Map { version: map.version + 1, import, ..map }, 0);
+    let mut send = |part, batches| {
+        let request =
+            ImportRequest { app: "test".into(), name: "name".into(), part, parts: 2, window_bytes: 1 };
+        let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
+        cluster.world.start(host, host.address(1), Importer::new(map, request, Lines(batches, None)));
+        cluster.world.run_for(seconds(4));
+        let outcome = cluster.world.inspect::<Importer<Lines>>(host.address(1)).unwrap().outcome();
+        cluster.world.kill(host);
+        outcome
+    };
+    assert!(send(0, 1).is_none());
+    assert!(matches!(send(0, 3), Some(Err(ImportError::OtherInput))));
+    send(1, 0);
+    assert_ne!(cluster.map().import.unwrap().phase, Phase::Staging, "the stores never prepare");
 }
