@@ -25,5 +25,7 @@ that early. One bound on the whole document was not tried: placement would have 
 (`a_known_name_is_no_way_round…`), an import's copy of the families was not counted (`an_imports_copy_of_the_families…`), and `--ledgers` allowed more than fit.
 A real cluster whose map had 1.7 MB of JSON went on through two lost leaders, a restart of its controller and a deploy.
 
-**What is left.** What is kept of a ledger's lost records is listed by span, with no bound: up to about 0.3 MB for each ledger that is given up, at 16,384 ranges. So `hence ledger recover` of
-several ledgers at that size can need a larger `--max-request-bytes`, as the error then says. `known_issue_the_largest_map_has_no_room…` shows the size; no cluster was run so, and no fix was tried.
+**Settlements** had no bound either: what is kept of a ledger's lost records took up to 0.3 MB for each ledger at 16,384 ranges. They now list 4,096 spans
+at most (rule 142). A loss that needs more is settled as keeping none, so every store sets its rows aside, and `hence ledger recover` picks the newest for each span by a
+[salvage](bug-range-lost-with-one-store.md), which goes through a ledger. That costs a second writing of the chosen rows, and keys from before the recovery get 410.
+The tests are `rule_142_…` and `the_largest_map_has_room_to_settle_the_loss_of_every_ledger`. No real cluster was run so. A denser encoding was considered, but any grows with ranges times ledgers.

@@ -31,5 +31,5 @@ have every range. The test is `rule_72_a_store_from_another_branch_…`. `Pulse`
 
 **Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that the map does not list, and that stays away for 16 branches, cannot tell that it was on another
 (`known_issue_a_node_that_the_map_lacks_for_16_branches_cannot_find_a_fork`).
-If some range is only on stores that knew the other branch, all such stores keep their rows after `hence ledger recover`, as to drop them would lose older keys too. They can then
-differ from their peers until their folders are emptied (`known_issue_replicas_that_all_knew_…`). The two branches cannot be compared by time, so the settling of a loss (rule 92) does not serve.
+If some range is only on stores that knew the other branch, all such stores keep their rows after `hence ledger recover`, as to drop them would lose older keys too. The command then
+[picks one replica's](bug-fork-leaves-replicas-apart.md). The two branches cannot be compared by time, so the settling of a loss (rule 92) does not serve.

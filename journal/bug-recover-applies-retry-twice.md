@@ -18,4 +18,5 @@ receipt's life before its date, and whatever is before it by today's clocks.
 **Tests.** `a_recovery_that_loses_nothing_refuses_no_call_that_waited_for_it` on real processes,
 `clocks_that_were_far_ahead_at_a_recovery_cost_no_new_key_once_they_are_right`, and `a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new`.
 
-**Cost.** If any lost record is kept, keys that were made during the outage get 410 too.
+**Cost.** If any lost record is kept, keys that were made during the outage get 410 too. So they do if all the stores of some span
+are down at the settlement. Those may or may not have folded the key's first try, and no node that is up can tell, so it is refused until they are back.

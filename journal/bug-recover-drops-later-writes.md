@@ -18,4 +18,4 @@ Two older tests expect an empty key, and now first wait until the ledgers have t
 leader of every ledger. If a ledger trims between its answer and the record, the command fails at its timeout and can be run again.
 
 **An independent check** read a damaged folder of the earlier build, and gave up its id: the later write was kept. An older write whose
-row is sound now [needs the flag](bug-recover-erases-sound-rows.md), and with it is still lost: `known_issue_an_id_is_given_up_with_its_sound_rows`.
+row is sound now [needs the flag](bug-recover-erases-sound-rows.md), and is then salvaged.

@@ -10,10 +10,15 @@ missing span in which it has an old folder, or rows that it has not found to be 
 lost, unless it is given `--without-missing-files`. Replicas that were all started on empty folders need no flag, as before.
 
 **An independent check** found that the first fix asked only about spans wider than an id, so one bad value still cost its id's other
-keys unasked. A reread now looks round the damaged blocks for any value of those ids. With the flag the unit is still the id: an index
-says which ids a block had and not which families, and older rows without the newer could bring back what was deleted.
+keys unasked. A reread now looks round the damaged blocks for any value of those ids.
+
+**With the flag** the whole id still went. Now the command saves a [salvage](bug-range-lost-with-one-store.md) (rule 141). The chosen store
+keeps each key whose rows it can read in every run, down to one that hides the older. The index says at which key each of an id's blocks
+ends, so a key that a damaged block may have had is given up, and nothing comes back from under it. Those keys alone get the replay from the
+ledgers' trim. Keys are not combined from several stores, which is why the flag is still asked for.
 
 **Tests.** `the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked`, `rows_whose_manifests_are_lost_are_not_given_up_unasked`,
-`the_sound_rows_of_a_lost_id_are_given_up_only_if_asked` and `a_lost_id_is_said_to_have_sound_rows_just_if_it_has`.
+`the_sound_rows_of_a_lost_id_are_given_up_only_if_asked`, `a_lost_id_is_said_to_have_sound_rows_just_if_it_has`,
+`rule_141_a_lost_id_keeps_its_sound_keys` and `a_salvaged_id_has_each_write_once_and_no_value_from_under_a_damaged_one`.
 
 **Cost.** A store's heartbeat has one more list. The flag is also asked for where the sound value is an overwritten one.

@@ -4,7 +4,7 @@ use causal::Time;
 use lattice::spans::Spans;
 use wire::Moment;
 use wire::loss::{Kept, Prefix, Remnant, Settlement};
-use wire::map::{Map, Role};
+use wire::map::{MAX_KEPT_SPANS, Map, Role};
 use wire::message::replicate::Stretch;
 
 use crate::census::Census;
@@ -40,7 +40,13 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
             let floor = floor(map, &remnants, remnants.len() < stores().count());
             Settlement { ledger, loss, floor, changed: frontier, kept: Vec::new() }
         });
+        let settled = new.kept.len();
         add(&mut new, remnants, map.version + 1);
+        if !has_room(map, &new.kept[settled..]) {
+            // Rule 142: every store gives way, and the choice is left to a salvage, which is not kept in the map.
+            new.kept.truncate(settled);
+            new.floor = loss.through;
+        }
         (old != Some(&new)).then_some(Settlement { changed: frontier, ..new })
     })?;
     let mut draft = map.clone();
@@ -48,6 +54,13 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
     draft.settlements.retain(|old| key(old) != key(&settlement));
     draft.settlements.push(settlement);
     Some(draft)
+}
+
+/// Whether the map can take these entries. A single span always fits, as the loss itself has taken as much.
+fn has_room(map: &Map, added: &[Kept]) -> bool {
+    let spans = |kept: &[Kept]| kept.iter().map(|kept| kept.spans.len()).sum::<usize>();
+    let listed: usize = map.settlements.iter().map(|settlement| spans(&settlement.kept)).sum();
+    spans(added) <= 1 || listed + spans(added) <= MAX_KEPT_SPANS
 }
 
 /// An empty disk must not pass for the last copy of anything. Nor may one that is far behind, if a store that is down

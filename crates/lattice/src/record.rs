@@ -33,6 +33,20 @@ pub enum Op {
     Discard(Box<[Span]>),
     /// The same, but only what was written up to this earlier time is given up. Ledgers have the later records.
     DiscardThrough(Time, Box<[Span]>),
+    /// An operator makes some spans go on from rows that stores have set aside. No two overlap.
+    Salvage(Box<[Salvage]>),
+}
+
+/// One store's rows take the place of whatever any other has in some spans. Ledgers have the later records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// The number of its node.
+    pub store: u32,
+    /// The time of the rows.
+    pub base: Time,
+    /// If the rows are damaged, each key that cannot be read gives up what was written up to this time.
+    pub discard_through: Option<Time>,
+    pub spans: Box<[Span]>,
 }
 
 impl Op {
@@ -92,6 +106,7 @@ impl Op {
             | Op::AssignField(_, Some(json)) => json.len(),
             Op::Append { entry, .. } => entry.len(),
             Op::Discard(spans) | Op::DiscardThrough(_, spans) => size_of_val(&**spans),
+            Op::Salvage(salvages) => salvages.iter().map(|it| 24 + size_of_val(&*it.spans)).sum(),
             _ => 0,
         };
         let seen = self.seen().map_or(0, |seen| 8 + 8 * seen.references().len());
@@ -121,6 +136,11 @@ impl Write {
     /// The one write of a record that gives up what was written to some spans until `through`.
     pub fn discard_through(through: Time, spans: Box<[Span]>) -> Write {
         Write { family: Family(0), op: Op::DiscardThrough(through, spans), ids: SmallVec::new() }
+    }
+
+    /// The one write of a record that makes some spans go on from rows that are set aside.
+    pub fn salvage(salvages: Box<[Salvage]>) -> Write {
+        Write { family: Family(0), op: Op::Salvage(salvages), ids: SmallVec::new() }
     }
 
     /// How much larger than its weight it is once each key has its own copy of the op, as in a store's rows.
@@ -190,10 +210,18 @@ impl Record {
         }
     }
 
-    /// Whether it changes keys that it does not name, as an import and a discard do. Every follower of any span
-    /// is sent such a record, and to all but stores it is a gap in the changes.
+    /// The rows that this record salvages, if it is such a record.
+    pub fn salvaged(&self) -> Option<&[Salvage]> {
+        match &self.writes[..] {
+            [Write { op: Op::Salvage(salvages), .. }] => Some(salvages),
+            _ => None,
+        }
+    }
+
+    /// Whether it changes keys that it does not name, as an import, a discard and a salvage do. Every follower of any
+    /// span is sent such a record, and to all but stores it is a gap in the changes.
     pub fn is_bulk(&self) -> bool {
-        self.import().is_some() || self.discarded().is_some()
+        self.import().is_some() || self.discarded().is_some() || self.salvaged().is_some()
     }
 
     /// The part that touches the wanted keys, if there is any.

@@ -13,8 +13,8 @@ use hence_registry::{Backend, EtcdConfig, Location, Tls, document, open};
 use lattice::{Place, Span};
 use wire::loss::{Kept, Prefix, Settlement};
 use wire::map::{
-    App, Branch, CodeId, End, Epoch, MAX_LEDGERS, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map, Member, Move,
-    Node, Range, Role, Scale,
+    App, Branch, CodeId, End, Epoch, MAX_KEPT_SPANS, MAX_LEDGERS, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map,
+    Member, Move, Node, Range, Role, Scale,
 };
 use wire::message::invoke::Bundle;
 use wire::message::replicate::Stretch;
@@ -336,6 +336,19 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
     Map { nodes, ranges, ledgers: (0..MAX_LEDGERS).map(epoch).collect(), ..first_map() }
 }
 
+fn grow(map: &mut Map, random: &mut fastrand::Rng) {
+    map.nodes.get_mut(&0).unwrap().dir.extend((0..20_000).map(|_| random.alphanumeric()));
+}
+
+/// Has the nodes take all the room that they and apps may.
+fn pad_nodes(map: &mut Map, random: &mut fastrand::Rng) {
+    let taken = |map: &Map| document::encode_compressed(&(&map.nodes, &map.apps)).len();
+    assert!(taken(map) < MAX_NODES_AND_APPS_BYTES * 2 / 3, "the fleet leaves apps no room: {}", taken(map));
+    while taken(map) < MAX_NODES_AND_APPS_BYTES {
+        grow(map, random);
+    }
+}
+
 #[test]
 fn etcd_holds_the_largest_map_and_names_the_cause_if_one_is_too_large() {
     let (folder, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
@@ -352,37 +365,36 @@ fn etcd_holds_the_largest_map_and_names_the_cause_if_one_is_too_large() {
             .expect("etcd answers")
     };
     let mut map = largest_map(&mut random);
-    let taken = |map: &Map| document::encode_compressed(&(&map.nodes, &map.apps)).len();
-    assert!(taken(&map) < MAX_NODES_AND_APPS_BYTES * 2 / 3, "the fleet leaves apps no room: {}", taken(&map));
-    let mut grow =
-        |map: &mut Map| map.nodes.get_mut(&0).unwrap().dir.extend((0..20_000).map(|_| random.alphanumeric()));
-    while taken(&map) < MAX_NODES_AND_APPS_BYTES {
-        grow(&mut map);
-    }
+    pad_nodes(&mut map, &mut random);
     assert!(store(&map).unwrap());
     assert!((0..20).find_map(|_| backend.read().ok()).flatten().as_ref() == Some(&map));
 
     map.version += 1;
-    (0..40).for_each(|_| grow(&mut map));
+    (0..40).for_each(|_| grow(&mut map, &mut random));
     let refusal = store(&map).unwrap_err().to_string();
     assert!(refusal.contains("--max-request-bytes"), "{refusal}");
 }
 
 /// Stores that were sent different amounts of a lost log divide the key space between them, and the map lists each share.
 #[test]
-#[should_panic(expected = "etcd would refuse")]
-fn known_issue_the_largest_map_has_no_room_to_settle_the_loss_of_several_ledgers() {
-    let mut map = largest_map(&mut fastrand::Rng::with_seed(1));
-    let loss = Stretch { after: Time(1), through: Time(9) };
-    let share = |first: usize| Kept {
-        spans: map.ranges[first..].iter().step_by(2).map(|range| range.span).collect(),
-        prefix: Prefix { frontier: Time(2 + first as u64), newest: Time(2 + first as u64) },
-        version: 1,
+fn the_largest_map_has_room_to_settle_the_loss_of_every_ledger() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut map = largest_map(&mut random);
+    pad_nodes(&mut map, &mut random);
+    let mut time = || Time(random.u64(1_800 << 40..1_900 << 40));
+    let mut spans = map.ranges.iter().map(|range| range.span);
+    let settlement = |ledger| {
+        let (loss, floor, changed) = (Stretch { after: time(), through: time() }, time(), time());
+        let share = |span| Kept {
+            spans: vec![span],
+            prefix: Prefix { frontier: time(), newest: time() },
+            version: 1,
+        };
+        let kept = spans.by_ref().take(MAX_KEPT_SPANS / usize::from(MAX_LEDGERS) + 1).map(share).collect();
+        Settlement { ledger, loss, floor, changed, kept }
     };
-    let kept = vec![share(0), share(1)];
-    let settlement =
-        |ledger| Settlement { ledger, loss, floor: Time(1), changed: Time(9), kept: kept.clone() };
-    map.settlements = (0..4).map(settlement).collect();
+    map.settlements = (0..MAX_LEDGERS).map(settlement).collect();
     let bytes = document::encode_compressed(&map).len();
+    println!("{bytes}");
     assert!(bytes < 1536 << 10, "etcd would refuse {bytes} bytes");
 }

@@ -14,7 +14,7 @@ use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::busy;
 use crate::compaction::{Compactor, Limits};
-use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes};
+use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes, Version};
 use crate::history::History;
 use crate::import::{Situation, Stager};
 use crate::replica::{Pressure, REREAD_PAUSE, Replica};
@@ -190,8 +190,9 @@ impl Store {
                 return Ok(());
             }
             tracing::warn!(
-                "it keeps rows of a branch that was given up, as they may be the last; run `hence verify`"
+                "its rows are of a branch that was given up, but may be the last; they are set aside"
             );
+            engine.commit(Version::dispute_branch)?;
         }
         self.overruled = None;
         self.replica = Replica::open(self.uplink.node(), map, engine.clone(), self.default_memory)?;

@@ -68,7 +68,13 @@ impl Room {
             // Its data is on the stores' disks already, and ranges cannot move until it is saved.
             _ if matches!(writes, [Write { op: Op::Import(_), .. }]) => true,
             // Ledgers do not trim until what is lost has been given up.
-            _ if matches!(writes, [Write { op: Op::Discard(_) | Op::DiscardThrough(..), .. }]) => true,
+            _ if matches!(
+                writes,
+                [Write { op: Op::Discard(_) | Op::DiscardThrough(..) | Op::Salvage(_), .. }]
+            ) =>
+            {
+                true
+            }
             Room::ForDeletes => {
                 writes.is_empty() || (ops().any(Op::deletes) && ops().all(|op| op.deletes() || is_number(op)))
             }

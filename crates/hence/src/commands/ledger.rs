@@ -38,7 +38,7 @@ pub enum Ledger {
 }
 
 impl Ledger {
-    /// Returns once each ledger that needed help has a new epoch.
+    /// Returns once each ledger that needed help has a new epoch, and the stores have had time to agree.
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let Ledger::Recover { mut ledgers, without_latest_members } = self;
         let status = cluster.status()?;
@@ -95,7 +95,8 @@ impl Ledger {
             let unmet = orders.first().map(|(ledger, _)| format!("ledger {ledger} has no new epoch"));
             Ok(unmet
                 .or(copying.keys().next().map(|ledger| format!("ledger {ledger} is copying what is left"))))
-        })
+        })?;
+        super::lost::settle_stores(cluster)
     }
 }
 
@@ -162,6 +163,11 @@ fn asks(status: &Status, ledger: LedgerId) -> bool {
 /// Whether the ledger's current epoch has a leader at work, and no node asks for it to be recovered.
 fn is_sound(status: &Status, ledger: LedgerId) -> bool {
     !asks(status, ledger) && leader_report(status, ledger).is_some()
+}
+
+/// Whether stores can follow every ledger.
+pub fn all_have_leaders(status: &Status) -> bool {
+    (0..).zip(&status.map.ledgers).all(|(ledger, _)| is_sound(status, ledger))
 }
 
 /// The report of the current epoch's leader, and its line for that ledger.

@@ -35,14 +35,14 @@ pub enum Storage {
     },
     /// Gives up the ids that no store can read, so that the cluster can go on without them
     ///
-    /// Every key with such an id becomes empty, in every app and family, and loses the writes that were made since
-    /// the damage too. This cannot be undone. If a disk is failing its reads, mend it first: its rows then come
+    /// Every key with such an id, in every app and family, keeps only the writes that the ledgers still have, unless
+    /// a store has older rows of it. This cannot be undone. If a disk is failing its reads, mend it first: its rows then come
     /// back by themselves.
     Recover {
         /// Go on although stores are down, and so give up whatever only they can read
         #[arg(long)]
         without_down_stores: bool,
-        /// Go on although the lost spans hold sound rows too, and so erase every id in them, which may be all ids
+        /// Go on although the lost spans hold sound rows too, and so erase each key in them that no one store can read whole, which may be all keys
         #[arg(long)]
         without_missing_files: bool,
     },

@@ -231,6 +231,7 @@ fn the_sound_rows_of_a_lost_id_are_given_up_only_if_asked() {
     let refusal = cluster.refuses("storage recover");
     assert!(refusal.contains("--without-missing-files"), "{refusal}");
     cluster.run("storage recover --without-missing-files");
+    assert_eq!(client.read(json!([["counter.get", "victim"]]))[0], 7);
     cluster.wait_until_whole();
 }
 

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use causal::Time;
-use lattice::{Place, Span};
+use lattice::{Place, Salvage, Span, Write};
 use wire::map::{NodeId, Role};
 use wire::message::admin::Status;
-use wire::message::control::Detail;
+use wire::message::control::{Detail, Flaw, Salvageable};
 
 use lattice::spans::Spans;
 
@@ -24,19 +24,37 @@ pub struct Lost {
     pub files: BTreeSet<(NodeId, String)>,
     /// The stores that have rows in these places which are not known to be damaged, though they cannot use them.
     pub unusable: BTreeSet<NodeId>,
+    /// Where some of those rows cannot be salvaged whole.
+    in_pieces: Spans,
+    /// The rows that can be salvaged, by store. The best come first.
+    salvageable: Vec<(NodeId, Salvageable)>,
+}
+
+/// How the cluster can go on without what is lost.
+pub struct Remedy {
+    /// Each is for a record of its own.
+    pub writes: Vec<Write>,
+    /// Whether they could erase rows that no damage is known to have touched, and that nothing as good replaces (rule 90).
+    pub may_erase_sound_rows: bool,
 }
 
 impl Lost {
     /// A place counts if some store that is to hold it is up, and every store that is up lacks it.
     pub fn of(status: &Status) -> Lost {
         let (mut missing, mut rereads, mut whole) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
-        let (mut files, mut unusable) = (Vec::new(), Vec::new());
+        let (mut files, mut unusable, mut in_pieces, mut salvageable) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for store in status.roles.iter().filter(|role| role.role == Role::Store && role.up) {
             if let (Some(report), Detail::Store(ranges)) = (&store.report.missing, &store.report.detail) {
                 missing.insert(store.node, Spans::from_iter(report.spans.iter().copied()));
                 rereads.insert(store.node, report.rereads);
                 files.extend(report.files.iter().map(|file| (store.node, file)));
                 unusable.extend(report.unusable.iter().map(|&span| (store.node, span)));
+                salvageable.extend(report.salvageable.iter().map(|rows| (store.node, rows.clone())));
+                let complete = report.salvageable.iter().filter(|rows| rows.flaw != Flaw::Damaged);
+                let complete = complete.flat_map(|rows| &rows.spans).copied().collect();
+                in_pieces
+                    .extend(Spans::from_iter(report.unusable.iter().copied()).difference(&complete).iter());
                 whole.extend(&report.strays);
                 whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
             }
@@ -51,8 +69,14 @@ impl Lost {
         let spans = Spans::from_iter(spans).difference(&whole.into_iter().collect());
         files.retain(|(_, file)| spans.overlaps(file.span));
         unusable.retain(|&(_, span)| spans.overlaps(span));
+        salvageable.retain(|(_, rows)| rows.spans.iter().any(|&span| spans.overlaps(span)));
+        // Newer rows have more of what a ledger lost. After a fork they lack more of the branch that goes on.
+        salvageable
+            .sort_by_key(|(_, it)| (it.flaw, if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 }));
         Lost {
             spans,
+            salvageable,
+            in_pieces: in_pieces.into_iter().collect(),
             unusable: unusable.into_iter().map(|(node, _)| node).collect(),
             files: files.into_iter().map(|(node, file)| (node, file.name.clone())).collect(),
             unheard: stores.filter(|node| !missing.contains_key(node)).collect(),
@@ -60,9 +84,35 @@ impl Lost {
         }
     }
 
-    /// Whether to give these places up could erase rows that no damage is known to have touched (rule 90).
+    /// Whether these places have rows that no damage is known to have touched.
     pub fn may_have_sound_rows(&self) -> bool {
         !self.files.is_empty() || !self.unusable.is_empty()
+    }
+
+    /// Whether some store has undamaged rows in these places, which a ledger's recovery has left out of step.
+    pub fn has_disputed_rows(&self) -> bool {
+        self.salvageable.iter().any(|(_, rows)| rows.flaw != Flaw::Damaged)
+    }
+
+    /// Salvages the best rows that there are for each place, and gives up the rest. The ledgers have every record
+    /// after `trimmed`.
+    pub fn remedy(&self, trimmed: Time) -> Remedy {
+        let (mut rest, mut salvages) = (self.spans.clone(), Vec::new());
+        for (store, rows) in self.salvageable.iter().filter(|(_, rows)| rows.base >= trimmed) {
+            let spans = rest.intersection(&rows.spans.iter().copied().collect());
+            rest = rest.difference(&spans);
+            let discard_through = (rows.flaw == Flaw::Damaged).then_some(trimmed);
+            let salvage =
+                Salvage { store: *store, base: rows.base, discard_through, spans: spans.iter().collect() };
+            salvages.extend((!spans.is_empty()).then_some(salvage));
+        }
+        let is_too_old = |(_, rows): &(_, Salvageable)| rows.spans.iter().any(|&span| rest.overlaps(span));
+        let may_erase_sound_rows = !self.files.is_empty()
+            || !self.in_pieces.intersection(&self.spans).is_empty()
+            || self.salvageable.iter().any(is_too_old);
+        let salvage = (!salvages.is_empty()).then(|| Write::salvage(salvages.into()));
+        let discard = (!rest.is_empty()).then(|| Write::discard_through(trimmed, rest.iter().collect()));
+        Remedy { writes: salvage.into_iter().chain(discard).collect(), may_erase_sound_rows }
     }
 
     /// They are in order.
@@ -85,7 +135,7 @@ impl Lost {
         self.spans.iter().map(Span::fraction).sum()
     }
 
-    /// Whether these places can be read again, by a `status` from after a record at `time` gave them up.
+    /// Whether these places can be read again, by a `status` from after the last record of their remedy, at `time`.
     pub fn is_over(&self, status: &Status, time: Time) -> bool {
         let reports =
             status.roles.iter().filter(|role| role.up).filter_map(|role| match &role.report.detail {

@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use causal::Time;
 use lattice::Span;
 use lattice::spans::Spans;
@@ -14,7 +15,7 @@ use wire::message::control::MissingFile;
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
 use super::roster::Roster;
-use super::set_aside::{ClosedRun, SetAside, TableAddress};
+use super::set_aside::{ClosedRun, SetAside, Standing, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Purge, Run, Slice, Version};
@@ -55,6 +56,9 @@ struct Appendix {
     /// For each entry of `set_aside`.
     newest_set_aside: Vec<Newest>,
 }
+
+/// It follows the appendix in the same way, and has an entry for each of `set_aside`.
+type Standings = Vec<Standing>;
 
 #[derive(Serialize, Deserialize)]
 struct ListedSetAside {
@@ -121,8 +125,9 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         rosters: rosters(version),
         newest_set_aside: version.set_aside.iter().map(|kept| kept.newest.clone()).collect(),
     };
+    let standings: Standings = version.set_aside.iter().map(|kept| kept.standing).collect();
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest, appendix), 0, shared.sector);
+    put_twice(&mut bytes, &(FORMAT, manifest, appendix, standings), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -168,13 +173,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     if take_either::<Format>(bytes.clone()).is_some_and(|(format, _)| format != FORMAT) {
         return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
     }
-    let without_appendix = || {
-        let ((format, manifest), is_sound) = take_either(bytes.clone())?;
-        Some(((format, manifest, Appendix::default()), is_sound))
-    };
-    let ((_, manifest, appendix), is_sound) = take_either::<(Format, Manifest, Appendix)>(bytes.clone())
-        .or_else(without_appendix)
-        .ok_or(failure)?;
+    let ((_, manifest), is_sound) = take_either::<(Format, Manifest)>(bytes.clone()).ok_or(failure)?;
+    let (appendix, standings) = take_appendices(bytes).unwrap_or_default();
     if !is_sound {
         tracing::warn!("one copy of the store's manifest is damaged, so the other is used");
     }
@@ -210,7 +210,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         let files = files.into_iter().map(|number| opener.claim(number)).collect();
         let newest = appendix.newest_set_aside.get(index).cloned();
         let newest = newest.unwrap_or_else(|| Newest::all(base.unwrap_or_default()));
-        version.set_aside.push(SetAside { spans, base, given_up, newest, runs, files });
+        let standing = standings.get(index).copied().unwrap_or_default();
+        version.set_aside.push(SetAside { spans, base, given_up, standing, newest, runs, files });
     }
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
@@ -235,7 +236,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         // Without a table's footer it is not known which files are its blobs, so all are kept.
         let files = numbers.iter().map(|&number| opener.claim(number)).collect();
         let newest = version.newest.clone();
-        let mut kept = SetAside { spans: spans.clone(), base: None, given_up: None, newest, runs, files };
+        let mut kept = SetAside { newest, runs, files, ..SetAside::new(spans.clone(), None, &[]) };
         if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
             kept.base = Some(*base);
             kept.remove(&whole.complement());
@@ -255,6 +256,14 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         .filter(|number| !needed.contains_key(number))
         .for_each(|&number| folder.remove(&file_name(number)));
     Ok((version, damage))
+}
+
+/// What follows the manifest in its file, as far as the build that wrote it went.
+fn take_appendices(bytes: Bytes) -> Option<(Appendix, Standings)> {
+    if let Some(((.., appendix, standings), _)) = take_either::<(Format, Manifest, _, _)>(bytes.clone()) {
+        return Some((appendix, standings));
+    }
+    take_either::<(Format, Manifest, _)>(bytes).map(|((.., appendix), _)| (appendix, Vec::new()))
 }
 
 /// Opens the runs that were set aside, and returns them with the tables that do not open.

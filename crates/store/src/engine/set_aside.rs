@@ -1,5 +1,5 @@
-//! Rows that could not be read. They leave the runs, so that folds and merges go on without them, but their files
-//! stay as they are. A read that failed may succeed later, and this may be the last copy.
+//! Rows that could not be read, or that may differ from other replicas'. They leave the runs, so that folds and merges
+//! go on without them, but their files stay as they are. A read that failed may succeed later, and this may be the last copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use lattice::Span;
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 use wire::loss::Newest;
+use wire::message::control::Flaw;
 
 use super::files::Claim;
 use super::table::Table;
@@ -33,7 +34,42 @@ impl TableAddress {
 /// The slices of a run, with their tables closed.
 pub type ClosedRun = Vec<(TableAddress, Span)>;
 
-/// The rows of some spans, as they were when they were found damaged. They are kept until the spans are whole
+/// Whether a store may go on from rows that it has set aside (rule 140).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// They are what any replica had at their time.
+    #[default]
+    Agreed,
+    /// Only once an operator has chosen them.
+    Disputed(Flaw),
+    /// An operator has, by a [`lattice::Salvage`] at this time.
+    Chosen { time: Time, discard_through: Option<Time> },
+}
+
+impl Standing {
+    pub fn is_disputed(self) -> bool {
+        matches!(self, Standing::Disputed(_))
+    }
+
+    /// The time of the record that chose them.
+    pub fn chosen(self) -> Option<Time> {
+        if let Standing::Chosen { time, .. } = self { Some(time) } else { None }
+    }
+
+    /// The time up to which their damaged keys are given up, if they are.
+    pub fn discard_through(self) -> Option<Time> {
+        if let Standing::Chosen { discard_through, .. } = self { discard_through } else { None }
+    }
+}
+
+/// Rows that are set aside must make room if they are from before these times, as other replicas have better ones.
+#[derive(Clone, Copy)]
+pub struct Replaceable {
+    pub damaged: Time,
+    pub disputed: Time,
+}
+
+/// The rows of some spans, as they were when they stopped being whole. They are kept until the spans are whole
 /// again, or have been given up.
 #[derive(Clone)]
 pub struct SetAside {
@@ -42,6 +78,7 @@ pub struct SetAside {
     pub base: Option<Time>,
     /// The time of the record that gave up all until `base`, if that is why there are no rows.
     pub given_up: Option<Time>,
+    pub standing: Standing,
     pub newest: Newest,
     /// Newest first. Only what lies in `spans` counts.
     pub(super) runs: Vec<ClosedRun>,
@@ -60,7 +97,13 @@ impl SetAside {
         };
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
         let newest = Newest::all(base.unwrap_or_default());
-        SetAside { spans, base, given_up: None, newest, runs, files: files.into_values().collect() }
+        let (standing, files) = (Standing::Agreed, files.into_values().collect());
+        SetAside { spans, base, given_up: None, standing, newest, runs, files }
+    }
+
+    /// The time after which it needs the ledgers' records, if it can be brought up to date.
+    pub fn replayed_after(&self) -> Option<Time> {
+        self.standing.discard_through().or(self.base)
     }
 
     /// Lets go of `spans`, and of the tables that only they needed.
@@ -72,7 +115,8 @@ impl SetAside {
         self.files.retain(|file| !unneeded.contains(&file.number));
     }
 
-    pub(super) fn has_files_from_before(&self, time: Time) -> bool {
+    pub(super) fn has_files_from_before(&self, Replaceable { damaged, disputed }: Replaceable) -> bool {
+        let time = if self.standing.is_disputed() { damaged.max(disputed) } else { damaged };
         !self.files.is_empty() && self.base.unwrap_or_default() < time
     }
 

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use causal::Time;
 use lattice::spans::Spans;
-use lattice::{Place, Span};
+use lattice::{Place, Salvage, Span};
 use serde::{Deserialize, Serialize};
 use wire::loss::Newest;
+use wire::message::control::Flaw;
 
-use super::set_aside::SetAside;
+use super::set_aside::{Replaceable, SetAside, Standing};
 use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::lineage::Lineage;
@@ -258,11 +259,11 @@ impl Version {
     }
 
     /// Stops using the rows in `spans`, but keeps them on the disk.
-    pub fn set_aside(&mut self, spans: &Spans) {
+    pub fn set_aside(&mut self, spans: &Spans, standing: Standing) {
         let mut others = spans.difference(&self.damaged());
         if let Some(Checkpoint { base, whole, .. }) = &self.checkpoint {
             let kept = SetAside::new(spans.intersection(whole), Some(*base), &self.runs);
-            self.set_aside.push(SetAside { newest: self.newest.clone(), ..kept });
+            self.set_aside.push(SetAside { newest: self.newest.clone(), standing, ..kept });
             others = others.difference(whole);
         }
         self.set_aside.push(SetAside::new(others, None, &self.runs));
@@ -277,15 +278,39 @@ impl Version {
         self.set_aside.push(SetAside { given_up: Some(time), ..empty });
     }
 
-    /// Whether it keeps files for rows that were set aside before `time`.
-    pub fn has_set_aside_files(&self, time: Time) -> bool {
-        self.set_aside.iter().any(|kept| kept.has_files_from_before(time))
+    /// Sets aside all its rows, as a branch of a ledger that they follow has been given up.
+    pub fn dispute_branch(&mut self) {
+        self.set_aside(&self.occupied(), Standing::Agreed);
+        for kept in self.set_aside.iter_mut().filter(|kept| kept.standing.chosen().is_none()) {
+            kept.standing = Standing::Disputed(Flaw::Forked);
+        }
+    }
+
+    /// Notes that a record at `time` has chosen some of the rows that are set aside here.
+    pub fn choose(&mut self, salvage: &Salvage, spans: &Spans, time: Time) {
+        // What an import replaced must not come back.
+        let imports =
+            self.imports.to_vec().into_iter().map(|(_, time)| time).filter(|&it| it <= salvage.base);
+        let discard_through = salvage.discard_through.map(|it| imports.fold(it.min(salvage.base), Time::max));
+        let mut chosen = Vec::new();
+        for kept in self.set_aside.iter_mut().filter(|kept| kept.base == Some(salvage.base)) {
+            let mut part = SetAside { standing: Standing::Chosen { time, discard_through }, ..kept.clone() };
+            part.remove(&spans.complement());
+            kept.remove(spans);
+            chosen.push(part);
+        }
+        self.set_aside.extend(chosen);
+    }
+
+    /// Whether it keeps files for rows that are set aside, and must make room.
+    pub fn has_set_aside_files(&self, replaceable: Replaceable) -> bool {
+        self.set_aside.iter().any(|kept| kept.has_files_from_before(replaceable))
     }
 
     /// Lets go of those files. The spans are still known to be damaged, and only a peer's copy can make them whole.
-    pub fn drop_set_aside_files(&mut self, time: Time) {
-        for kept in self.set_aside.iter_mut().filter(|kept| kept.has_files_from_before(time)) {
-            *kept = SetAside::new(kept.spans.clone(), None, &[]);
+    pub fn drop_set_aside_files(&mut self, replaceable: Replaceable) {
+        for kept in self.set_aside.iter_mut().filter(|kept| kept.has_files_from_before(replaceable)) {
+            *kept = SetAside { standing: kept.standing, ..SetAside::new(kept.spans.clone(), None, &[]) };
         }
     }
 

@@ -1,7 +1,8 @@
 //! Going past records that a ledger has lost. See [`wire::loss`].
 //!
 //! The frontier stops where the ledger's stream does. The store says what it has, once that is on its disk, and
-//! waits for the map to say what is kept. Its spans that hold more or less than that stop being whole (rule 92).
+//! waits for the map to say what is kept. Its spans that hold more or less than that stop being whole (rule 92). Their rows
+//! are set aside until a copy has come, since there may be only one store to copy from (rule 140).
 
 use causal::{LedgerId, Time};
 use lattice::spans::Spans;
@@ -9,6 +10,7 @@ use wire::loss::{Prefix, Remnant};
 use wire::message::replicate::Stretch;
 
 use super::Replica;
+use crate::engine::Standing;
 use crate::history::History;
 
 impl Replica {
@@ -92,8 +94,18 @@ impl Replica {
                 "a ledger has lost records, and this store has more or fewer than are kept, so it copies those ranges"
             );
             self.history.iter_mut().for_each(|history| history.restrict(&spans.complement()));
-            self.writer.exclude(spans);
+            self.writer.overrule(spans);
+            self.damaged = self.damaged.union(spans);
         }
+    }
+
+    /// See [`wire::message::control::Missing::is_settling`].
+    pub(super) fn is_settling(&self) -> bool {
+        let is_before =
+            |history: &History| self.map.lost_records().any(|(_, it)| history.frontier() < it.through);
+        self.history.as_ref().is_some_and(is_before)
+            || !self.writer.damaged().is_empty()
+            || self.engine.version().set_aside.iter().any(|kept| kept.standing != Standing::Agreed)
     }
 
     /// What it has of each loss that the ledgers have not trimmed, where that can no longer change.

@@ -3,7 +3,7 @@
 use wire::map::{Branch, Epoch};
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, has_value, put_extra, seconds, start_all};
+use super::damage::{assert_whole, has_value, put_extra, recover, seconds, start_all};
 use super::rows::open;
 
 const FOUNDING: Branch = Branch { first: 1, run: 1 };
@@ -62,13 +62,16 @@ fn rule_72_a_store_from_another_branch_objects_and_keeps_its_rows_until_an_opera
     }
 }
 
-/// No store has a copy from the registry's branch, so all keep their rows.
+/// No store has a copy from the registry's branch, so all keep their rows, and the command picks from them.
 #[test]
-#[should_panic(expected = "the replicas differ")]
-fn known_issue_replicas_that_all_knew_the_other_branch_are_alike_after_a_recovery() {
+fn replicas_that_all_knew_the_other_branch_are_alike_after_a_recovery() {
     let mut cluster = fork(3, true);
     change_epoch(&mut cluster, 0, |epoch| epoch.overruled.push(FOUNDING));
-    cluster.run(seconds(15));
+    cluster.run(seconds(7));
+    assert!(!recover(&mut cluster), "no flag is needed");
+    cluster.run(seconds(8));
     assert_eq!(cluster.run(seconds(1)), 0, "no row is given up");
     assert!(cluster.problems().is_empty(), "the replicas differ");
+    assert_eq!(has_value(&mut cluster, "doomed"), Some(false));
+    assert_whole(&mut cluster);
 }

@@ -298,3 +298,27 @@ fn a_store_may_have_more_files_than_it_may_open() {
     let mappings = std::fs::read_to_string("/proc/self/maps").unwrap().matches(".data").count();
     assert!(mappings as u64 <= LIMIT, "{mappings} mappings");
 }
+
+/// One set is larger than the room that is left, and lies in enough runs to be due a merge.
+#[test]
+#[should_panic(expected = "a deleted value stays")]
+fn known_issue_a_key_that_is_too_large_to_merge_stops_the_purging_of_others() {
+    let volume = medium::Volume::default();
+    let disk = MemoryDisk::on(volume.clone());
+    let mut engine = open(&disk);
+    engine.sizes.table = 16 << 10;
+    write(&engine, Kind::Register, (0..20).map(|id| put(id, "secret", 100)));
+    for run in 0..8 {
+        let insert = |member| ("large".into(), Op::Insert(format!("{run}/{member:0100}").into()));
+        write(&engine, Kind::Set, (0..500).map(insert));
+    }
+    write(&engine, Kind::Register, (0..20).map(delete));
+    volume.resize(volume.used() * 5 / 4);
+    let (limits, mut collector) =
+        (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
+    for _ in 0..DAY {
+        write(&engine, Kind::Register, []);
+        while compaction::step(&engine, limits, &mut collector).is_ok_and(|has_worked| has_worked) {}
+    }
+    assert!(!disk.holds(b"secret"), "a deleted value stays on the disk");
+}

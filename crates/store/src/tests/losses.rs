@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use causal::Time;
 use lattice::spans::Spans;
-use lattice::{Family, Kind, Op, Place, Write};
+use lattice::{Family, Kind, Op, Place, Span, Write};
+use wire::loss::{Kept, Prefix, Settlement};
+use wire::map::{MAX_KEPT_SPANS, Map};
 use wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, corrupt, has_value, put_extra, restart, seconds, start_all};
+use super::damage::{assert_whole, corrupt, has_value, put_extra, recover, restart, seconds, start_all};
 use super::rows::open;
 use crate::{Lost, MemoryDisk};
 
@@ -249,15 +251,20 @@ fn rule_121_a_store_that_holds_nothing_does_not_make_the_others_seem_far_behind(
     assert_whole(&mut cluster);
 }
 
+/// Writes to these registers in one record, and makes no reads meanwhile.
+fn put_unread(cluster: &mut Cluster, ids: &[&str]) {
+    let (family, op) = (Family::new("test", "extra", Kind::Register), Op::Assign(Some("1".into())));
+    let write = Write { family, op, ids: ids.iter().map(|&id| id.into()).collect() };
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
+    cluster.world.run_for(seconds(1));
+}
+
 /// The first store alone has folded a write to these registers, when the ledger loses its whole log.
 fn with_one_store_ahead(stores: usize, ids: &[&str]) -> Cluster {
     let mut cluster = Cluster::new(1, stores, stores);
     put_extra(&mut cluster, &["old"]);
     (1..stores).for_each(|store| cluster.world.kill(cluster.stores[store].0));
-    let (family, op) = (Family::new("test", "extra", Kind::Register), Op::Assign(Some("1".into())));
-    let write = Write { family, op, ids: ids.iter().map(|&id| id.into()).collect() };
-    cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
-    cluster.world.run_for(seconds(1));
+    put_unread(&mut cluster, ids);
     cut_power(&mut cluster);
     cluster.with_ledger(|ledger| {
         ledger.lose(Stretch { after: Time::ZERO, through: ledger.closed });
@@ -279,13 +286,17 @@ fn known_issue_a_request_that_a_ledger_has_lost_may_be_kept_in_part() {
     assert!(kept.iter().all(|&is_kept| is_kept == kept[0]), "it is there in part");
 }
 
-/// The store that had most of a loss serves the register `new`, and loses its disk before any other has copied from it.
-fn with_the_store_ahead_lost() -> Cluster {
-    let mut cluster = with_one_store_ahead(3, &["new"]);
+fn break_copies(cluster: &mut Cluster) {
     cluster.world.set_filter(|envelope| match envelope.message {
         wire::Message::Survey(_) => world::Fate::Break,
         _ => world::Fate::Deliver,
     });
+}
+
+/// The store that had most of a loss serves the register `new`, and loses its disk before any other has copied from it.
+fn with_the_store_ahead_lost() -> Cluster {
+    let mut cluster = with_one_store_ahead(3, &["new"]);
+    break_copies(&mut cluster);
     start_all(&mut cluster);
     cluster.world.run_for(seconds(2));
     assert_eq!(has_value(&mut cluster, "new"), Some(true));
@@ -296,10 +307,49 @@ fn with_the_store_ahead_lost() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "a key that two disks have cannot be read")]
-fn known_issue_a_range_is_lost_with_the_store_that_had_most_of_a_loss_until_it_is_copied() {
+fn rule_140_a_range_outlasts_the_store_that_had_most_of_a_loss() {
     let mut cluster = with_the_store_ahead_lost();
+    put_unread(&mut cluster, &["since"]);
+    assert!(!recover(&mut cluster), "no flag is needed");
+    cluster.world.run_for(seconds(6));
     assert!(has_value(&mut cluster, "old").is_some(), "a key that two disks have cannot be read");
+    assert_eq!(["old", "new", "since"].map(|id| has_value(&mut cluster, id)), [true, false, true].map(Some));
+    assert_eq!(cluster.problems(), [""; 0]);
+}
+
+/// The first store goes down with all of a loss, and the second is chosen and lost in its turn. The first then returns.
+#[test]
+fn older_rows_stay_until_those_that_were_chosen_have_been_copied() {
+    for seed in super::faults::seeds(4) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3, 3);
+        let (mut random, mut bases) = (cluster.world.random().fork(), Vec::new());
+        for store in (0..3).rev() {
+            cluster.world.run_for(seconds(1));
+            cluster.world.kill(cluster.stores[store].0);
+            bases.push(open(&cluster.stores[store].1.fork()).version().checkpoint.clone().unwrap().base);
+        }
+        let loss = Stretch { after: cluster.ledger().trimmed, through: cluster.ledger().closed };
+        cluster.with_ledger(|ledger| ledger.lose(loss));
+        break_copies(&mut cluster);
+        cluster.world.run_for(seconds(2));
+        start_all(&mut cluster);
+        cluster.world.run_for(seconds(3));
+        cluster.world.kill(cluster.stores[0].0);
+        for wiped in [Some(1), None] {
+            restart(&mut cluster, 1 + random.below(2), |_| {});
+            cluster.world.run_for(seconds(4));
+            assert!(!recover(&mut cluster));
+            cluster.world.run_for(seconds(3));
+            assert!(Lost::of(&cluster.status()).is_empty());
+            wiped.inspect(|&store| restart(&mut cluster, store, MemoryDisk::wipe));
+        }
+        cluster.world.clear_filter();
+        cluster.start(0);
+        forget_what_had_no_copy(&mut cluster, loss, vec![(bases[0], Span::ALL.into())]);
+        cluster.run(seconds(8));
+        assert_whole(&mut cluster);
+    }
 }
 
 /// Caches and sessions may have seen the value. Nor may the older rows be erased without the flag.
@@ -309,4 +359,30 @@ fn a_value_that_was_read_after_a_recovery_does_not_vanish_unasked() {
     assert_ne!(has_value(&mut cluster, "new"), Some(false));
     let lost = Lost::of(&cluster.status());
     assert!(lost.contains("old") && lost.may_have_sound_rows(), "{lost:?}");
+}
+
+/// An earlier loss has taken all the room that the map has for settlements.
+#[test]
+fn rule_142_a_loss_that_the_map_has_no_room_to_settle_costs_only_what_no_store_had() {
+    let mut cluster = Cluster::new(1, 6, 6);
+    let (map, earlier) = (cluster.map(), Stretch { after: Time::ZERO, through: Time(1) });
+    let spans =
+        (0..MAX_KEPT_SPANS as u64).map(|it| Span { first: Place(2 * it), last: Place(2 * it) }).collect();
+    let kept = vec![Kept { spans, prefix: Prefix::all_of(earlier), version: 0 }];
+    let settlements =
+        vec![Settlement { ledger: 0, loss: earlier, floor: Time::ZERO, changed: Time::MAX, kept }];
+    cluster.restore_registry(Map { version: map.version + 1, settlements, ..map }, 0);
+    cluster.run(seconds(3));
+    let disks = cut_power(&mut cluster);
+    let loss = Stretch { after: cluster.ledger().trimmed, through: cluster.ledger().closed };
+    cluster.with_ledger(|ledger| ledger.lose(loss));
+    forget_what_had_no_copy(&mut cluster, loss, disks);
+    cluster.world.run_for(seconds(2));
+    start_all(&mut cluster);
+    cluster.run(seconds(4));
+    assert_eq!(cluster.map().settlement(0, loss).unwrap().kept, []);
+
+    assert!(!recover(&mut cluster), "no flag is needed");
+    cluster.run(seconds(8));
+    assert_whole(&mut cluster);
 }

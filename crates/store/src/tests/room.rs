@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
-use lattice::{Kind, Op, Origin, Record, Span, Write};
+use lattice::{Kind, Op, Origin, Record, Span, Value, Write};
 use medium::Volume;
 use wire::Settings;
 use wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, has_value, put_extra, restart, seconds, start_all};
+use super::damage::{assert_whole, has_value, put_extra, recover, restart, seconds, start_all, value};
 use super::model::family;
 use super::rows::open;
 use crate::MemoryDisk;
@@ -107,9 +107,7 @@ fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
 }
 
 /// Only the first store has the last write, so that the others must copy everything from it.
-#[test]
-fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
-    let mut cluster = with_large_values(65);
+fn after_a_loss(mut cluster: Cluster) -> Cluster {
     (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
     let after = cluster.ledger().closed;
     let family = lattice::Family::new("test", "extra", Kind::Register);
@@ -120,7 +118,38 @@ fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
     cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed }));
     cluster.world.run_for(seconds(2));
     start_all(&mut cluster);
+    cluster
+}
+
+#[test]
+fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
+    let mut cluster = after_a_loss(with_large_values(65));
     cluster.run(seconds(15));
     assert_eq!(has_value(&mut cluster, "new"), Some(true));
     assert_whole(&mut cluster);
+}
+
+/// Both others drop their older rows for room, though one could have waited for the other's copy.
+#[test]
+#[should_panic(expected = "a key that two disks had is gone")]
+fn known_issue_full_stores_keep_no_older_rows_while_they_copy_after_a_loss() {
+    let mut cluster = with_large_values(85);
+    cluster.limit_copies(200_000);
+    let mut cluster = after_a_loss(cluster);
+    let has_dropped = |(_, disk): &(_, MemoryDisk)| {
+        open(&disk.fork()).version().set_aside.iter().any(|it| it.standing.is_disputed() && it.base.is_none())
+    };
+    for _ in 0..100 {
+        if !cluster.stores[1..].iter().all(has_dropped) {
+            cluster.world.run_for(Duration::from_millis(100));
+        }
+    }
+    restart(&mut cluster, 0, MemoryDisk::wipe);
+    cluster.world.run_for(seconds(8));
+    recover(&mut cluster);
+    cluster.world.run_for(seconds(4));
+    let family = lattice::Family::new("test", "large", Kind::Register);
+    let is_kept =
+        |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
+    assert!((0..100).all(is_kept), "a key that two disks had is gone");
 }

@@ -135,6 +135,29 @@ pub struct Missing {
     pub unusable: Vec<Span>,
     /// What it has whole though the map gives it to others. Its reports of ranges leave out what borders on damage.
     pub strays: Vec<Span>,
+    /// The rows in those spans from which an operator could have the cluster go on.
+    pub salvageable: Vec<Salvageable>,
+    /// Whether it has yet to pass some records that a ledger has lost, or to replace rows that its peers may not share.
+    pub is_settling: bool,
+}
+
+/// Rows that a store has set aside, as they were at `base`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Salvageable {
+    pub flaw: Flaw,
+    pub base: Time,
+    pub spans: Vec<Span>,
+}
+
+/// Why a store does not go on from some rows by itself. The least harmful comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Flaw {
+    /// They have more or fewer of a ledger's lost records than another replica has gone on with.
+    Overruled,
+    /// They may have records of a branch that was given up.
+    Forked,
+    /// Some of their keys cannot be read.
+    Damaged,
 }
 
 /// A table that does not open, or has lost a piece of its index. Nothing says which ids it had, so the store can

@@ -1,0 +1,81 @@
+//! Telling a damaged id's sound keys from the rest (rule 141).
+//!
+//! Where an id has several blocks, the index says at which key each ends. So a key is sound if a search for its rows
+//! meets no damage in any run, from the newest down to one that hides the older ones.
+
+use std::collections::BTreeSet;
+
+use lattice::spans::Spans;
+use lattice::{Family, Kind, Place, Span};
+
+use crate::engine::{Cell, Cursor, Engine, Fault, Mode, Reader, Result, RowKey, Rows, Run, Sink};
+
+/// Keys, in the order of their rows.
+pub type Keys = BTreeSet<(Place, Vec<u8>, Family)>;
+
+/// Writes the sound keys in `spans` to new runs, one for each of `runs`, and adds them to `sound`.
+pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Keys) -> Result<Vec<Run>> {
+    let reader = &Reader::new(Rows::default(), Mode::Scan);
+    let mut writers = Vec::from_iter(runs.iter().map(|_| engine.writer()));
+    for key in legible_keys(runs, spans, reader)? {
+        let head = RowKey::new(key.0, &key.1, key.2);
+        let Some(depth) = depth(runs, head, reader)? else { continue };
+        for (run, writer) in runs[..depth].iter().zip(&mut writers) {
+            read_key(run, head, reader, &mut |key, cell| writer.push(key, cell))?;
+        }
+        sound.insert(key);
+    }
+    writers.into_iter().map(|writer| Ok(Run::new(0, writer.finish(spans)?))).collect()
+}
+
+/// The keys of which some row can be read.
+fn legible_keys(runs: &[Run], spans: &Spans, reader: &Reader) -> Result<Keys> {
+    let mut keys = Keys::new();
+    for slice in runs.iter().flat_map(|run| run.within(spans)) {
+        let note = |key: RowKey, _: Cell| {
+            keys.extend(key.part.is_none().then(|| (key.place, key.id.to_vec(), key.family)));
+            false
+        };
+        unless_damaged(slice.table.any_sound_row(slice.span, reader, note))?;
+    }
+    Ok(keys)
+}
+
+/// How many of the newest runs make up a key's value, or `None` if some of that may be damaged.
+fn depth(runs: &[Run], head: RowKey, reader: &Reader) -> Result<Option<usize>> {
+    for (index, run) in runs.iter().enumerate() {
+        let mut hides_older = false;
+        let read = read_key(run, head, reader, &mut |key, cell| {
+            hides_older |= key.resets || key.family.kind() == Kind::Register;
+            if let Cell::Blob(blob) = cell { reader.read_blob(blob, key.place).map(drop) } else { Ok(()) }
+        });
+        match unless_damaged(read)? {
+            None => return Ok(None),
+            Some(()) if hides_older => return Ok(Some(index + 1)),
+            Some(()) => {}
+        }
+    }
+    Ok(Some(runs.len()))
+}
+
+/// Shows `sink` the rows that a run has of a key. It reads no block in which the key can have none.
+fn read_key(run: &Run, head: RowKey, reader: &Reader, sink: &mut Sink) -> Result<()> {
+    let place = Span { first: head.place, last: head.place };
+    let Some(slice) = run.within(&place.into()).pop() else { return Ok(()) };
+    let Some(mut row) = Cursor::seek(&slice.table, head, head.place, reader)? else { return Ok(()) };
+    let has_parts = !matches!(head.family.kind(), Kind::Register | Kind::Counter | Kind::Max);
+    while row.key().is_same_key(head) {
+        sink(row.key(), row.cell()?)?;
+        if !has_parts || !row.advance(reader)? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Fault::Damaged(_)) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

@@ -1,0 +1,23 @@
+# After a ledger's loss, a range could be lost with one store
+
+**How it showed.** `hence ledger recover` lost some records, and one store had most of them. It lost its disk before the others had
+copied from it. No key of the range could be read, though two disks had all but the last second.
+
+**Cause.** A store that [gave way](bug-recover-leaves-replicas-apart.md) forgot the time of its rows, so nothing could use them.
+
+**Fix** (rule 140). It sets them aside as disputed, and ledgers keep the records since. If no better copy is left, `hence storage recover` saves
+a salvage: a bulk record that names one store's rows for each span. That store replays the later records over them, the others copy it,
+and caches start afresh. The others keep their own rows meanwhile, so it can be done again. `hence ledger recover` now waits a while for the copies.
+
+**Tried and undone before.** A controller settled the span again by itself. A value that had been read then vanished with nobody asked and no
+cache told, and stores that were 65% full never finished their copies. Both have tests.
+
+**What stays.** A store whose disk fills drops its disputed rows once every range has one whole replica. One of the two could wait for the other,
+but a store does not know which of a range's replicas are whole, and two that each waited would leave one copy for good. That was not built:
+`known_issue_full_stores_keep_no_older_rows_while_they_copy_after_a_loss`.
+
+**Tests.** `rule_140_a_range_outlasts_the_store_that_had_most_of_a_loss` and `older_rows_stay_until_those_that_were_chosen_have_been_copied`.
+
+**Cost.** Ledgers do not trim until the copies end, and a store that takes long is replaced, like a damaged one. A disk may fill for a moment
+before its older rows go. New: `Op::Salvage`, `Missing::{salvageable, is_settling}`, and a list after the manifest's appendix; older
+manifests are still read. Speed was not measured.
