@@ -26,6 +26,8 @@ pub struct Registry {
     pub map: Map,
     /// Nothing is trimmed unless a test says that the stores have it.
     pub trim: Time,
+    /// How far the stores say that they have followed.
+    pub closed: Time,
     pub down: bool,
     /// Which mutations the stores have room for.
     pub room: Room,
@@ -55,7 +57,8 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, down, room, headroom, reports, shelf } = &mut *self.registry.borrow_mut();
+        let Registry { map, trim, closed, down, room, headroom, reports, shelf } =
+            &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 self.listeners.insert(from);
@@ -68,6 +71,7 @@ impl Machine for Controller {
                     asked: heartbeat.sent,
                     date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
+                    closed: *closed,
                     room: *room,
                     headroom: *headroom,
                     ..Pulse::default()
@@ -139,6 +143,7 @@ impl Cluster {
         let registry = Rc::new(RefCell::new(Registry {
             map,
             trim: Time::ZERO,
+            closed: Time::ZERO,
             down: false,
             room: Room::Ample,
             headroom: None,

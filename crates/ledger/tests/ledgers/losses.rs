@@ -57,6 +57,22 @@ fn a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_k
     assert_eq!((loss.after, replay_after(&mut script, loss.through).keys), (Time::ZERO, vec![2]));
 }
 
+/// Cluster time is a day ahead of the date, and no ledger node that is left knows that.
+#[test]
+fn rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(0);
+    set_clocks(&mut script, -DAY);
+    let passed = script.write(1).time();
+    script.registry.borrow_mut().closed = passed;
+    (0..6).for_each(|node| script.destroy(node));
+    (0..6).for_each(|node| script.start(node));
+    script.wait(seconds(2));
+    script.recover();
+    assert!(script.epoch().losses[0].stretch.through >= passed, "the loss leaves out a record");
+    assert!(script.write(2).time() > passed);
+}
+
 /// Otherwise a store that has yet to fold anything could not be told from an emptied one, and its ranges would wait.
 #[test]
 fn rule_122_a_log_that_has_had_no_record_is_not_one_that_begins_afresh() {

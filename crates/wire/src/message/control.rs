@@ -113,6 +113,8 @@ pub struct Report {
     pub missing: Option<Box<Missing>>,
     /// What a store has of records that ledgers have lately lost.
     pub remnants: Vec<crate::loss::Remnant>,
+    /// The highest time that a store knows some ledger to have closed.
+    pub closed: Time,
     pub detail: Detail,
 }
 
@@ -268,6 +270,8 @@ pub struct Pulse {
     pub synced_twice: Time,
     /// The same of one replica.
     pub synced_once: Time,
+    /// The highest time that the controller, or any store that it has heard, knows some ledger to have closed.
+    pub closed: Time,
     /// The ledgers that this controller remembers to have got further than its map says.
     pub forgotten: Vec<(LedgerId, Milestone)>,
 }

@@ -1,0 +1,17 @@
+# A recovered ledger went on below times that the stores had passed
+
+**How it showed.** The simulation destroyed two members of a ledger, put an old disk on the third, and ran `hence ledger recover`. Cluster time
+was 13 s ahead of the date, as it is after failovers or after the clocks have been set back. The replicas of a range then differed for good.
+
+**Cause.** With the true reservation lost, the new epoch began two seconds above the proposer's own clock. That node had restarted, and knew
+only the date and its old log. So the recorded loss ended before the last records that were lost, and stores that had those went on as if they
+lacked nothing. By reading, a write that is stamped into the time which stores have passed gets its 200 and is never taken in.
+
+**Fix** (rule 175). Each store reports the highest time that it knows to be closed. Controllers pass on the highest that they have heard, or followed
+themselves, and a recovery begins above it.
+
+**What stays.** If every controller has restarted too, a store that has been down since before that cannot be heard. The guide says to start every store first.
+
+**Tests.** `rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed`, and the simulation's series `--focus losses`.
+
+**Cost.** `Report` and `Pulse` each have a new field, `closed`. Speed was not measured.
