@@ -243,3 +243,31 @@ So the test noted its executors too early, as soon as there were three. `Cluster
 
 Someone who did not write that change read it, and found it as strict. **But the cause of the failure is not established:** that run kept the executor with the highest pid, and
 the experiment keeps the lowest. Moves in the middle of the test may fit better, so it could fail again.
+
+## Four that were still looser than at first
+
+| Test | Now |
+|---|---|
+| `read_errors_on_every_store_cost_nothing_once_they_have_passed` had 6 seeds, not 12 | **Restored.** All 12 pass, with no change to the system |
+| The simulation excused a halt after a read error, or after any damage | **Stricter than at first.** Only a disk that fails its writes excuses a halt. No node halted in 4,400 seeds |
+| A simulated key cost 300 µs, not 600 | **Restored, but for the shortest request limit**, where the first form was wrong: see below |
+| With `--recover-after-s`, only one machine may lose both a log's end and its watermark | **Not restored: the first form was wrong.** See below |
+
+**The cost of a key.** With 600 µs in every seed that charges for keys, 2 of 4,000 failed, 5102341 and 5103462. Both have a request limit of 700 ms and the slowest turns, at which a key costs a store
+1 ms in all. In the second an audit needs 689 keys from one store, and three idle stores took 669 to 684 ms each over them, after the audit's earlier reads. The first needs up to 736 from one. No try can be
+answered, whatever is hedged or cancelled, and the cache is too small to keep the keys for the next. So keys cost 600 µs where the limit is 1.5 s or more, and 300 where it is 700 ms.
+
+A fetch still outlives the request that began it, by up to 3 s. That is on purpose: it fills the cache, so that a retry is answered where the first try ran out of time.
+
+**Two machines that lose a log's end without a trace.** Take a ledger whose members have all restarted, one of them for good. In one run a batch was saved, and both other disks then lost it, with the watermarks that
+named it. In another the power failed before the batch reached either. The two disks can hold the same bytes in both runs, since a watermark is not synced and may be missing or torn after any crash. The setting exists to
+go on in the second run, so it must in the first. That is three harmed machines, and the guarantees have excepted it since before the test was written. Without the setting, every victim gets all damage.
+
+**Rules that no seed needs.** Each was taken out, and a scripted test then failed:
+
+| Rule | Test |
+|---|---|
+| 20 | `the_last_copy_never_passes_for_a_shorter_log`, `logs_that_do_not_decode_are_kept_and_the_ledger_waits` |
+| 22 | `rule_22_a_wiped_disk_is_not_one_of_the_two` |
+| 8, each of the ledger's two places alone | `rule_8_a_remove_that_saw_references_on_a_very_old_snapshot_runs_again` |
+| 9, trimming by the slowest replica | `rule_9_trimming_waits_for_the_slowest_replica`, which is new |

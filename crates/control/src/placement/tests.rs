@@ -342,6 +342,25 @@ fn trimming_waits_for_every_replica_and_the_newest_map() {
     assert_eq!(model.with_stores(|map, stores| trim(map, stores)), Time::ZERO);
 }
 
+/// Otherwise it must copy from the one that is ahead, which may be lost just then.
+#[test]
+fn rule_9_trimming_waits_for_the_slowest_replica() {
+    let mut model = Model::new(3, 3);
+    let behind = model.now - Duration::from_secs(5);
+    let lagging = model.reports(1).into_iter().map(|it| RangeReport {
+        durable: Some(behind),
+        released: Some(behind),
+        ..it
+    });
+    let lagging = Vec::from_iter(lagging);
+    let trimmed = model.with_stores(|map, stores| {
+        let mut stores = stores.clone();
+        stores.get_mut(&1).unwrap().ranges = &lagging;
+        trim(map, &stores)
+    });
+    assert_eq!(trimmed, behind - model.map.settings.history);
+}
+
 #[test]
 fn large_and_hot_ranges_split_but_not_for_ever() {
     let mut model = Model::new(6, 3);

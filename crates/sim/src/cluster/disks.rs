@@ -13,7 +13,6 @@ pub struct Disks {
     pub store: store::MemoryDisk,
     failing: Rc<Cell<bool>>,
     damaged: Rc<Cell<bool>>,
-    damaged_earlier: Rc<Cell<bool>>,
     has_lost_power: Rc<Cell<bool>>,
 }
 
@@ -47,7 +46,6 @@ impl Default for Disks {
             volume,
             failing: Rc::default(),
             damaged: Rc::default(),
-            damaged_earlier: Rc::default(),
             has_lost_power: Rc::default(),
         }
     }
@@ -74,7 +72,6 @@ impl Disks {
             self.store.cut_power(draw);
         }
         self.failing.set(false);
-        self.damaged_earlier.set(self.damaged.take() || self.damaged_earlier.get());
     }
 
     /// Notes that their computer has lost power, which takes effect when they are reopened.
@@ -90,7 +87,7 @@ impl Disks {
 
     /// Whether anything worse than a crash has ever been done to their contents.
     pub fn were_ever_damaged(&self) -> bool {
-        self.damaged.get() || self.damaged_earlier.get()
+        self.damaged.get()
     }
 
     /// Until they are reopened, a write is torn and returns an error.
@@ -108,11 +105,6 @@ impl Disks {
 
     pub fn are_failing(&self) -> bool {
         self.failing.get()
-    }
-
-    /// They have returned errors, or been damaged, since their node started.
-    pub fn excuse_a_halt(&self) -> bool {
-        self.failing.get() || self.damaged.get()
     }
 
     /// Does what a node does before it asks to join under a new name.
