@@ -4,6 +4,8 @@
 //! stamp under which it published each record. None is taken on trust. Every read is worked out
 //! again from its view, and every view is held against what its client had been shown.
 
+mod losses;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,8 +18,10 @@ use wire::map::NodeId;
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Outcome};
 use wire::message::publish::Publish;
+use wire::message::replicate::{Replicate, Step};
 
 use crate::workload::program::{Family, Program};
+pub use losses::{Losses, Portion};
 
 pub struct History {
     pub requests: Vec<Request>,
@@ -35,8 +39,11 @@ pub struct History {
     pub inspections: Vec<Inspection>,
     /// In order.
     pub imports: Vec<Imported>,
+    pub losses: Losses,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
+    /// Every record that a leader has sent to a member, saved or not.
+    stamped: BTreeMap<Stamp, RunId>,
     marks: lattice::Family,
 }
 
@@ -160,7 +167,9 @@ impl History {
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
             imports: Vec::new(),
+            losses: Losses::default(),
             complaints: Vec::new(),
+            stamped: BTreeMap::new(),
             marks: Family::Marks.stored(),
         }
     }
@@ -184,6 +193,11 @@ impl History {
                         Run { view: attempt.view.clone(), seen, outcome: attempt.outcome.clone() },
                     );
                 }
+            }
+            Message::Replicate(Replicate { step: Step::Batch(batch), .. }) => {
+                let marked =
+                    batch.entries.iter().filter_map(|it| Some((it.record.stamp(), self.mark(&it.record)?)));
+                self.stamped.extend(Vec::from_iter(marked));
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
             Message::Invoke(Invoke::Request(request)) => {
@@ -254,14 +268,21 @@ impl History {
         self.records.insert(earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp)), run);
     }
 
-    /// A part of a record that lacks its mark is passed over: some store gets the part that has it.
+    fn mark(&self, record: &Record) -> Option<RunId> {
+        let mark = record.writes.iter().find(|write| write.family == self.marks)?;
+        let Op::Assign(Some(mark)) = &mark.op else { return None };
+        Some(RunId::parse(mark.trim_matches('"')).expect("the app wrote the mark"))
+    }
+
+    /// A part of a record that lacks its mark is known by its stamp.
     fn note_record(&mut self, record: &Record) {
         if let Some(id) = record.import() {
             return self.note_import(id, record.stamp().time());
         }
-        let mark = record.writes.iter().find(|write| write.family == self.marks);
-        let Some(Op::Assign(Some(mark))) = mark.map(|write| &write.op) else { return };
-        let run = RunId::parse(mark.trim_matches('"')).expect("the app wrote the mark");
+        if let Some((spans, through)) = record.discarded() {
+            return self.note_discard(spans, through, record.stamp().time());
+        }
+        let Some(run) = self.mark(record).or(self.stamped.get(&record.stamp()).copied()) else { return };
         if let Some(other) = self.records.insert(record.stamp(), run).filter(|&other| other != run) {
             self.complaints.push(format!("{other:?} and {run:?} share the stamp {:?}", record.stamp()));
         }

@@ -18,3 +18,8 @@ fn so_do_the_first_that_focus_on_caches_and_they_replay_too() {
     (0..3).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
     assert_eq!(run(3), run(3));
 }
+
+#[test]
+fn the_first_seeds_that_lose_data_give_up_no_more_than_they_must() {
+    (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Losses, seed, false).unwrap());
+}

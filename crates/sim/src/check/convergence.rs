@@ -7,7 +7,8 @@ use super::{Model, Verdict};
 use crate::history::Inspection;
 
 pub fn check(model: &Model) -> Verdict {
-    for Inspection { holder, snapshot, family, id, value } in &model.history.inspections {
+    let inspections = model.history.inspections.iter().filter(|it| model.is_judged(it.snapshot));
+    for Inspection { holder, snapshot, family, id, value } in inspections {
         let expected = model.stored(*family, id, &model.in_view(&View::at(*snapshot)));
         if *value != expected {
             return Err(format!("at {snapshot:?} {holder} has {family:?} {id} as {value}, not {expected}"));

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causal::{Stamp, View};
+use causal::{Stamp, Time, View};
 use lattice::Text;
 use serde_json::{Value, json};
 use wire::Table;
@@ -72,6 +72,16 @@ impl<'a> Model<'a> {
         Ok(model)
     }
 
+    /// Snapshots from before an operator gave data up may have any amount of it.
+    pub fn is_judged(&self, snapshot: Time) -> bool {
+        snapshot >= self.history.losses.settled
+    }
+
+    /// Each record, with each id that it writes to.
+    pub fn writes(&self) -> BTreeSet<(usize, &str)> {
+        self.edits.values().flatten().filter_map(|edit| Some((edit.record?, edit.id))).collect()
+    }
+
     pub fn in_view(&self, view: &View) -> Records {
         let mut records = Records::first(self.below(view));
         self.referenced(view).for_each(|record| records.insert(record));
@@ -109,8 +119,9 @@ impl<'a> Model<'a> {
 
     fn read(&self, family: Family, id: &str, part: &Part, seen: &Records, own: &[Edit<'a>]) -> Value {
         let saved = self.edits.get(&(family, id)).into_iter().flatten();
+        let is_kept = |record: usize| !self.history.losses.is_given_up(self.saved[record].stamp, id);
         let edits: Vec<&Edit> = saved
-            .filter(|edit| edit.record.is_some_and(|record| seen.contains(record)))
+            .filter(|edit| edit.record.is_some_and(|record| seen.contains(record) && is_kept(record)))
             .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
             .collect();
         let cleared = edits.iter().rposition(|edit| matches!(edit.change, Change::Clear));

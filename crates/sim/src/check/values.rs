@@ -11,7 +11,7 @@ use wire::message::invoke::Outcome;
 use super::{Model, Verdict};
 
 pub fn check(model: &Model) -> Verdict {
-    for (&id, run) in &model.history.runs {
+    for (&id, run) in model.history.runs.iter().filter(|(_, run)| model.is_judged(run.view.snapshot())) {
         let expected = model.reads_of(id, &model.in_view(&run.view));
         let got = match &run.outcome {
             Outcome::Returned(result) => {

@@ -81,6 +81,8 @@ struct Open {
 pub struct Workload {
     /// The simulation keeps this up to date.
     pub clocks: Clocks,
+    /// When a ledger that had lost receipts was recovered. A dated key from before then may get a 410.
+    pub receipts_lost: Option<Duration>,
     /// The date of every UUIDv7 key so far.
     dates: BTreeSet<Time>,
     /// The requests that `probe` has made.
@@ -102,6 +104,7 @@ impl Workload {
         Workload {
             sessions: vec![Vec::new(); habits.sessions],
             clocks: Clocks::RIGHT,
+            receipts_lost: None,
             dates: BTreeSet::new(),
             probes: BTreeSet::new(),
             habits,
@@ -160,6 +163,7 @@ impl Workload {
             let sent = history.sends[send].at;
             history.answers.iter().any(|answer| answer.run.request == request && answer.at < sent)
         };
+        let may_be_forgotten = self.habits.keys_expire || Some(made) <= self.receipts_lost;
         match response {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
             Err(429 | 500..) => {
@@ -167,11 +171,10 @@ impl Workload {
                 return self.plan(now + backoff, Action::Resend { send });
             }
             Err(409) if history.requests[request].reuses_key => {}
-            Err(410) if is_dated && self.habits.keys_expire => {}
+            Err(410) if is_dated && may_be_forgotten => {}
             Err(400 | 410)
-                if is_dated
-                    && self.clocks.excuse_a_refusal(made)
-                    && (self.habits.keys_expire || !had_receipt()) => {}
+                if is_dated && self.clocks.excuse_a_refusal(made) && (may_be_forgotten || !had_receipt()) => {
+            }
             Err(status) => history.complaints.push(format!("request {request} got a {status} at {now:?}")),
         }
         self.open.remove(&request);
@@ -329,7 +332,7 @@ impl Workload {
     }
 }
 
-fn is_dated(key: &str) -> bool {
+pub fn is_dated(key: &str) -> bool {
     !key.starts_with("key-")
 }
 

@@ -150,8 +150,14 @@ impl Lost {
             && self.spans.difference(&whole.chain(damaged).collect()).is_empty()
     }
 
-    /// Keeps only what `later` has too.
-    pub fn confirm(&mut self, later: &Lost) {
-        self.spans = self.spans.intersection(&later.spans);
+    /// Narrows both to what has been lost in every report since this one, as only that has been read again. Returns
+    /// a store that has yet to do so.
+    pub fn recheck(&mut self, latest: &mut Lost) -> Option<NodeId> {
+        self.spans = self.spans.intersection(&latest.spans);
+        latest.spans = self.spans.clone();
+        // The round that was under way at first may have passed the spans already.
+        let is_behind =
+            |(node, rounds): &(&NodeId, &u64)| **rounds < *self.rereads.entry(**node).or_insert(**rounds) + 2;
+        latest.rereads.iter().find(is_behind).map(|(node, _)| *node)
     }
 }

@@ -1,0 +1,299 @@
+//! More harm than the promises allow, and the two commands with which an operator then gives data up.
+//!
+//! It comes after the rest of a seed has been checked. What had a copy left is noted from the true state of the
+//! disks. What was given up is taken from the map and the command, and `check::losses` holds the two together.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causal::{Time, View};
+use lattice::{Span, Write};
+use store::Lost;
+use wire::loss::Settlement;
+use wire::map::{Map, Role};
+use wire::message::admin::{Admin, Command, Reply, Status};
+use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use wire::message::invoke::Outcome;
+use wire::message::oversee::Oversee;
+use wire::message::replicate::Stretch;
+use wire::{Address, Message};
+
+use super::{AFTERMATH, LOOK_EVERY, OPERATOR_ARRIVES, Simulation, TO_CONVERGE, TO_REPAIR};
+use crate::cluster::Reach;
+use crate::history::Portion;
+use crate::nemesis::{Nemesis, choose_victims};
+use crate::{Failure, check};
+
+const TO_ANSWER: Duration = Duration::from_secs(1);
+/// From an operator's order until a ledger goes on.
+const ORDER_TAKES: Duration = Duration::from_secs(2);
+const DISTURBANCE: Duration = Duration::from_secs(4);
+
+impl Simulation {
+    pub(super) fn lose_data(&mut self) -> Result<(), Failure> {
+        self.cluster.restore_all();
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        self.pass(AFTERMATH);
+        self.workload.start(self.now());
+        if self.random.one_in(2) {
+            self.lose_a_log()?
+        } else {
+            self.lose_rows()?
+        };
+
+        self.pass(AFTERMATH);
+        self.workload.stop();
+        let deadline = self.now() + TO_REPAIR;
+        self.await_until(self.now() + TO_CONVERGE, Self::is_answered)?;
+        self.await_until(self.now() + TO_CONVERGE, Self::takes_writes)?;
+        for _ in 0..2 {
+            self.await_until(deadline, Self::is_settled)?;
+            self.await_until(deadline, |this| this.verify(true))?;
+            self.await_until(self.now() + TO_CONVERGE, Self::inspect)?;
+            // Machines that were taken for lost come back, with what has been given up.
+            self.cluster.bring_back();
+            self.wait(AFTERMATH);
+        }
+        check::after_losses(&self.cluster.history.borrow())
+    }
+
+    /// Two machines or a zone are destroyed or wiped, and the other members of some ledger lose all or part of their logs.
+    fn lose_a_log(&mut self) -> Result<(), Failure> {
+        let stores = self.cluster.nodes_with(Role::Store);
+        let images = Vec::from_iter(self.cluster.disks().map(|disks| disks.ledger.image()));
+        let (imaged, imaged_at) = (self.cluster.map(), self.newest_record());
+        // Stores that lag have different amounts of what is lost.
+        for &store in &stores {
+            let turn = self.random.pick(&[None, None, Some(30), Some(200)]);
+            self.cluster.set_pace(store, turn.map(|turn| (Role::Store, Duration::from_millis(turn))));
+        }
+        let length = self.random.millis(100..2500);
+        self.pass(length);
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+
+        let (map, computers) = (self.cluster.map(), choose_victims(&mut self.random, &self.cluster));
+        let mut victims = self.cluster.nodes_on(&computers);
+        victims.retain(|node| stores.contains(node));
+        let members = self.members(&map);
+        let most =
+            members.iter().max_by_key(|members| members.iter().filter(|it| victims.contains(it)).count());
+        let others = Vec::from_iter(most.into_iter().flatten().copied().filter(|it| !victims.contains(it)));
+        // With all three members present, an old disk would pass for the whole log.
+        let stay_away = others.len() < 3 && !self.random.one_in(3);
+        self.cluster
+            .world
+            .note(format_args!("a loss: {victims:?} (away: {stay_away}), and logs of {others:?}"));
+        self.cluster.history.borrow_mut().losses.harmed = self.now();
+        self.workload.receipts_lost = Some(Duration::MAX);
+
+        // A store that is down while a loss is settled gives way to those that are up.
+        let is_rough = self.random.one_in(2);
+        let mut copies = self.cluster.synced_rows(|node| !is_rough && !victims.contains(&node));
+        for (ledger, members) in (0..).zip(&members) {
+            if members.iter().any(|node| !victims.contains(node) && !others.contains(node)) {
+                copies.push(Portion { ledger: Some(ledger), ..Portion::until(Time::MAX) });
+            }
+        }
+        for &node in victims.iter().chain(&others) {
+            self.cluster.cut_power(node);
+            let disks = self.cluster.nodes[node].disks.clone().expect("it stores");
+            match (victims.contains(&node), self.random.below(3)) {
+                (true, _) if stay_away => self.cluster.destroy(node),
+                (true, 0) => disks.wipe(),
+                (false, 0) => disks.make_unreadable(self.random.bits(), Reach::NotWatermarks),
+                (false, 1) if stay_away => {
+                    disks.ledger.restore(images[stores.partition_point(|&it| it < node)].clone());
+                    let had = (0..).zip(self.members(&imaged)).filter(|(_, members)| members.contains(&node));
+                    copies
+                        .extend(had.map(|(it, _)| Portion { ledger: Some(it), ..Portion::until(imaged_at) }));
+                }
+                _ => disks.ledger.wipe(),
+            }
+        }
+        self.cluster.history.borrow_mut().losses.copies.extend(copies);
+
+        self.wait(OPERATOR_ARRIVES);
+        self.cluster.recover_as_advised();
+        if is_rough {
+            self.wait(ORDER_TAKES);
+            self.disturb(|this| this.wait(DISTURBANCE));
+        }
+        let overdue = self.now() + TO_CONVERGE;
+        self.await_until(self.now() + TO_REPAIR, |this| {
+            if this.cluster.recover_as_advised() {
+                return Err("a ledger asks for help".into());
+            }
+            // A range whose last replica is far behind waits for a better one, as long as some store is down.
+            let is_partial = |it: &Settlement| it.floor > Time(1) && !it.spans(|_| true).covers(Span::ALL);
+            if this.now() > overdue && this.cluster.map().settlements.iter().any(is_partial) {
+                this.cluster.bring_back();
+            }
+            this.is_settled()
+        })?;
+        self.workload.receipts_lost = Some(self.now());
+        self.cluster.heal();
+        Ok(())
+    }
+
+    /// Three stores or more are damaged alike, or all but one of some range's.
+    fn lose_rows(&mut self) -> Result<(), Failure> {
+        let length = self.random.millis(100..2500);
+        self.pass(length);
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        let mut harmed = self.cluster.nodes_with(Role::Store);
+        self.random.shuffle(&mut harmed);
+        harmed.truncate(harmed.len() - self.random.pick(&[0, 0, 1, 2]));
+        let runs = Vec::from_iter(self.cluster.history.borrow().records.values().copied());
+        let Some(run) = runs.get(self.random.below(runs.len())) else { return Ok(()) };
+        let (value, is_wide) = (format!("{}.{}.", run.request, run.nonce), self.random.one_in(3));
+        self.cluster.world.note(format_args!("a loss: {value} (and more: {is_wide}) on {harmed:?}"));
+        let intact = self.cluster.synced_rows(|node| !harmed.contains(&node));
+        let intact = intact.into_iter().map(|it| Portion { spans: it.spans, ..Portion::until(Time::MAX) });
+        self.cluster.history.borrow_mut().losses.copies.extend(intact);
+        for node in harmed {
+            let disks = self.cluster.nodes[node].disks.clone().expect("it stores");
+            disks.store.corrupt_text(value.as_bytes());
+            if is_wide {
+                disks.store.corrupt(self.random.bits());
+            }
+            if self.random.one_in(2) {
+                self.cluster.kill(node);
+            }
+        }
+
+        if self.random.one_in(2) {
+            self.wait(AFTERMATH);
+            self.disturb(|this| drop(this.give_up_rows()));
+        }
+        // `verify` reads every row, and so finds what no client has come upon.
+        self.await_until(self.now() + 2 * TO_REPAIR, |this| {
+            this.give_up_rows()?;
+            let status = this.status()?;
+            let found = this.consult(store::Verify::new(status), store::Verify::outcome)?;
+            if found.problems.is_empty() { this.is_settled() } else { Err(format!("{:?}", found.problems)) }
+        })
+    }
+
+    /// Does something while processes and links fail, and then heals those.
+    fn disturb(&mut self, act: impl FnOnce(&mut Self)) {
+        self.nemesis = Some(Nemesis::harmless(self.random.fork(), &self.plan, &self.cluster, DISTURBANCE));
+        act(self);
+        self.nemesis = None;
+        self.cluster.heal();
+    }
+
+    /// Does what `hence storage recover --without-missing-files` does.
+    fn give_up_rows(&mut self) -> Result<(), String> {
+        let (mut first, found) = (Lost::of(&self.status()?), self.newest_record());
+        let deadline = self.now() + TO_REPAIR;
+        let (status, lost) = loop {
+            let status = self.status()?;
+            let mut lost = Lost::of(&status);
+            if lost.unheard.is_empty() && (first.recheck(&mut lost).is_none() || lost.is_empty()) {
+                break (status, lost);
+            } else if self.now() > deadline {
+                return Err("the stores do not read their disks again".into());
+            }
+            self.wait(LOOK_EVERY);
+        };
+        if lost.is_empty() {
+            return Ok(());
+        }
+        // What has been written since the damage was found must be kept.
+        let since = Portion {
+            stretch: Stretch { after: found, through: Time::MAX },
+            spans: lost.spans().into_iter().collect(),
+            ledger: None,
+        };
+        self.cluster.history.borrow_mut().losses.copies.push(since);
+        let mut through = Time::ZERO;
+        for ledger in 0..status.map.ledgers.len() as u16 {
+            through = through.max(self.ask(
+                |map| map.leader(ledger),
+                Oversee::Describe(ledger),
+                |it| match it {
+                    Message::Oversee(Oversee::Described { description: it, .. }) => {
+                        it.whole.then_some(it.horizon.trimmed)
+                    }
+                    _ => None,
+                },
+            )?);
+        }
+        self.cluster.world.note(format_args!("the operator gives up {:?} through {through:?}", lost.spans()));
+        let attempt = Arc::new(Attempt {
+            claim: Claim {
+                key: self.random.bits().into(),
+                fingerprint: 0,
+                issued: Issued::After(status.frontier),
+            },
+            guard: None,
+            view: View::at(status.frontier),
+            writes: vec![Write::discard_through(through, lost.spans().into())],
+            outcome: Outcome::Returned("null".into()),
+            barrier: true,
+            only_asks: false,
+        });
+        let time = self.ask(
+            |map| map.leader(0),
+            Append::Submit { id: 0, ledger: 0, attempt },
+            |it| match it {
+                Message::Append(Append::Verdict { verdict: Verdict::Saved(stamp), .. }) => Some(stamp.time()),
+                Message::Append(Append::Verdict { verdict: Verdict::Earlier { barrier, .. }, .. }) => barrier,
+                _ => None,
+            },
+        )?;
+        while !lost.is_over(&self.status()?, time) {
+            if self.now() > deadline + TO_REPAIR {
+                return Err("the stores do not empty what was given up".into());
+            }
+            self.wait(LOOK_EVERY);
+        }
+        Ok(())
+    }
+
+    fn status(&mut self) -> Result<Status, String> {
+        let (id, draw) = (self.random.bits(), self.random.bits() as usize);
+        let controller = |map: &Map| {
+            let controllers = Vec::from_iter(map.with_role(Role::Controller));
+            Some(controllers[draw % controllers.len()].1)
+        };
+        self.ask(controller, Admin::Ask { id, command: Box::new(Command::Status) }, |it| match it {
+            Message::Admin(Admin::Answer { id: its, reply: Ok(Reply::Status(status)) }) if its == id => {
+                Some(status)
+            }
+            _ => None,
+        })
+    }
+
+    /// Asks until there is an answer that `read` accepts.
+    fn ask<T>(
+        &mut self,
+        whom: impl Fn(&Map) -> Option<Address>,
+        question: impl Into<Message>,
+        read: impl Fn(Message) -> Option<T>,
+    ) -> Result<T, String> {
+        let (question, deadline) = (question.into(), self.now() + TO_CONVERGE);
+        while self.now() < deadline {
+            whom(&self.cluster.map()).into_iter().for_each(|to| self.cluster.ask(to, question.clone()));
+            let again = self.now() + TO_ANSWER;
+            while self.now() < again {
+                self.wait(LOOK_EVERY / 5);
+                if let Some(answer) = self.cluster.answers().find_map(&read) {
+                    return Ok(answer);
+                }
+            }
+        }
+        Err(format!("{question:?} has no answer"))
+    }
+
+    /// The nodes of each ledger.
+    fn members(&self, map: &Map) -> Vec<BTreeSet<usize>> {
+        let node = |member: &wire::map::Member| self.cluster.node_with_id(member.node);
+        map.ledgers.iter().map(|epoch| epoch.members.iter().filter_map(node).collect()).collect()
+    }
+
+    fn newest_record(&self) -> Time {
+        self.cluster.history.borrow().records.keys().next_back().map_or(Time::ZERO, |stamp| stamp.time())
+    }
+}
