@@ -7,7 +7,9 @@ their disks, etcd's included. Those three were most of etcd, and all of an old e
 
 **What cannot be done.** Suppose that the images were made at the moment that the first machine stopped. The three then hold exactly what they would after a loss
 of power from which the other two never return, and in that case they must go on. No rule can tell the two apart. Waiting for more nodes at every restart
-would break the promise of progress without any two machines.
+would break the promise of progress without any two machines. Nor does any other witness help: the three machines may be most of the controllers too, a wall clock
+cannot tell an image from a long outage, and an image of a running machine has every byte that a loss of power leaves.
+`known_issue_two_images_made_as_the_third_member_stopped_pass_for_a_loss_of_power` shows it.
 
 **Prevented in every other case** (rule 70). A leader renews its reservation several times a second, one batch at a time, so members that stopped together differ by at most
 one reservation. Each says which was its last but one. A member that lacks that has an old disk, and counts as silent in the roll call. The ledger goes on only if the silent nodes
@@ -29,7 +31,6 @@ It also found that a store from the other branch folded the registry's into its 
 keeps each ledger's branches in its manifest's appendix. If they have diverged it stays closed, and objects by itself. After `hence ledger recover` it sets its folder aside, once other stores
 have every range. The test is `rule_72_a_store_from_another_branch_…`. `Pulse` has a new field.
 
-**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore. A node that the map does not list, and that stays away for 16 branches, cannot tell that it was on another
-(`known_issue_a_node_that_the_map_lacks_for_16_branches_cannot_find_a_fork`).
+**Not covered.** etcd itself still goes back, so deploys, keys and revocations since then are undone, as after a restore.
 If some range is only on stores that knew the other branch, all such stores keep their rows after `hence ledger recover`, as to drop them would lose older keys too. The command then
 [picks one replica's](bug-fork-leaves-replicas-apart.md). The two branches cannot be compared by time, so the settling of a loss (rule 92) does not serve.

@@ -44,4 +44,4 @@ had dates, the 225 s above are 212 s, and the quarter is a fifth.
   (`known_issue_a_retry_that_was_held_up_is_applied_if_the_request_limit_has_just_been_raised`). So, by reading, does raising the life just after cluster time has jumped. The horizon would
   have to record the delay that its receipts were held for, which changes a ledger's files. To leave the limit out of the delay would refuse calls that are within it.
 - Bytes that a partition keeps in a client's own socket, or a proxy's, reach the gateway as a new call. Nothing in them tells their age, so no fix is possible; the promise counts from
-  when a call reaches a gateway's machine. A UUIDv7 key is safe there too.
+  when a call reaches a gateway's machine. After a receipt's life such a key counts as new, so this breaks no promise. A UUIDv7 key is safe there too.

@@ -4,7 +4,7 @@
 //! their disks. Going on from the epoch that it then names would fork the log. So every ledger node keeps the
 //! latest epoch on its disk, member or not (rule 71), and one that has a later one stops a recovery for good.
 //!
-//! The nodes that know better may be down or slow. But a later epoch had three members in two zones. So there
+//! The nodes that know better may be down or slow. But a later epoch had members on three machines in two zones. So there
 //! was none if the nodes that are **in doubt** could not have made one between them. Those are the ones that
 //! are silent, those that have started on empty disks (rule 103), and the members whose disks are not as they left
 //! them: see [`has_lost_something`].
@@ -19,7 +19,7 @@ use std::time::Duration;
 use causal::{Time, rules};
 use wire::Moment;
 use wire::map::{Branch, Epoch, Member, NodeId, Role};
-use wire::message::replicate::Standing;
+use wire::message::replicate::{Standing, Step};
 
 use crate::context::Context;
 
@@ -27,6 +27,8 @@ use crate::context::Context;
 const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// And if they could, but are all down, and the members' word is taken.
 const LONG_WAIT: Duration = Duration::from_secs(5);
+/// How often a node with a blank disk asks the leader where it stands.
+const INQUIRE_AGAIN: Duration = Duration::from_millis(500);
 
 /// Whether a member's disk is not as the member left it: another, an emptied one, or an old copy.
 pub fn has_lost_something(epoch: &Epoch, was: &Member, is: &Standing, confirmed: Time) -> bool {
@@ -38,6 +40,29 @@ pub fn has_lost_something(epoch: &Epoch, was: &Member, is: &Standing, confirmed:
 pub fn is_old(epoch: &Epoch, is: &Standing, confirmed: Time) -> bool {
     // What was reserved in earlier epochs need not have reached this one's newcomers.
     is.reserved == Time::ZERO || (confirmed > epoch.start && is.reserved < confirmed)
+}
+
+/// How a node with a blank disk learns that it has forgotten nothing: it sees all three members of its epoch at work.
+#[derive(Default)]
+pub struct Inquiry {
+    next: Moment,
+    /// The leader's reservation when it first answered.
+    reserved: Option<Time>,
+}
+
+impl Inquiry {
+    pub fn poll(&mut self, leader: NodeId, cx: &mut Context) -> Moment {
+        if cx.now() >= self.next {
+            self.next = cx.now() + INQUIRE_AGAIN;
+            cx.send(leader, Step::Probe);
+        }
+        self.next
+    }
+
+    /// One answer shows nothing, as a leader that has been frozen may not know that it has been replaced.
+    pub fn shows_work(&mut self, leader: &Standing) -> bool {
+        leader.confirmed > *self.reserved.get_or_insert(leader.reserved)
+    }
 }
 
 /// What one recovery has heard from all the ledger nodes.
@@ -129,7 +154,7 @@ impl RollCall {
         in_doubt.extend(harmed);
         // Before the first epoch every disk is empty.
         in_doubt.extend(self.emptied.iter().filter(|_| epoch.number > 0));
-        let could_be_an_epoch = in_doubt.len() >= 3 && cx.map.zones(&Vec::from_iter(in_doubt)) >= 2;
+        let could_be_an_epoch = cx.map.is_spread(&Vec::from_iter(in_doubt));
         // Before the first epoch there are no members whose word could be taken.
         if could_be_an_epoch && !(are_down && harmed.is_empty() && epoch.number > 0) {
             return false;

@@ -9,20 +9,26 @@ use causal::{LedgerId, Time, rules};
 use serde::{Deserialize, Serialize};
 use wire::map::{Branch, Epoch, Map};
 
-/// The number and the branches of each ledger's epoch. It is empty if an earlier build wrote the rows.
+/// The number, the branches and the unproven branches of each ledger's epoch. It is empty if an earlier build wrote the rows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage(Vec<(u64, Vec<Branch>)>);
+pub struct Lineage(Vec<(u64, Vec<Branch>, Vec<Branch>)>);
 
 impl Lineage {
     pub fn of(map: &Map) -> Lineage {
-        Lineage(map.ledgers.iter().map(|epoch| (epoch.number, epoch.branches.clone())).collect())
+        Lineage(
+            map.ledgers
+                .iter()
+                .map(|epoch| (epoch.number, epoch.branches.clone(), epoch.unproven.clone()))
+                .collect(),
+        )
     }
 
     /// Its epochs that are on other branches than the map's, as far as it knows them. They have stamped up to `base`.
     pub fn forks(&self, map: &Map, base: Time) -> Vec<(LedgerId, Epoch)> {
-        let own = self.0.iter().cloned().map(|(number, branches)| Epoch {
+        let own = self.0.iter().cloned().map(|(number, branches, unproven)| Epoch {
             number,
             branches,
+            unproven,
             start: base,
             ..Epoch::default()
         });

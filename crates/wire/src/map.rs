@@ -282,6 +282,9 @@ pub struct Epoch {
     /// The last few points at which its history could have forked, the oldest first. None is dropped while a node is away.
     #[serde(default)]
     pub branches: Vec<Branch>,
+    /// The first branch, and each that was begun without the word of every node. These are kept for good (rule 131).
+    #[serde(default)]
+    pub unproven: Vec<Branch>,
     /// The branches that operators have given up, having been told of them. These are kept for good.
     #[serde(default)]
     pub overruled: Vec<Branch>,
@@ -323,8 +326,9 @@ impl Epoch {
     /// Whether neither of the two is the other, or has come from it.
     pub fn has_diverged_from(&self, other: &Epoch) -> bool {
         let number = self.number.min(other.number);
-        let branch = |epoch: &Epoch| epoch.branches.iter().rfind(|branch| branch.first <= number).copied();
-        branch(self).zip(branch(other)).is_some_and(|(one, another)| one != another)
+        let last = |branches: &[Branch]| branches.iter().rfind(|branch| branch.first <= number).copied();
+        let differ = |own, others| last(own).zip(last(others)).is_some_and(|(one, another)| one != another);
+        differ(&self.branches, &other.branches) || differ(&self.unproven, &other.unproven)
     }
 
     /// Whether an operator has chosen this one's branch over that of `other`, from which it has diverged.

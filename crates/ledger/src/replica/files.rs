@@ -27,7 +27,7 @@ use crate::slow_disks::Slowest;
 const LAYOUT: u32 = 3;
 const LABEL: &str = "label";
 /// The name and the text of a file that a node puts in its folder just before it first joins. It tells a new disk from
-/// an emptied one (rule 103), until the epochs that are written there do.
+/// an emptied one (rule 103), for as long as it is blank to some ledger.
 pub const NEWCOMERS_NOTE: (&str, &[u8]) = ("new", b"This node joined its cluster with this folder.\n");
 const SET_ASIDE: &str = ".damaged";
 /// The most that the ages of a ledger's receipts can take.
@@ -52,7 +52,17 @@ fn ages_file(ledger: LedgerId) -> String {
     format!("{ledger}.ages")
 }
 
-fn decode_epoch(bytes: &[u8]) -> Option<Epoch> {
+/// What the file of a ledger's epoch holds. It is JSON, as in the registry, so that it is no part of the folder's format.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Entered {
+    #[serde(flatten)]
+    pub epoch: Epoch,
+    /// See [`Standing::is_blank`](wire::message::replicate::Standing::is_blank).
+    #[serde(default)]
+    pub is_blank: bool,
+}
+
+fn decode_epoch(bytes: &[u8]) -> Option<Entered> {
     serde_json::from_slice(Framing::new(0).frames(bytes).next()?.1).ok()
 }
 
@@ -90,8 +100,8 @@ pub struct Files {
     /// Whether it had the [`NEWCOMERS_NOTE`] when it was opened, and whether it still has.
     pub is_new: bool,
     has_note: bool,
-    /// The ledgers whose epochs have a file.
-    has_epoch: BTreeSet<LedgerId>,
+    /// The ledgers whose epochs have a file, and whether that says that the disk is blank.
+    epochs: BTreeMap<LedgerId, bool>,
     sequence: u64,
     salt: u32,
     queued: Ticket,
@@ -139,7 +149,7 @@ impl Files {
             label_writes: 0,
             is_new,
             has_note: is_new,
-            has_epoch: BTreeSet::new(),
+            epochs: BTreeMap::new(),
             sequence: names.iter().map(|name| name.sequence).max().unwrap_or(0),
             salt: io.random() as u32,
             queued: Ticket(0),
@@ -203,19 +213,19 @@ impl Files {
     }
 
     /// Returns the latest epoch of a ledger that was written here, unless its file is missing or damaged.
-    pub fn read_epoch(&mut self, ledger: LedgerId) -> io::Result<Option<Epoch>> {
+    pub fn read_epoch(&mut self, ledger: LedgerId) -> io::Result<Option<Entered>> {
         let name = epoch_file(ledger);
         let bytes = match self.disk.read(&name, 0, u32::MAX as usize) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read?,
         };
-        let epoch = decode_epoch(&bytes);
-        if epoch.is_some() {
-            self.has_epoch.insert(ledger);
+        let entered = decode_epoch(&bytes);
+        if let Some(entered) = &entered {
+            self.epochs.insert(ledger, entered.is_blank);
         } else {
             self.set_epoch_aside(ledger);
         }
-        Ok(epoch)
+        Ok(entered)
     }
 
     /// Tells whether the file of a ledger's epoch is sound. `None` if there is none yet.
@@ -225,7 +235,7 @@ impl Files {
         tell: impl FnOnce(bool) + Send + 'static,
     ) -> Option<Inspection> {
         let judge = move |bytes: &[u8]| tell(decode_epoch(bytes).is_some());
-        self.has_epoch.contains(&ledger).then(|| Inspection::new(epoch_file(ledger), u64::MAX, judge))
+        self.epochs.contains_key(&ledger).then(|| Inspection::new(epoch_file(ledger), u64::MAX, judge))
     }
 
     /// Keeps the damaged file of a ledger's epoch under another name.
@@ -238,18 +248,19 @@ impl Files {
         self.set_aside.insert(to, ticket);
     }
 
-    /// Has an epoch written before any later chore is done. It is JSON, as in the registry, so that it is no
-    /// part of the folder's format.
-    pub fn write_epoch(&mut self, ledger: LedgerId, epoch: &Epoch) {
+    /// Has an epoch written before any later chore is done.
+    pub fn write_epoch(&mut self, ledger: LedgerId, entered: &Entered) {
         let mut bytes = Vec::new();
-        Framing::new(0).append_encoded(&serde_json::to_vec(epoch).expect("an epoch serializes"), &mut bytes);
+        Framing::new(0)
+            .append_encoded(&serde_json::to_vec(entered).expect("an epoch serializes"), &mut bytes);
         self.queue(Chore::Put { name: epoch_file(ledger), bytes: Arc::new(bytes) });
-        self.has_epoch.insert(ledger);
+        self.epochs.insert(ledger, entered.is_blank);
     }
 
-    /// Removes the [`NEWCOMERS_NOTE`], if each of so many ledgers has its epoch here.
+    /// Removes the [`NEWCOMERS_NOTE`], if the disk is blank to none of so many ledgers.
     pub fn remove_newcomers_note(&mut self, ledgers: usize) {
-        if self.has_epoch.len() >= ledgers && std::mem::take(&mut self.has_note) {
+        let witnessed = self.epochs.values().filter(|is_blank| !**is_blank).count();
+        if witnessed >= ledgers && std::mem::take(&mut self.has_note) {
             self.queue(Chore::Remove { name: NEWCOMERS_NOTE.0.into() });
         }
     }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, assert_rule, rules};
-use files::Ticket;
+use files::{Entered, Ticket};
 pub use files::{Files, NEWCOMERS_NOTE, folder_format};
 pub use frames::{FRAME_HEADER, Name};
 use lattice::Record;
@@ -41,6 +41,8 @@ pub struct Replica {
     pub receipts: Receipts,
     /// The latest epoch that it has entered. This stays on the disk when there is no copy (rule 71).
     pub entered: Epoch,
+    /// The disk may have been emptied of a later epoch than that. This stays on the disk too (rule 130).
+    pub is_blank: bool,
     /// The chore that writes the last piece that was copied here.
     last_copy: Ticket,
     next_tidy: Moment,
@@ -58,12 +60,14 @@ impl Replica {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
-        replica.entered = cx.files.read_epoch(cx.ledger)?.unwrap_or_default();
+        let Entered { epoch, is_blank } = cx.files.read_epoch(cx.ledger)?.unwrap_or_default();
+        replica.entered = epoch;
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
             let Epoch { start, forced, losses, .. } = replica.entered;
             replica.entered = Epoch { number: replica.log.epoch, start, forced, losses, ..Epoch::default() };
         }
+        replica.is_blank = replica.entered.number == 0 || (is_blank && rules::holds(130));
         Ok(replica)
     }
 
@@ -131,11 +135,19 @@ impl Replica {
         if epoch.members.is_empty() && epoch.number == self.entered.number {
             return Ok(());
         }
-        if self.entered != *epoch && rules::holds(71) {
-            cx.files.write_epoch(cx.ledger, epoch);
+        if self.entered != *epoch {
+            self.entered = epoch.clone();
+            self.write_epoch(cx);
         }
-        self.entered = epoch.clone();
         Ok(())
+    }
+
+    pub fn write_epoch(&self, cx: &mut Context) {
+        if rules::holds(71) {
+            cx.files
+                .write_epoch(cx.ledger, &Entered { epoch: self.entered.clone(), is_blank: self.is_blank });
+            cx.files.remove_newcomers_note(cx.map.ledgers.len());
+        }
     }
 
     /// Cuts the log where its own epoch ended. What remains is a prefix of `epoch`'s, and was saved
@@ -284,9 +296,10 @@ impl Replica {
             cx.files.replace_disk_id(cx.ledger, cx.io)?;
             cx.me.disk = cx.files.disk_id(cx.ledger);
         }
-        let Replica { log, receipts, entered, .. } = std::mem::take(self);
+        let Replica { log, receipts, entered, is_blank, .. } = std::mem::take(self);
         self.log.epoch = log.epoch;
         self.entered = entered;
+        self.is_blank = is_blank;
         receipts.discard(cx.files);
         cx.files.remove_ages(cx.ledger);
         log.discard(cx.files);

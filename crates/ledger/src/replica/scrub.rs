@@ -121,7 +121,7 @@ impl Scrub {
             }
             Subject::Epoch => {
                 cx.files.set_epoch_aside(cx.ledger);
-                cx.files.write_epoch(cx.ledger, &replica.entered);
+                replica.write_epoch(cx);
             }
             Subject::Batches(name) if replica.log.lengths().get(&name).is_some_and(|&length| at < length) => {
                 replica.log.rescue(name, at, self.saved, cx)?;

@@ -1,7 +1,7 @@
 //! The registry has gone back in time, by an operator's hand or with its machines' disks (rules 70 to 72).
 
 use hence_ledger::{Disk, Tuning};
-use wire::map::{Epoch, Map, NodeId};
+use wire::map::{Epoch, Map, Node, NodeId, Role};
 use wire::message::append::Verdict;
 use wire::message::control::Report;
 use wire::message::oversee::Oversee;
@@ -460,6 +460,52 @@ fn a_node_that_has_only_just_joined_is_not_taken_for_an_emptied_one() {
     assert!(!files(&script, 5).contains(&name.to_owned()));
 }
 
+/// Stops every node, empties a member, and starts all but `lost`. No operator may be needed.
+#[track_caller]
+fn expect_to_restart_without(script: &mut Script, lost: &[NodeId]) {
+    let stamp = script.write(0);
+    nodes(script).for_each(|node| script.kill(node));
+    script.disk(script.members()[0]).wipe();
+    start(script, &others(script, lost));
+    script.wait(seconds(6));
+    script.expect_receipt(0, stamp);
+}
+
+#[test]
+fn a_node_that_was_emptied_while_the_ledger_worked_does_not_count_as_lost_for_ever() {
+    for restarts in [true, false] {
+        let mut script = Script::new(5, Tuning::default());
+        let (members, strangers) = (script.members(), others(&script, &script.members()));
+        script.destroy(strangers[0]);
+        script.start(strangers[0]);
+        script.wait(seconds(3));
+        if restarts {
+            expect_to_restart_without(&mut script, &strangers[1..]);
+            continue;
+        }
+        [&members[..], &strangers[1..]].concat().into_iter().for_each(|node| script.kill(node));
+        script.disk(members[0]).wipe();
+        start(&mut script, &members);
+        script.wait(seconds(6));
+        script.write(0);
+    }
+}
+
+#[test]
+fn a_restart_needs_no_operator_for_the_loss_of_two_machines_that_have_several_nodes() {
+    let mut script = Script::new(6, Tuning::default());
+    let zone = script.map().nodes[&script.members()[1]].zone.clone();
+    let (stranger, address) = (5, script.host(5).address(2));
+    assert!(!script.members().contains(&stranger));
+    script.edit(|map| {
+        let first = map.nodes.get_mut(&stranger).unwrap();
+        first.zone = zone;
+        let second = Node { name: "second".into(), roles: [(Role::Ledger, address)].into(), ..first.clone() };
+        map.nodes.insert(6, second);
+    });
+    expect_to_restart_without(&mut script, &[stranger]);
+}
+
 #[test]
 fn rule_101_an_operator_gives_up_no_members_that_the_registry_cannot_show_to_be_down() {
     let mut script = Script::new(6, Tuning::default());
@@ -575,8 +621,7 @@ fn known_issue_a_ledger_is_founded_again_if_no_running_node_has_met_it() {
 
 /// As for rule 103, but the emptied node writes the restored registry's epoch to its disk, and restarts.
 #[test]
-#[should_panic(expected = "an acknowledged write is lost")]
-fn known_issue_an_emptied_node_that_restarts_again_passes_for_a_witness() {
+fn rule_130_an_emptied_node_is_no_witness_after_it_has_restarted_again() {
     let mut script = Script::new(5, Tuning::default());
     let (snapshot, members) = (script.map(), script.members());
     let newcomers = others(&script, &members);
@@ -594,8 +639,7 @@ fn known_issue_an_emptied_node_that_restarts_again_passes_for_a_witness() {
 }
 
 #[test]
-#[should_panic(expected = "the fork is not found")]
-fn known_issue_a_node_that_the_map_lacks_for_16_branches_cannot_find_a_fork() {
+fn rule_131_a_fork_is_found_by_a_node_that_the_map_has_lacked_for_many_branches() {
     let (mut script, knowing, _) = fork(0, 0);
     let all = script.map().nodes;
     script.edit(|map| map.nodes.retain(|node, _| !knowing.contains(node)));
@@ -604,4 +648,12 @@ fn known_issue_a_node_that_the_map_lacks_for_16_branches_cannot_find_a_fork() {
     start(&mut script, &knowing);
     script.wait(seconds(20));
     assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
+}
+
+/// These three disks, and the registry, are just as a loss of power would have left them when the third member died.
+#[test]
+#[should_panic(expected = "an acknowledged write is missing")]
+fn known_issue_two_images_made_as_the_third_member_stopped_pass_for_a_loss_of_power() {
+    let (mut script, ..) = fork(0, 0);
+    assert!(script.replay().keys.contains(&1), "an acknowledged write is missing");
 }

@@ -253,7 +253,7 @@ pub struct Standing {
     pub member: Member,
     /// Its disk's own note of the epoch names that disk as a member's.
     pub is_named: bool,
-    /// It started on an empty disk, and has seen no epoch begin since. So it may have forgotten a later one.
+    /// Its disk was found empty, and it has seen no epoch begin or at work since. So it may have forgotten a later one.
     pub is_blank: bool,
     /// It joined the cluster with this disk, so a blank one has forgotten nothing.
     pub is_new: bool,
