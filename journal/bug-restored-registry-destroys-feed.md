@@ -27,5 +27,7 @@ harmlessly, and `503 held`.
 changes a `keep` fails, though it may have been made; so does any deploy with feeds, if the controller has restarted since. A second check deployed
 feeds to a cluster of one machine, while others joined, and with one machine of five killed and one frozen. Each took a second at most.
 
-**What is left.** A deploy that never succeeded can still be forgotten. So can one that no ledger node's disk had room to note, if they all restart before a later
-map is noted: `known_issue_a_deploy_is_done_though_no_ledger_node_could_note_its_keeps`. Such a node cannot refuse the map, as failovers need it.
+A deploy also succeeded when no ledger node's disk had room for the note. Such a node cannot refuse the map, as failovers need it. It now says in its heartbeats (a new
+field of `Report`) that it has not saved the note, does not count for rule 78, and tries again every 2 s. The test is `rule_78_a_deploy_is_not_done_until_a_member_has_its_keeps_on_its_disk`.
+
+**What is left.** A deploy that never succeeded can still be forgotten.

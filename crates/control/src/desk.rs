@@ -248,7 +248,7 @@ impl Desk {
                     if !late {
                         return true;
                     }
-                    Err(Declined::NotNow("the ledgers have yet to hear how much its feeds keep".into()))
+                    Err(Declined::NotNow("the ledgers have yet to note how much its feeds keep".into()))
                 }
                 Stage::Spreading(version) if late || gateways_have(version) => Ok(Reply::Done(map.clone())),
                 _ if late => Err(Declined::NotNow(format!(

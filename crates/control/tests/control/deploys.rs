@@ -1,5 +1,7 @@
 //! Deploys and rollbacks, in every order and racing each other.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use follow::{Uplink, Witness};
@@ -60,15 +62,19 @@ fn rule_78_a_deploy_that_raises_a_keep_is_not_done_until_the_ledgers_have_heard(
 }
 
 #[test]
-#[should_panic(expected = "no disk has noted the deploy")]
-fn known_issue_a_deploy_is_done_though_no_ledger_node_could_note_its_keeps() {
+fn rule_78_a_deploy_is_not_done_until_a_member_has_its_keeps_on_its_disk() {
     let mut cluster = Cluster::start();
     let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
     let member = Listener { uplink, rosters: Vec::new() };
-    cluster.world.start(host, host.address(1), Witness::new(member, Keeps::default(), Box::new(|_| false)));
+    let has_room = Rc::new(Cell::new(false));
+    let can_save = has_room.clone();
+    let witness = Witness::new(member, Keeps::default(), Box::new(move |_| can_save.get()));
+    cluster.world.start(host, host.address(1), witness);
     cluster.world.run_for(ms(1000));
     let outcome = cluster.edit(0, deploy("many", family(Kind::Feed, 1000)));
     assert!(outcome.is_err(), "no disk has noted the deploy");
+    has_room.set(true);
+    cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
 }
 
 #[test]

@@ -107,6 +107,8 @@ pub struct Report {
     pub effort: Option<Effort>,
     /// Whether a cache server finds itself slow, so that its machine's executors are better off elsewhere.
     pub is_slow: bool,
+    /// Whether a ledger node has failed to put its map's [`Keeps`] on its disk.
+    pub has_unsaved_keeps: bool,
     /// What a store has ready for an import's record.
     pub prepared: Option<Prepared>,
     /// What a store has no good copy of. It is `None` until the store knows.
