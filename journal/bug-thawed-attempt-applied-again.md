@@ -34,14 +34,14 @@ Speed was not measured.
 None was applied again. It found [a socket that was not counted](bug-unread-stream-applied-again.md), and [a new refusal](bug-still-floor-refuses-undated-keys.md).
 The simulation's clients now use keys without dates while receipts expire, but its freezes are too short to need this rule: 700 seeds passed without it.
 
-**A second check** applied a held-up call again by raising the life just after its receipt had gone, since the delay that is allowed grew with it. That delay now goes by the time from
-the horizon to the call, if that is less than the life (`a_retry_that_was_held_up_is_not_applied_because_the_life_has_been_raised`). It costs a little: where the last receipts to go all
-had dates, the 225 s above are 212 s, and the quarter is a fifth.
+**A second check** applied a held-up call again by raising the life, or the request limit, just after its receipt had gone, since the delay that is allowed grew with them. A leader now allows
+the full delay only to calls that came since it has known the present settings. An earlier call gets what any settings would have allowed: a sixteenth of the life, or of the time from the horizon to the call if that is less.
+The tests are the two `a_retry_that_was_held_up_is_not_applied_because_…`.
+
+By default that costs 13 s of the 225. With a life under eight minutes, a call that has waited through a failover for a sixteenth of it gets 504, and must be sent again.
+To record the delay in the horizon would be exact, but changes a ledger's files. To leave the limit out of the delay would refuse calls that are within it.
 
 **What is left.**
 
-- Raising the *request limit* at that moment still does it, if the new limit is over a sixteenth of the life
-  (`known_issue_a_retry_that_was_held_up_is_applied_if_the_request_limit_has_just_been_raised`). So, by reading, does raising the life just after cluster time has jumped. The horizon would
-  have to record the delay that its receipts were held for, which changes a ledger's files. To leave the limit out of the delay would refuse calls that are within it.
 - Bytes that a partition keeps in a client's own socket, or a proxy's, reach the gateway as a new call. Nothing in them tells their age, so no fix is possible; the promise counts from
   when a call reaches a gateway's machine. After a receipt's life such a key counts as new, so this breaks no promise. A UUIDv7 key is safe there too.

@@ -37,18 +37,48 @@ const MAX_MISDATED: usize = 1 << 15;
 /// A gateway's floor is less than this behind cluster time, while all is well.
 const FLOOR_LAG: Duration = Duration::from_secs(1);
 
+/// Since when a leader knows that receipts have been held for as long as the present settings say.
+pub struct Retention {
+    /// The receipts' life and [`max_delay`].
+    terms: (Duration, Duration),
+    since: Time,
+    /// The shortest life that it has known.
+    shortest_life: Duration,
+}
+
+impl Retention {
+    pub fn new(cx: &Context) -> Retention {
+        let life = cx.map.settings.receipt_life;
+        Retention { terms: (life, max_delay(cx)), since: cx.time(), shortest_life: life }
+    }
+
+    pub fn follow_settings(&mut self, cx: &Context) {
+        let new = Retention::new(cx);
+        if new.terms != self.terms {
+            *self = Retention { shortest_life: self.shortest_life.min(new.shortest_life), ..new };
+        }
+    }
+
+    /// How long a call that came at `sent` may take to reach the leader. The receipt that it would have found may have
+    /// gone under other settings. If the call came within that life, it was at least from the horizon to the call.
+    fn allowed_delay(&self, sent: Time, horizon: &Horizon, cx: &Context) -> Duration {
+        if sent >= self.since {
+            return max_delay(cx);
+        }
+        (self.shortest_life.min(sent.since(horizon.forgotten)) / 16).max(FLOOR_LAG)
+    }
+}
+
 /// Whether a key that has no receipt may have had one.
-pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, cx: &Context) -> bool {
+pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention, cx: &Context) -> bool {
     rules::holds(23)
         && match issued {
             Issued::Unknown => false,
             Issued::After(floor) => floor < horizon.forgotten,
             Issued::Dated(date) => horizon.dates.contains(date),
             Issued::Undated { sent } => {
-                // The life may have been raised since a receipt went. If this call came within the old one,
-                // that was at least as long as from the horizon to the call.
-                let life = cx.map.settings.receipt_life.min(sent.since(horizon.forgotten));
-                let is_late = horizon.forgotten > Time::ZERO && sent + max_delay(life, cx) < cx.time();
+                let delay = retention.allowed_delay(sent, horizon, cx);
+                let is_late = horizon.forgotten > Time::ZERO && sent + delay < cx.time();
                 is_late || sent < horizon.forgotten
             }
         }
@@ -87,7 +117,8 @@ fn may_have_had(loss: &Loss, issued: Issued, cx: &Context) -> bool {
 
 /// How long a call whose key has no date may take to reach the leader. That is far longer than a request
 /// may take, unless receipts have a very short life.
-fn max_delay(life: Duration, cx: &Context) -> Duration {
+fn max_delay(cx: &Context) -> Duration {
+    let life = cx.map.settings.receipt_life;
     (life / 16).max(cx.map.settings.request_limit.min(life / 4) + FLOOR_LAG)
 }
 
@@ -126,7 +157,7 @@ pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     let life = cx.map.settings.receipt_life;
     let today = cx.date();
     // Cluster time, by which delays are judged, may run a sixteenth slow.
-    let grace = (max_delay(life, cx) + UNNOTICED_WAIT) * 16 / 15;
+    let grace = (max_delay(cx) + UNNOTICED_WAIT) * 16 / 15;
     for table in replica.receipts.after(horizon.forgotten) {
         let (through, dates) = (table.summary.stretch.through, &table.summary.dates);
         let life = if table.may_hold_undated { life + grace } else { life };

@@ -14,7 +14,7 @@ use wire::message::invoke::Outcome;
 use wire::message::replicate::{Entry, Receipt};
 
 use crate::context::Context;
-use crate::expiry::{self, MisdatedKeys};
+use crate::expiry::{self, MisdatedKeys, Retention};
 use crate::replica::Replica;
 
 pub enum Ruling {
@@ -39,10 +39,11 @@ impl PendingBatch {
         &self,
         attempt: &Attempt,
         misdated: &mut MisdatedKeys,
+        retention: &Retention,
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<Ruling> {
-        let ruling = match self.weigh(attempt, misdated, replica, cx)? {
+        let ruling = match self.weigh(attempt, misdated, retention, replica, cx)? {
             _ if rules::holds(4) && !replica.has_all_receipts() => Ruling::Now(Verdict::NotNow),
             Ruling::OnceSaved(verdict) if !rules::holds(3) => Ruling::Now(verdict),
             ruling => ruling,
@@ -58,6 +59,7 @@ impl PendingBatch {
         &self,
         attempt: &Attempt,
         misdated: &mut MisdatedKeys,
+        retention: &Retention,
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<Ruling> {
@@ -73,7 +75,7 @@ impl PendingBatch {
         if let Some(verdict) = expiry::objection_to_lost(claim.issued, replica, cx) {
             return Ok(Ruling::Now(verdict));
         }
-        if expiry::may_be_forgotten(claim.issued, &horizon, cx) {
+        if expiry::may_be_forgotten(claim.issued, &horizon, retention, cx) {
             let is_undated = matches!(claim.issued, Issued::Undated { .. });
             return Ok(Ruling::Now(if is_undated { Verdict::Late(cx.time()) } else { Verdict::KeyExpired }));
         }

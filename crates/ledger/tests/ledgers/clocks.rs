@@ -211,10 +211,23 @@ fn a_retry_that_was_held_up_is_not_applied_because_the_life_has_been_raised() {
 }
 
 #[test]
-#[should_panic(expected = "it was applied again")]
-fn known_issue_a_retry_that_was_held_up_is_applied_if_the_request_limit_has_just_been_raised() {
+fn a_retry_that_was_held_up_is_not_applied_because_the_request_limit_has_been_raised() {
     let verdict = held_up_retry(60, 1, |settings| settings.request_limit = seconds(30));
     assert!(!matches!(verdict, Verdict::Saved(_)), "it was applied again");
+}
+
+#[test]
+fn a_call_that_comes_after_the_request_limit_has_been_raised_may_take_that_long() {
+    let mut script = script();
+    script.edit(|map| (map.settings.receipt_life, map.settings.request_limit) = (seconds(60), seconds(1)));
+    let sent = script.wall();
+    stamp_of(undated(&mut script, 0, sent));
+    script.wait(seconds(90));
+    script.edit(|map| map.settings.request_limit = seconds(12));
+    script.wait(seconds(1));
+    let sent = script.wall();
+    script.wait(seconds(12));
+    stamp_of(undated(&mut script, 1, sent));
 }
 
 #[test]
