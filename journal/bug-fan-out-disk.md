@@ -12,7 +12,9 @@ and each leader refuses, with 507, fan-outs that would take its last three secon
 
 **Cost.** Near the limit a fan-out is counted twice for three seconds. A new leader begins its count afresh. The pulse has a new field.
 
-**What stays.** A fan-out that is above one ledger's share is refused however often it is tried, even if the others are idle. An independent check ran
-eight ledgers on three empty disks of 400 MB: fan-outs of 40 and 60 MB got 507, and before the fix the larger was saved. With one ledger, 40 MB was
-saved. To let each ledger take one of any size that fits would bring the bug back, as all may do so at once. A leader would have to
-reserve the room with a controller. `known_issue_a_fan_out_that_fits_is_refused_if_it_is_above_one_ledgers_share` shows it.
+**That refused too much.** A fan-out above one ledger's share got 507 however often it was tried, even if the others were idle: an independent check saw that with
+40 MB, eight ledgers and empty disks of 400 MB. To let each ledger take one of any size that fits would bring the bug back, as all may do so at once.
+
+So each leader now claims, in its heartbeats, what it has lately saved or is about to, and pulses carry all claims (rule 133). A fan-out above the share waits for
+three heartbeats, and is refused only if it does not fit beside the others' claims. `Report` and `Pulse` have a new field. The tests are
+`a_fan_out_that_fits_is_saved_though_it_is_above_one_ledgers_share` and `rule_133_…`.

@@ -74,6 +74,7 @@ impl Machine for Controller {
                     closed: *closed,
                     room: *room,
                     headroom: *headroom,
+                    claims: reports.values().flat_map(|report| report.claims.clone()).collect(),
                     ..Pulse::default()
                 };
                 io.send(from, Control::Pulse(pulse).into());

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
+use causal::{LedgerId, Stamp, Time, View};
 use hence_ledger::Tuning;
 use lattice::Span;
 use wire::map::{Epoch, NodeId};
@@ -41,7 +41,11 @@ pub fn small() -> Tuning {
 
 impl Script {
     pub fn new(nodes: u32, tuning: Tuning) -> Script {
-        let mut cluster = Cluster::new(1, nodes, 1, tuning);
+        Script::with_ledgers(nodes, 1, tuning)
+    }
+
+    pub fn with_ledgers(nodes: u32, ledgers: usize, tuning: Tuning) -> Script {
+        let mut cluster = Cluster::new(1, nodes, ledgers, tuning);
         let [writer, follower] = ["writer", "follower"].map(|name| cluster.world.add_probe(name));
         Script { cluster, writer, follower, attempts: 0 }
     }
@@ -118,6 +122,13 @@ impl Script {
     pub fn submit(&mut self, node: NodeId, attempt: Attempt) {
         let (writer, to) = (self.writer, Peer::At(self.address(node)));
         self.world.send(writer, to, Append::Submit { id: 0, ledger: 0, attempt: Arc::new(attempt) });
+    }
+
+    /// Sends an attempt to the leader of any ledger.
+    pub fn submit_to(&mut self, ledger: LedgerId, attempt: Attempt) {
+        let leader = self.map().ledgers[usize::from(ledger)].members[0].node;
+        let (writer, to) = (self.writer, Peer::At(self.address(leader)));
+        self.world.send(writer, to, Append::Submit { id: 0, ledger, attempt: Arc::new(attempt) });
     }
 
     pub fn verdicts(&mut self) -> Vec<Verdict> {

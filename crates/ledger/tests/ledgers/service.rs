@@ -221,14 +221,37 @@ fn a_burst_of_fan_outs_is_cut_off_before_the_stores_can_report_it() {
     assert!(is_saved(&mut script, 3));
 }
 
-/// No leader knows what the others have just saved, so each keeps to its share even if they are idle.
 #[test]
-#[should_panic(expected = "a fan-out that fits is refused")]
-fn known_issue_a_fan_out_that_fits_is_refused_if_it_is_above_one_ledgers_share() {
+fn a_fan_out_that_fits_is_saved_though_it_is_above_one_ledgers_share() {
     let mut script = Script::new(3, Tuning::default());
     script.edit(|map| map.ledgers.resize(4, map.ledgers[0].clone()));
     script.registry.borrow_mut().headroom = Some(250_000);
     script.wait(seconds(1));
     let attempt = fan_out(&mut script, 1);
-    assert!(!matches!(script.ask(attempt), Verdict::StorageFull), "a fan-out that fits is refused");
+    assert!(matches!(script.ask(attempt), Verdict::Saved(_)), "a fan-out that fits is refused");
+}
+
+#[test]
+fn rule_133_ledgers_that_each_want_more_than_their_share_take_no_more_than_there_is() {
+    for apart in (0..12).map(|step| millis(100 * step)) {
+        let mut script = Script::with_ledgers(3, 4, Tuning::default());
+        script.registry.borrow_mut().headroom = Some(250_000);
+        script.wait(seconds(1));
+        let mut waiting = Vec::from_iter((0..4).map(|ledger| (ledger, fan_out(&mut script, ledger.into()))));
+        let (began, mut saved) = (script.world.now(), 0);
+        while script.world.now() < began + seconds(3) {
+            waiting.retain(|(ledger, attempt)| {
+                if *ledger > 0 && script.world.now() < began + apart {
+                    return true;
+                }
+                script.submit_to(*ledger, attempt.clone());
+                script.wait(millis(20));
+                let verdict = script.verdicts().pop().expect("it is answered within a round");
+                saved += u32::from(matches!(verdict, Verdict::Saved(_)));
+                matches!(verdict, Verdict::NotNow)
+            });
+            script.wait(millis(10));
+        }
+        assert!(waiting.is_empty() && (1..=2).contains(&saved), "{saved} are saved, {apart:?} apart");
+    }
 }

@@ -109,6 +109,8 @@ pub struct Report {
     pub is_slow: bool,
     /// Whether a ledger node has failed to put its map's [`Keeps`] on its disk.
     pub has_unsaved_keeps: bool,
+    /// The bytes of rows that the ledgers which it leads have lately saved in fan-outs, or are about to.
+    pub claims: Vec<(LedgerId, u64)>,
     /// What a store has ready for an import's record.
     pub prepared: Option<Prepared>,
     /// What a store has no good copy of. It is `None` until the store knows.
@@ -268,6 +270,8 @@ pub struct Pulse {
     pub room: Room,
     /// How many more bytes of rows they have room for, if that is known.
     pub headroom: Option<u64>,
+    /// How much of that each ledger's leader has claimed, if any.
+    pub claims: Vec<(LedgerId, u64)>,
     /// Every range has two replicas that are up, whole and synced up to here. Zero if one has not.
     pub synced_twice: Time,
     /// The same of one replica.
