@@ -10,11 +10,16 @@
 An independent check had three nodes with empty disks join first, and they founded it again. So each controller now notes every ledger's epoch in `epochs.json`, and
 tells the ledger nodes if its map is behind that (rule 100). This also covers any restore whose latest members joined after the snapshot.
 
-**What is left.** If the controllers' disks are empty too, nothing that is running has ever met the ledger. The first old node to
-join then stops it, and keeps its files (rule 72), but its writes are not brought back. No rule can tell this from a new cluster.
-`known_issue_a_ledger_is_founded_again_if_no_running_node_has_met_it` shows it.
+It happened once more when the controllers' disks were empty too. So a controller now makes that file before it first joins. One that the map lists, and that has
+no such file, takes every ledger to have been founded (rule 132). etcd's own id would not serve instead, as a restore of keys or of images keeps it.
+
+**What is left.** If the controllers return from images of the same time as the registry, or those that are running are all new, every running process has just what it had in the cluster's first
+minute, when it had to found the ledgers. No rule can tell the two runs apart. The first old node to join then stops the ledger, and keeps its files (rule 72), but its writes
+are not brought back. `known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too` shows it.
 
 **Tests.** `rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again`, `rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent`
-and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again`. End to end: `rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore`.
+and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again`. End to end: `rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore`,
+`rule_132_…` and `an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk`.
 
 **Cost.** A founding waits a second for a node that has joined and does not answer. A controller writes a small file at each new epoch, on a thread of its own. `Pulse` has a new field.
+A new cluster needs one command from an operator if a controller loses its disk before the ledgers are founded.

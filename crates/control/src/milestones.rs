@@ -1,7 +1,8 @@
 //! What a controller keeps on its disk: how far each ledger has got (rule 100).
 //!
 //! Ledger nodes remember that too. But those that know may have joined since a restored registry's snapshot, and then
-//! nothing shows that they are missing. Controllers are always there. One that has lost its disk has nothing to add.
+//! nothing shows that they are missing. Controllers are always there. One that has lost its disk begins as if it had seen
+//! every ledger founded (rule 132).
 
 use causal::{LedgerId, rules};
 use wire::map::{Map, Milestone};

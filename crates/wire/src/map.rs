@@ -311,6 +311,9 @@ pub struct Milestone {
 }
 
 impl Milestone {
+    /// It is ahead only of a ledger that has yet to be founded.
+    pub const FOUNDING: Milestone = Milestone { number: 1, start: Time::ZERO };
+
     /// An epoch with a lower number and a later start was made since, by an operator who gave this one up.
     pub fn is_ahead_of(self, epoch: &Epoch) -> bool {
         self.number > epoch.number && self.start >= epoch.start

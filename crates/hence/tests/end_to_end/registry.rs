@@ -347,6 +347,15 @@ fn a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away() {
 /// The machines that hold the ledgers joined since the snapshot, and three new ones join before them.
 #[test]
 fn rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore() {
+    restore_from_before_the_founding(false);
+}
+
+#[test]
+fn rule_132_empty_nodes_do_not_found_the_ledgers_again_though_the_controllers_disks_are_empty_too() {
+    restore_from_before_the_founding(true);
+}
+
+fn restore_from_before_the_founding(empties_controllers: bool) {
     let fleet = Fleet::init("etcds", 3);
     let cluster = &fleet.cluster;
     let start_controllers = || {
@@ -374,6 +383,7 @@ fn rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore() {
     });
     drop((controllers, storage));
     restore_snapshot(&fleet);
+    (0..3).filter(|_| empties_controllers).for_each(|machine| fleet.wipe(&format!("join-{machine}")));
     let _running = (start_controllers(), start_storage(6));
     let status = eventually("the ledgers wait, or go on", || {
         let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
@@ -389,4 +399,26 @@ fn rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore() {
     let mut client = fleet.client();
     client.send("write", "order", add).ok();
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
+}
+
+#[test]
+fn an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk() {
+    let fleet = Fleet::init("etcds", 3);
+    let cluster = &fleet.cluster;
+    let _etcd = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    let first = fleet.join(0, EVERYTHING);
+    eventually("it has joined", || cluster.scratch.path().join("join-0/owner.json").exists().then_some(()));
+    drop(first);
+    fleet.wipe("join-0");
+    let _nodes = Vec::from_iter((0..3).map(|machine| fleet.join(machine, EVERYTHING)));
+    eventually("it says what to do", || {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        status.contains("If the cluster is new").then_some(())
+    });
+    succeeds(&mut cluster.command("ledger recover --without-latest-members"));
+    fleet.wait_until_serving(3);
+    let mut client = fleet.client();
+    client.write(json!([["counter.add", "orders", 1]]));
+    assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
+    eventually("it verifies", || cluster.command("verify").output().unwrap().status.success().then_some(()));
 }

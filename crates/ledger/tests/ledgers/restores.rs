@@ -603,10 +603,10 @@ fn expect_to_keep_a_write(script: &mut Script, knowing: &[NodeId], key: u64) {
     assert!(script.replay().keys.contains(&key), "an acknowledged write is lost");
 }
 
-/// The scripted controller keeps no epochs, like one whose disk is empty.
+/// The scripted controller keeps no epochs, like one that is back from an image of the time before the founding.
 #[test]
 #[should_panic(expected = "an acknowledged write is lost")]
-fn known_issue_a_ledger_is_founded_again_if_no_running_node_has_met_it() {
+fn known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too() {
     let mut script = Script::new(6, Tuning::default());
     script.write(0);
     let (members, all) = (script.members(), script.map().nodes);
