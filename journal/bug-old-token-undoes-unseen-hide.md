@@ -29,8 +29,10 @@ While the frontier stands still, a session's mutations can now read after fiftee
   (`a_function_that_removes_from_another_set_in_each_run_still_ends`).
 - The simulation's new judge let a remove cover as little as it said. It again requires all that the token saw, except an add that was concurrent with an earlier one.
 
-**What is left.** Stamps that an earlier build collapsed have no mark, so a token from before then can still cover what they stand for
-(`known_issue_a_token_from_before_the_upgrade_covers_adds_that_an_earlier_build_collapsed`). Such a stamp is just like the session's own lone add, which must be removed.
+**Tokens from before the upgrade** (rule 161). Stamps that an earlier build collapsed have no mark, and look just like the session's own lone add. Only a token
+of such a build can refer to one, so plain tokens now have a new version. One of the old version is read as if all its references had been traded, which a join
+keeps. It still reads its own writes, but its remove may leave its session's last adds. An earlier build refuses the new tokens
+(`a_token_from_before_the_upgrade_covers_no_add_that_an_earlier_build_collapsed`).
 
 **The cost.** Such a remove reads its member, and its function runs again if that was not cached. Where an unseen add came just before the session's own, it
 errs towards the add and leaves both. A collapsed stamp has the highest ledger's number, and is no larger. Speed was not measured.

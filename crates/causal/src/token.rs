@@ -8,8 +8,11 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
 use crate::{MAX_REFERENCES, Stamp, Time, View};
 
-const PLAIN: u8 = 1;
+/// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
+/// pass for having seen them all, so all its references are traded as it is read (rule 161).
+const UNMARKED: u8 = 1;
 const TRADED: u8 = 2;
+const PLAIN: u8 = 3;
 const MAC_BYTES: usize = 12;
 const MAX_BYTES: usize = 1 + 8 * (2 + MAX_REFERENCES) + MAC_BYTES;
 
@@ -90,7 +93,7 @@ impl Signer {
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ (PLAIN | TRADED), numbers @ ..]) = (difference, signed) else {
+        let (0, [version @ (UNMARKED | TRADED | PLAIN), numbers @ ..]) = (difference, signed) else {
             return Err(BadToken);
         };
 
@@ -101,6 +104,10 @@ impl Signer {
         numbers.for_each(|stamp| seen.include(Stamp(stamp)));
         let mut view = seen.clone();
         view.raise(snapshot);
+        if *version == UNMARKED {
+            view.keep_references(0);
+            seen = View::at(first);
+        }
         Ok(Session { view, seen })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{MAX_REFERENCES, Stamp, Time, View};
+use causal::{MAX_REFERENCES, Signer, Stamp, Time, View};
 use hence_executor::Executor;
 use lattice::{Adds, Elements, Origin, Record, Value};
 use runtime::Limits;
@@ -28,11 +28,11 @@ fn token() -> View {
 }
 
 fn covered(age: Duration, settings: Settings, adds: &Adds) -> View {
-    covered_by("unhide", age, settings, adds)
+    covered_by("unhide", token(), age, settings, adds)
 }
 
 /// `adds` are the member's inserts, which are not cached.
-fn covered_by(function: &str, age: Duration, settings: Settings, adds: &Adds) -> View {
+fn covered_by(function: &str, seen: View, age: Duration, settings: Settings, adds: &Adds) -> View {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);
     let view = View::at(token().snapshot() + age);
@@ -41,15 +41,7 @@ fn covered_by(function: &str, age: Duration, settings: Settings, adds: &Adds) ->
         app: "app".into(),
         function: function.into(),
         arguments: "{}".into(),
-        scope: Scope {
-            code: CODE,
-            view,
-            seen: token(),
-            now: Time::ZERO,
-            guard: None,
-            roster: 1,
-            traced: false,
-        },
+        scope: Scope { code: CODE, view, seen, now: Time::ZERO, guard: None, roster: 1, traced: false },
         writes: Vec::new(),
         depth: 1,
         may_write: true,
@@ -100,17 +92,23 @@ fn an_old_token_still_removes_its_sessions_own_add() {
 }
 
 #[test]
-#[should_panic(expected = "an unseen add was removed")]
-fn known_issue_a_token_from_before_the_upgrade_covers_adds_that_an_earlier_build_collapsed() {
-    // All that such a build kept of the session's add and of an unseen one at 1050.
-    let collapsed = adds(&[1100]);
-    let covered = covered(Duration::from_secs(3600), Settings::default(), &collapsed);
-    assert!(!covered.contains(Stamp::new(Time::from_millis(1100), 0)), "an unseen add was removed");
+fn a_token_from_before_the_upgrade_covers_no_add_that_an_earlier_build_collapsed() {
+    // `token()` as such a build signed it, and all that it kept of the session's add and of an unseen one at 1050.
+    let (signer, old, collapsed) =
+        (Signer::new(&[1; 32]), "AQAAAAAAD0JAAAAAAQyOAADgBwCDm8mohb1UqKE", adds(&[1100]));
+    for header in [old.into(), signer.join(old.as_bytes()).unwrap()] {
+        let session = signer.read(header.as_bytes()).unwrap();
+        assert!(session.view.holds_all_of(&token()));
+        let covered =
+            covered_by("unhide", session.seen, Duration::from_secs(3600), Settings::default(), &collapsed);
+        assert_eq!(covered, View::at(token().snapshot()), "an unseen add was removed");
+    }
 }
 
 #[test]
 fn a_function_that_removes_from_another_set_in_each_run_still_ends() {
-    let covered = covered_by("unhideAny", Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
+    let covered =
+        covered_by("unhideAny", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
     assert_eq!(covered, View::at(token().snapshot()));
 }
 
