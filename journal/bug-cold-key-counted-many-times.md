@@ -19,5 +19,10 @@
 
 The tests of the first two are `a_read_of_many_keys_that_fits_when_they_hit…` and `feeds_that_hit_are_billed_once…` in `crates/runtime/tests`. A merge now allocates one more list; not measured.
 
-**What stays.** A miss costs a call about four times the CPU of a hit, and a read that waits holds a few hundred bytes more than one that is over. So a call of many hundred thousand cold keys can break a limit that it
-keeps when they are cached (`known_issue_reads_side_by_side_take_more_memory_when_they_miss`). Not to bill those would leave a function that only misses without a bound.
+**Misses cost more than hits:** about four times the CPU, and a few hundred bytes for each read that waits. So 30,000 reads side by side broke a limit of 16 MiB only when cold.
+Now a run that has missed and broken a limit does not count (rule 162, `executor/src/reruns.rs`). Its keys are fetched and the call begins again, so each run gets further
+(`reads_side_by_side_that_fit_when_they_hit_fit_when_they_miss`). Not to bill misses would leave a function that only misses without a bound. The cost is that a call which
+does break a limit runs twice if it had missed, and nine times if it always misses. BOMB
+
+**What stays.** The ninth run counts even if it has missed (`known_issue_a_call_that_still_misses_after_eight_reruns_is_billed_for_that`). A function that reads millions of cold keys
+and one that reads new keys for ever are alike for as many runs as fit in a request, and the second must get its 422. The time of memos that have to run is still their caller's.

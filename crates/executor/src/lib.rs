@@ -31,6 +31,7 @@ mod overlay;
 mod programs;
 mod references;
 mod remote;
+mod reruns;
 mod run_queue;
 mod slow_lane;
 mod steps;

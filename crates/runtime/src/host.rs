@@ -56,6 +56,9 @@ pub trait Host {
     /// Offers the host a result that depends on nothing but its argument and the keys that it read.
     fn remember(&mut self, _question: MemoQuestion, _memo: hence_memo::Memo) {}
 
+    /// Learns that this step ends the call for its CPU time or memory. Misses take more of both than hits.
+    fn note_breach(&mut self, _call: CallId) {}
+
     /// Whether a `ctx.call` began it, here or elsewhere.
     fn is_callee(&self, _call: CallId) -> bool {
         false

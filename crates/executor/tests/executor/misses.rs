@@ -28,6 +28,10 @@ const APP: &str = "import { query, register, set } from 'hence';
       while (all.length < 40) all.push(await pages.getMany(ctx, ids(100).map((id) => `${all.length}/${id}`)));
       return all.length;
     });
+    export const sideBySide = query(async (ctx) => (await Promise.all(Array(3e4).fill('a').map((id) => pages.get(ctx, id)))).length);
+    export const distinct = query(async (ctx) => (await Promise.all(ids(4e4).map((id) => pages.get(ctx, id)))).length);
+    export const endless = query((ctx) => { for (;;) pages.get(ctx, ctx.uuid()) });
+    export const unawaited = query((ctx) => { for (let id = 0; id < 2e5; id++) pages.get(ctx, `${id}`) });
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -168,4 +172,41 @@ fn a_call_cannot_hold_copies_without_bound() {
         "{:?}",
         answer.outcome
     );
+}
+
+/// What a function gives with so many MiB of memory, when no key is cached.
+fn cold(function: &str, mebibytes: usize) -> String {
+    let io = &mut Outbox::default();
+    let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: mebibytes << 20, ..Limits::default() };
+    let mut executor = start(APP, limits, io);
+    request(&mut executor, 1, function, io);
+    connect_cache(&mut executor, io);
+    while let Some((server, Miss::Read { id, query, .. })) = io.misses.pop() {
+        let values = Ok(vec![Some(Value::empty(lattice::Kind::Register)); query.wants.len()]);
+        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+        executor.poll(io);
+    }
+    let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    match &answer.outcome {
+        Outcome::Returned(json) => json.to_string(),
+        Outcome::Threw(why) => why.to_string(),
+    }
+}
+
+/// A read that waits holds more than one that is over.
+#[test]
+fn reads_side_by_side_that_fit_when_they_hit_fit_when_they_miss() {
+    assert_eq!([cold("sideBySide", 16), cold("distinct", 16)], ["30000", "40000"]);
+}
+
+#[test]
+fn a_function_that_misses_without_end_breaks_its_limit() {
+    assert!(cold("endless", 4).contains("used more than 4 MiB"));
+}
+
+/// When they hit, each is freed at once.
+#[test]
+#[should_panic(expected = "used more than 4 MiB")]
+fn known_issue_a_call_that_still_misses_after_eight_reruns_is_billed_for_that() {
+    assert_eq!(cold("unawaited", 4), "null");
 }
