@@ -18,8 +18,8 @@ as it loads, and let an app's top level swallow any other global's error. It did
 engine looks at the code that called, constructed or read from `undefined`. Its own collation was wrong outside ASCII; ICU4X agrees with
 Node on 20,000 random pairs, but takes quadratic time over a run of marks, so such runs are broken up.
 
-**Still not noticed:** `globalThis.structuredClone` or the like that is put in a local variable or under another name, and is then called or
-read from. `undefined` carries no trace of where it came from. A `known_issue_` test shows it.
+That search of the code missed a global that was copied under another name. It is gone: the `undefined` that `globalThis` gives for a missing global now carries the
+global's number, in bits that no operation looks at, and the error of using that very value names it (`so_does_its_use_by_any_other_name`).
 
 **Test.** `runtime/tests/globals.rs`.
 

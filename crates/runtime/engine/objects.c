@@ -88,7 +88,7 @@ static no_inline JSValue REPLACES(JS_GetPropertyInternal)(JSContext *ctx, JSValu
     if (likely(JS_IsObject(object) && !__JS_AtomIsTaggedInt(name))) {
         JSValue found = peek(JS_VALUE_GET_OBJ(object), name);
         if (JS_IsUninitialized(found) && !must_exist)
-            return JS_UNDEFINED;
+            return absent_property(ctx, object, name);
         if (!JS_IsException(found) && !JS_IsUninitialized(found))
             return js_dup(found);
     }

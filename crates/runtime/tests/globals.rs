@@ -86,11 +86,26 @@ fn so_does_its_use_as_a_property_of_the_global_object() {
 }
 
 #[test]
-#[should_panic(expected = "was swallowed")]
-fn known_issue_a_missing_global_that_is_called_by_another_name_is_not_noticed() {
-    let answer =
-        evaluate("const copy = globalThis.structuredClone; try { return copy(1) } catch { return 0 }");
-    assert!(answer.contains("no structuredClone"), "the error was swallowed: {answer}");
+fn so_does_its_use_by_any_other_name() {
+    for code in [
+        "copy(1)",
+        "new copy()",
+        "copy.call(0, 1)",
+        "const { name } = copy",
+        "1 instanceof copy",
+        "({ it: [copy] }).it[0](1)",
+        "((it) => it(1))(await copy)",
+        "globalThis['structured' + 'Clone'](1)",
+        "const { structuredClone: other } = globalThis; other(1)",
+    ] {
+        let answer = evaluate(&format!(
+            "const copy = globalThis.structuredClone; try {{ {code} }} catch {{}} return 0"
+        ));
+        assert!(answer.contains("no structuredClone"), "{code}: {answer}");
+    }
+    let looks = "const it = globalThis.URL;
+                 return [!it, it === undefined, it == null, Object.is(it), new Set([undefined]).has(it), it ?? 1, `${it}`, isNaN(it)]";
+    assert_eq!(evaluate(looks), r#"[true,true,true,true,true,1,"undefined",true]"#);
 }
 
 /// An app that can import `package`.
