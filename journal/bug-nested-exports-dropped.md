@@ -12,5 +12,5 @@ six levels and 5,000 objects. It fails if it finds one, and says where. A functi
 
 **Cost.** Such an app no longer deploys.
 
-**An independent check** tried arrays, frozen objects and a class's instance, which are refused. A function in an exported `Map` is still not found
-(`known_issue_a_function_in_an_exported_map_is_dropped_without_a_word`).
+**An independent check** tried arrays, frozen objects and a class's instance, which are refused. A function in a `Map` or a `Set` was not found, and now is
+(`a_function_in_an_exported_map_or_set_is_refused`).
