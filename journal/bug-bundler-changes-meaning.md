@@ -11,9 +11,10 @@ Templates keep their raw text. Only the global `process` is replaced. CommonJS i
 says so. A file that threw is forgotten, and `require` of an ES module gives getters.
 
 **An independent check** found that a `.js` file with no imports or exports had become sloppy in a `"type": "module"` package; it is now
-a module. A `require` of a plain template was not bundled, which a `try` hid, and now is. One of a computed name still throws
-`MODULE_NOT_FOUND`, which a package can take for an optional part that is absent
-(`known_issue_a_file_that_is_required_by_a_computed_name_is_not_bundled`).
+a module. A `require` of a plain template was not bundled, which a `try` hid, and now is. One of a computed name threw
+`MODULE_NOT_FOUND`, which a package takes for an optional part that is absent. Now it does so only if no file in the package has that last name, or no such package is
+installed. Otherwise it fails the call or the deploy (rule 163). To bundle all that a pattern matches would miss a `require` under another name, as moment has, and
+to fail every computed name would refuse packages that look for what is really absent.
 
 **Test.** One for each, from `namespaces_that_would_change_their_meaning_are_refused` on, in `bundler/tests/bundling.rs`.
 

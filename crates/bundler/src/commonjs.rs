@@ -20,8 +20,8 @@ pub fn required(name: &str) -> String {
 }
 
 /// The code runs when it is first required, and again if it threw. Only hoisted declarations are used, so that holds
-/// even in the middle of a cycle.
-pub fn wrap(file: &Compiled) -> [Module; 2] {
+/// even in the middle of a cycle. A file that may compute a name has a [`checker`](crate::unbundled).
+pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
     let Module { name, code, mappings } = &file.module;
     let script = Module {
         name: format!("{name}?script"),
@@ -34,6 +34,10 @@ pub fn wrap(file: &Compiled) -> [Module; 2] {
     for (index, (specifier, module)) in file.links.requires.iter().enumerate() {
         imports += &format!("import {{ load as load{index} }} from {};\n", quote(&required(module)));
         cases += &format!("case {}: return load{index}();\n", quote(specifier));
+    }
+    if let Some(checker) = checker {
+        imports += &format!("import {{ check }} from {};\n", quote(&checker.name));
+        cases += &format!("default: check({}, name);\n", quote(name));
     }
     let code = format!(
         r#"import {{ __script }} from "hence";

@@ -51,6 +51,14 @@ impl Resolver {
         package.is_some_and(|package| package["type"] == "module")
     }
 
+    /// The folder of the package or the app that a file is in, or else its own.
+    pub fn root_of(&self, name: &str) -> PathBuf {
+        let file = self.path(name);
+        let file = file.canonicalize().unwrap_or(file);
+        let is_root = |folder: &&Path| *folder == self.folder || folder.join("package.json").is_file();
+        file.ancestors().skip(1).find(is_root).or(file.parent()).unwrap_or(&self.folder).into()
+    }
+
     pub fn import(&self, importer: &str, specifier: &str) -> Result<String, String> {
         self.resolve(&self.for_import, importer, specifier)
     }
@@ -83,7 +91,7 @@ impl Resolver {
     }
 
     /// Relative, so that the same app makes the same bundle wherever it lies.
-    fn name(&self, file: &Path) -> String {
+    pub fn name(&self, file: &Path) -> String {
         let shared = self.folder.components().zip(file.components()).take_while(|(a, b)| a == b).count();
         let up = self.folder.components().skip(shared).map(|_| std::path::Component::ParentDir);
         up.chain(file.components().skip(shared)).collect::<PathBuf>().to_string_lossy().into_owned()

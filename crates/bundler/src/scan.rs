@@ -23,6 +23,8 @@ pub struct Links {
     pub imports: BTreeSet<String>,
     /// From what is passed to `require` to the module that it means.
     pub requires: BTreeMap<String, String>,
+    /// How often `require` is mentioned, other than in a call with a literal name or in a `typeof`.
+    pub other_requires: isize,
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
@@ -137,6 +139,11 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
 
     /// Packages ask this without checking that there is a `process`.
     fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        self.links.other_requires += match &*expression {
+            Expression::Identifier(it) if it.name == "require" => 1,
+            Expression::UnaryExpression(it) if it.argument.is_specific_id("require") => -1,
+            _ => 0,
+        };
         if let Expression::StaticMemberExpression(member) = expression
             && member.property.name == "NODE_ENV"
             && member.object.is_specific_member_access("process", "env")
@@ -169,6 +176,7 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
                     Argument::TemplateLiteral(template) => template.single_quasi(),
                     _ => None,
                 };
+                self.links.other_requires -= isize::from(specifier.is_some());
                 if let Some(specifier) = specifier
                     && let Ok(module) = self.resolver.require(self.source.name, &specifier)
                 {
