@@ -31,7 +31,7 @@ impl Work {
         let mut through = seen.snapshot();
         if let Some(Value::Set(members)) = known {
             through = members.get(member).map_or(through, |adds| adds.seen_through(seen, snapshot));
-        } else if call.discount_run() {
+        } else if call.reruns.discount_run() {
             run.wants.add(Want { key: Key { family: write.family, id: id.clone() }, selector });
             if run.missing.last() != Some(&call_id) {
                 run.missing.push(call_id);

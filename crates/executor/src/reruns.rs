@@ -5,10 +5,13 @@
 //! both cases the call begins again once its misses have been answered.
 
 use crate::Executor;
-use crate::job::{Call, CallId, Wake};
+use crate::job::{CallId, Wake};
 
 /// A function may name other keys in each run, or more without end. After this many reruns its run counts.
 const MAX_RERUNS: u8 = 8;
+/// A breach stands once this many reruns have read no more than an earlier run. One may not have, as a job is sent its
+/// own copy of a value only when it misses it again.
+const MAX_FRUITLESS: u8 = 2;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Rerun {
@@ -20,14 +23,38 @@ pub enum Rerun {
     Awaiting,
 }
 
-impl Call {
+/// One call's.
+#[derive(Default)]
+pub struct Reruns {
+    pub next: Rerun,
+    /// Whether a read of this run has missed, and how many have been answered.
+    pub has_missed: bool,
+    pub found: u32,
+    most_found: Option<u32>,
+    count: u8,
+    fruitless: u8,
+}
+
+impl Reruns {
     /// Has this run not count. False if too many have not.
-    pub(crate) fn discount_run(&mut self) -> bool {
-        let may_run_again = self.reruns < MAX_RERUNS;
+    pub fn discount_run(&mut self) -> bool {
+        let may_run_again = self.count < MAX_RERUNS;
         if may_run_again {
-            self.rerun = Rerun::Due;
+            self.next = Rerun::Due;
         }
         may_run_again
+    }
+
+    pub fn note_breach(&mut self) {
+        self.fruitless += u8::from(Some(self.found) <= self.most_found);
+        self.most_found = self.most_found.max(Some(self.found));
+        if self.has_missed && self.fruitless < MAX_FRUITLESS {
+            self.discount_run();
+        }
+    }
+
+    pub fn forget_run(&mut self) {
+        *self = Reruns { next: Rerun::None, has_missed: false, found: 0, ..*self };
     }
 }
 
@@ -36,9 +63,9 @@ impl Executor {
     pub(crate) fn run_again(&mut self, id: CallId) {
         self.forget_run(id);
         let Some(call) = self.work.calls.get_mut(&id) else { return };
-        call.reruns += 1;
+        call.reruns.count += 1;
         match self.work.jobs.get(&call.job).is_some_and(|job| job.run.missing.contains(&id)) {
-            true => call.rerun = Rerun::Awaiting,
+            true => call.reruns.next = Rerun::Awaiting,
             false => self.work.wake(id, Wake::Start),
         }
     }
