@@ -20,5 +20,6 @@ and archives for 3,000 users took 18 s instead of 1.7. A new name would have dep
 `post`, `reply` and `hence import` take none. An earlier Murmurline does not see what this one has archived.
 
 **What is left.** The batch that loses such a race gets a 200, though its post is never shown (`known_issue_an_archive_that_loses_a_race_for_an_id_still_succeeds`).
-Only a guard could tell it. The function also takes its caller's word for who wrote each reply, as it exists to bring in other people's replies, and has no way to ask them
-(`known_issue_an_archive_is_believed_about_who_wrote_each_reply`). It replaces nothing.
+Only a guard could tell it: a function sees one snapshot, and in the loser's the id is free, exactly as in a run with no rival. The guard was tried, above.
+
+The authors of replies are taken on the word of whoever holds the app's key. That is no bug: so is `user` in every function, and the same key may `reply` as anyone.
