@@ -83,6 +83,17 @@ fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_agai
 }
 
 #[test]
+fn what_a_function_prints_cannot_pass_for_another_line_of_the_log() {
+    let (cluster, _) = Cluster::serving();
+    let source = "import { query } from 'hence'; export const say = query((ctx, text) => console.log(text))";
+    let mut client = cluster.deploy(&cluster.write_app("echo", source));
+    client.call("say", json!("one\nerror pay: two\rthree\u{1b}[2K")).ok();
+    let logs =
+        eventually("it is logged", || Some(cluster.run("logs echo")).filter(|logs| logs.contains("three")));
+    assert!(logs.contains(r"| error pay: two\rthree\u{1b}[2K"), "{logs:?}");
+}
+
+#[test]
 fn state_can_be_listed_and_read() {
     let (cluster, mut client) = Cluster::serving();
     let steps = json!([
