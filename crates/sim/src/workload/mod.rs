@@ -155,7 +155,7 @@ impl Workload {
 
     pub fn receive(&mut self, send: usize, response: Response, now: Duration, history: &mut History) {
         let request = history.sends[send].request;
-        let Request { key, first_send, .. } = &history.requests[request];
+        let Request { key, first_send, reuses_key, .. } = &history.requests[request];
         let is_dated = key.as_deref().is_some_and(is_dated);
         let made = history.sends[*first_send].at;
         // A key that has a receipt gets it, whatever the wall clocks say.
@@ -163,14 +163,15 @@ impl Workload {
             let sent = history.sends[send].at;
             history.answers.iter().any(|answer| answer.run.request == request && answer.at < sent)
         };
-        let may_be_forgotten = self.habits.keys_expire || Some(made) <= self.receipts_lost;
+        let may_be_forgotten =
+            self.habits.keys_expire || self.receipts_lost.is_some_and(|lost| made <= lost || *reuses_key);
         match response {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
             Err(429 | 500..) => {
                 let backoff = self.random.millis(5..150);
                 return self.plan(now + backoff, Action::Resend { send });
             }
-            Err(409) if history.requests[request].reuses_key => {}
+            Err(409) if *reuses_key => {}
             Err(410) if is_dated && may_be_forgotten => {}
             Err(400 | 410)
                 if is_dated && self.clocks.excuse_a_refusal(made) && (may_be_forgotten || !had_receipt()) => {
