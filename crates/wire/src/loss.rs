@@ -58,6 +58,11 @@ impl Newest {
         other.ledgers.iter().for_each(|(&ledger, &time)| self.raise(ledger, time));
     }
 
+    /// Forgets what is above the rows' own time. A copy's source may have had more than it sent.
+    pub fn limit(&mut self, time: Time) {
+        self.ledgers.values_mut().chain([&mut self.others]).for_each(|newest| *newest = time.min(*newest));
+    }
+
     fn raise(&mut self, ledger: LedgerId, time: Time) {
         let newest = self.ledgers.entry(ledger).or_default();
         *newest = time.max(*newest);

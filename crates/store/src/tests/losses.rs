@@ -132,6 +132,29 @@ fn rule_123_copied_rows_claim_no_record_that_their_source_lacked() {
     assert_whole(&mut cluster);
 }
 
+/// If they did, the store's share of one loss would seem to grow as its frontier moved on towards another's end.
+#[test]
+fn rule_123_copied_rows_claim_no_record_that_their_source_has_folded_since() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(3));
+    let copier = cluster.stores[0].0.address(0).ip();
+    let hold = |cluster: &mut Cluster, records: bool, copies: bool| {
+        cluster.world.set_filter(move |envelope| match envelope.message {
+            wire::Message::Publish(_) if records && envelope.to.ip() == copier => world::Fate::Hold,
+            wire::Message::Survey(_) if copies => world::Fate::Hold,
+            _ => world::Fate::Deliver,
+        });
+        cluster.world.run_for(Duration::from_millis(400));
+    };
+    restart(&mut cluster, 0, |disk| disk.wipe());
+    hold(&mut cluster, false, true);
+    hold(&mut cluster, true, true);
+    hold(&mut cluster, true, false);
+    let version = open(&cluster.stores[0].1.fork()).version();
+    let saved = version.checkpoint.as_ref().filter(|it| !it.whole.is_empty()).expect("it has made a copy");
+    assert!(version.newest.of(0) <= saved.base, "{:?} is above {:?}", version.newest, saved.base);
+}
+
 /// They were last folded, and found damaged, well after the ledger's last record.
 #[test]
 fn rule_123_rows_that_are_set_aside_claim_no_record_that_they_lack() {
