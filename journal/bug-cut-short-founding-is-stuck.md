@@ -13,5 +13,11 @@ founders, so that a restart cannot leave two lists; that race was read, and not 
 **Test.** `registry::a_founder_that_was_stopped_before_any_election_does_not_block_the_founding`. The tests of restores show that a restored member
 is not taken for empty.
 
-**Cost.** `hence etcd` reads the start of etcd's log, whose format is not ours. An operator is still needed if most members stop while the first leader's
-first entry is on only one or two disks, or if most restart while one or two founders run on. Both were read and not reproduced, so no test shows them.
+**Cost.** `hence etcd` reads the start of etcd's log, whose format is not ours.
+
+**Founders that ran on** while most others restarted waited for ever too, with a list of processes that had gone. A new member now runs as a child of `hence etcd` until it answers a read,
+and begins again if it exits, or hears from no leader in 15 s (rule 153). It is then restarted in the place of `hence etcd`, so that signals reach it as before. That costs each new member one
+restart. The test is `registry::a_founding_that_most_members_drop_out_of_begins_again`.
+
+**Where it waits, and says so.** A new registry needs all its members once. And if most members stop while the first leader's first entry is on only one or two disks, an operator must empty those.
+To the members with empty disks, each is the same as a registry in use of which they have lost their copies, and founding again would then lose the map.

@@ -14,7 +14,8 @@
 | `down` | Succeed if the processes were in another pid namespace | Fails |
 | `storage drain A B` | Not say that A was left draining when B was refused | Says so |
 
-**Tests.** `exit_statuses.rs`, for all but `logs`. An independent check added those of `rollback`, `storage add` and `down`. It noted that
-`logs APP` still succeeds without the lines of an agent that the controllers count as down.
+**Tests.** `exit_statuses.rs`. An independent check added those of `rollback`, `storage add` and `down`. It noted that
+`logs APP` still succeeded without the lines of an agent that the controllers count as down. That now prints the lines that it has, and fails with the names of those
+machines (`logs_that_lack_a_machines_lines_do_not_succeed`), until they are back or removed.
 
 **Cost.** Under `set -o pipefail`, `hence logs | head` can now fail.

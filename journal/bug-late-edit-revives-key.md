@@ -20,4 +20,7 @@ An independent check found three more ways for an edit to come late, and each no
 | An import's edits had no deadline | They carry tickets, so `Reply::Map` has one more field | `an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late` |
 
 No deadline can bind a registry that is itself frozen with a write in hand: all of etcd, or a local controller just before its rename if no other tries to write meanwhile.
-Such an edit still undoes no later one, and its command has not reported success. This was read and not reproduced, so no test shows it.
+Such an edit still undoes no later one, and its command has not reported success. `known_issue_an_edit_is_made_late_if_the_registry_itself_freezes_while_writing_it` shows it.
+
+No fix is possible. Take a registry that freezes just after it has made the write, and one that freezes just before. Neither answers, and on waking both have the new map. The first
+must count, as a read may have been served in between. A time in the map would not tell them apart, since it is chosen before the write; a second write to confirm the first can be frozen in turn.

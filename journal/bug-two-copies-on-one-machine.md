@@ -10,7 +10,7 @@ one, and each node counts as a machine. Founding, failovers, planned moves, repa
 the machines that have one. A range or a ledger whose copies share a machine moves one of them, and `hence verify` fails meanwhile.
 
 **Tests.** `copies_stay_on_three_machines_through_repairs_drains_and_spares` and the two after it in `control/src/placement/tests.rs`, the two in
-`ledger/src/placement.rs`, and `verify_fails_if_two_copies_are_on_one_machine`.
+`ledger/src/placement.rs`, `a_failover_chooses_again_if_its_newcomer_turns_out_to_share_a_machine`, and `verify_fails_if_two_copies_are_on_one_machine`.
 
 **What it cost.** Availability: with storage on only two machines, ledgers no longer fail over onto them, so writes wait for a third.
 That includes an existing cluster on two machines. They used to be acknowledged, and would not have outlived those two. No format changed.

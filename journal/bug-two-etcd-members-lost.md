@@ -23,6 +23,5 @@ The test still failed about once in a hundred runs, and a second check traced th
 for good. Their stacks showed each in etcd's `getVersion`, which has no time limit, asking the other, which listened but did not yet answer. Such members now start in
 the order of their addresses (`registry::of_two_members_that_were_added_at_once_the_second_lets_the_first_start`). If the first never starts, the second loses 30 s.
 
-**What is left.** The two can still meet if the first is held up for longer than that. And if the second addition commits over a fifth of a second after every member
-has applied the first, the first's etcd can end with "member count is unequal". Starting it again mends either. With etcd's own check of additions off, and starts
-delayed, 5 of 36 rounds still failed, as one member had set out before the other was added. With the check on that was not seen, so no test shows it.
+The two could still meet if the first was held up for longer than that, and the first's etcd could still end with "member count is unequal" if the second addition came late.
+Either now only makes the member [begin again](bug-cut-short-founding-is-stuck.md) (rule 153), as `registry::a_replacement_whose_etcd_hangs_is_made_again` shows. One that exits five times gives up.

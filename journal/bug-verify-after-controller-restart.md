@@ -9,6 +9,6 @@ The same held just after it woke from a pause.
 **The fix.** A status says that it is provisional until the controller has heard every role and the frontier, or has listened for as long as
 makes a role count as down. Every command that asks for the status prefers one that is not, and otherwise asks again.
 
-**Test.** `a_status_that_calls_a_running_role_down_is_provisional`.
+**Tests.** `a_status_that_calls_a_running_role_down_is_provisional` and `a_command_asks_again_while_the_status_is_provisional`.
 
 **What it cost.** `Status` has one more field. If only a controller that has just started answers, and a node is really down, a command waits up to four heartbeats.

@@ -142,6 +142,19 @@ fn a_writer_that_froze_with_a_folders_lock_makes_no_edit_on_waking() {
     makes_no_edit_late(&*backend, || assert!(backend.swap(&Map { version: 2, ..first_map() }).is_err()));
 }
 
+/// The holder of the folder's lock stands for all of etcd: it is frozen with the write in hand, and nobody can fence it.
+#[test]
+#[should_panic(expected = "it was made late")]
+fn known_issue_an_edit_is_made_late_if_the_registry_itself_freezes_while_writing_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let backend = open(&Location::File(folder.path().join("registry"))).unwrap();
+    assert!(backend.create(&first_map()).unwrap());
+    let has_timed_out = std::cell::Cell::new(false);
+    let freezes_after_looking = || has_timed_out.replace(true);
+    _ = backend.replace(1, &Map { version: 2, ..first_map() }, None, Some(&freezes_after_looking));
+    assert_eq!(backend.read().unwrap(), Some(first_map()), "it was made late");
+}
+
 struct Etcd {
     members: Vec<Child>,
     config: EtcdConfig,

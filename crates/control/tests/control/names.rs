@@ -151,6 +151,19 @@ fn a_controller_that_skipped_versions_waits_before_it_changes_the_council() {
 }
 
 #[test]
+fn a_controller_that_has_been_removed_does_not_count_itself_towards_the_next_change() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, Edit::Remove { node: 3 }).unwrap();
+    cluster.world.run_for(ms(2000));
+    // The one that is left never hears of it.
+    cluster.world.pause(cluster.controllers[1]);
+    cluster.edit(0, Edit::Remove { node: 1 }).unwrap();
+    let address = cluster.world.add_host("c4").address(CONTROLLER);
+    let join = cluster.edit(0, Edit::Join(node("c4", &[(Role::Controller, address)])));
+    assert!(matches!(join, Err(Declined::NotNow(_))));
+}
+
+#[test]
 fn a_join_that_comes_late_does_not_take_the_name_from_a_later_one() {
     let mut cluster = Cluster::start();
     let [first, second] = ["first", "second"].map(|name| cluster.world.add_host(name).address(AGENT));

@@ -12,6 +12,8 @@
 //! - **A majority of the others has replaced it**, by a member with a new id, which has acknowledged nothing.
 //!
 //! A disk also counts as empty if its member has never had an entry from a leader. So a founding that is cut short begins again.
+//!
+//! Until it has caught up, a new member runs as a child of this process, which starts afresh if it exits or hangs.
 
 use std::collections::BTreeSet;
 use std::os::unix::process::CommandExt;
@@ -19,18 +21,21 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use registry::{Member, Members, wal};
+use anyhow::{Context, Result, ensure};
+use registry::{EtcdConfig, Location, Member, Members, wal};
 use wire::message::admin::{self, Admin, Reply};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::machines::resolve;
-use crate::cluster::{Cluster, ask};
+use crate::cluster::{self, Cluster, ask};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long a member that was added gets to start, before the next takes it for gone.
 const LONGEST_TURN: Duration = Duration::from_secs(30);
+/// How long a new member gets to hear from a leader, and how often it may exit instead.
+const FIRST_CONTACT: Duration = Duration::from_secs(15);
+const MAX_FIRST_EXITS: u32 = 5;
 const NO_ETCD: &str = "cannot run etcd; install it (on Debian, etcd-server)";
 
 /// Runs this machine's member of the registry in the foreground. It needs `etcd` on the PATH
@@ -63,21 +68,68 @@ impl Etcd {
         let own = planned.iter().find(is_this).with_context(|| {
             format!("{} is not one of the hosts that `hence init --registry` named", self.address)
         })?;
-        let (Planned { host, port, .. }, listen) = (own, resolve(&own.host)?);
+        let identity = self.identity(cluster, etcd, &planned, own)?;
+        Err(self.command(cluster, own, &identity)?.exec()).context(NO_ETCD)
+    }
 
-        let identity = if self.is_empty()? {
+    /// Returns the arguments that say which member etcd is, once its disk is not empty.
+    fn identity(
+        &self,
+        cluster: &Cluster,
+        etcd: &cluster::Etcd,
+        planned: &[Planned],
+        own: &Planned,
+    ) -> Result<Vec<String>> {
+        let (config, mut exits) = (cluster.etcd_config(etcd), 0);
+        while self.is_empty()? {
             // The others will count on this process, so first see that it can go on.
             Command::new("etcd").arg("--version").stdout(Stdio::null()).status().context(NO_ETCD)?;
-            crate::cluster::make_private(&self.data)?;
-            let members = Members::new(&cluster.etcd_config(etcd))?;
+            cluster::make_private(&self.data)?;
             let founder_name = format!("{}-{}", own.name(), crate::random_hex::<8>());
-            let identity = Newcomer { cluster, members, planned: &planned, own, founder_name }.enter()?;
+            let members = Members::new(&config)?;
+            let identity = Newcomer { cluster, members, planned, own, founder_name }.enter()?;
             self.set_remains_aside()?;
-            identity
-        } else {
-            let members = planned.iter().map(|it| Member { id: 0, name: it.name(), peer_url: it.peer_url() });
-            as_existing(own, &Vec::from_iter(members))
+            let alone =
+                EtcdConfig { endpoints: vec![format!("{}:{}", own.host, own.port)], ..config.clone() };
+            match self.start_first(self.command(cluster, own, &identity)?, alone)? {
+                FirstStart::CaughtUp => return Ok(identity),
+                FirstStart::Exited => exits += 1,
+                FirstStart::Hung => eprintln!("etcd has heard from no leader, so this member begins again"),
+            }
+            ensure!(exits < MAX_FIRST_EXITS, "etcd keeps exiting as it starts; see what it has said above");
+        }
+        let members = planned.iter().map(|it| Member { id: 0, name: it.name(), peer_url: it.peer_url() });
+        Ok(as_existing(own, &Vec::from_iter(members)))
+    }
+
+    /// Rule 153. Runs a new member until it answers a read at the endpoint in `config`, or is not going to.
+    fn start_first(&self, mut command: Command, config: EtcdConfig) -> Result<FirstStart> {
+        let (member, began) = (registry::open(&Location::Etcd(config))?, Instant::now());
+        // SAFETY: the closure makes one system call.
+        unsafe { command.pre_exec(|| Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))) };
+        let mut etcd = command.spawn().context(NO_ETCD)?;
+        let outcome = loop {
+            if etcd.try_wait()?.is_some() {
+                break FirstStart::Exited;
+            } else if member.stored_code().is_ok() {
+                break FirstStart::CaughtUp;
+            } else if began.elapsed() > FIRST_CONTACT && self.is_empty()? && !self.is_receiving_a_snapshot() {
+                break FirstStart::Hung;
+            }
+            std::thread::sleep(RETRY_AFTER / 10);
         };
+        etcd.kill()?;
+        etcd.wait()?;
+        Ok(outcome)
+    }
+
+    fn is_receiving_a_snapshot(&self) -> bool {
+        let mut files = std::fs::read_dir(self.data.join("member/snap")).into_iter().flatten().flatten();
+        files.any(|file| file.file_name() != "db")
+    }
+
+    fn command(&self, cluster: &Cluster, own: &Planned, identity: &[String]) -> Result<Command> {
+        let (Planned { host, port, scheme }, listen) = (own, resolve(&own.host)?);
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
             format!("--listen-client-urls={scheme}://{listen}:{port}"),
@@ -92,7 +144,7 @@ impl Etcd {
         command.args(["--heartbeat-interval=50", "--election-timeout=300"]);
         // Otherwise it warns, at every request, that it ignores the name in our certificate.
         command.args(["--logger=zap", "--log-level=error"]);
-        if etcd.tls {
+        if *scheme == "https" {
             let registry::Tls { ca, certificate, key } = cluster.credentials().paths();
             for side in ["", "peer-"] {
                 command
@@ -108,7 +160,8 @@ impl Etcd {
             // The certificate proves membership. The address that a peer dials from adds nothing.
             command.arg("--experimental-peer-skip-client-san-verification");
         }
-        Err(command.args(self.more).exec()).context(NO_ETCD)
+        command.args(&self.more);
+        Ok(command)
     }
 
     fn log_folder(&self) -> PathBuf {
@@ -142,6 +195,12 @@ impl Etcd {
         }
         Ok(())
     }
+}
+
+enum FirstStart {
+    CaughtUp,
+    Exited,
+    Hung,
 }
 
 fn files_in(folder: &Path, extension: &str) -> Result<Vec<PathBuf>> {
@@ -193,12 +252,20 @@ impl Newcomer<'_> {
         let listener = crate::node::bind(self.own.peer_address()?, net::Listener::bind)?;
         let mut driver = net::Driver::new(Some(listener), self.cluster.membership())?;
         let mut answerer = EmptyDisk(self.founder_name.clone());
-        std::thread::spawn(move || driver.run(&mut answerer));
+        let waker = driver.waker();
+        std::thread::scope(|scope| {
+            scope.spawn(move || driver.run(&mut answerer));
+            let identity = self.wait_for_a_seat();
+            waker.stop();
+            Ok(identity)
+        })
+    }
 
+    fn wait_for_a_seat(&self) -> Vec<String> {
         let mut said = String::new();
         loop {
             let absent = match self.founders() {
-                Ok(founders) => return Ok(self.as_founder(founders)),
+                Ok(founders) => return self.as_founder(founders),
                 Err(absent) if absent.is_empty() => {
                     std::thread::sleep(RETRY_AFTER);
                     continue;
@@ -207,8 +274,8 @@ impl Newcomer<'_> {
             };
             let error = match self.members.replace(&self.own.peer_url(), &self.founder_name) {
                 // The others have founded it since they were asked.
-                Ok(members) if self.founds(&members) => return Ok(self.as_founder(members)),
-                Ok(members) => return Ok(self.as_replacement(self.settled(members))),
+                Ok(members) if self.founds(&members) => return self.as_founder(members),
+                Ok(members) => return self.as_replacement(self.settled(members)),
                 Err(error) => error.to_string(),
             };
             let waiting = if error.contains("unhealthy cluster") {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use causal::Time;
 use wire::Address;
 use wire::map::Role;
@@ -55,7 +55,10 @@ impl Logs {
                 last(&tail.more(cluster), self.lines).iter().for_each(print);
             }
             Ok(tail.unanswered.clone())
-        })
+        })?;
+        let down = tail.down.join(", ");
+        ensure!(down.is_empty(), "the lines of machines that are down are missing: {down}");
+        Ok(())
     }
 }
 
@@ -70,11 +73,13 @@ pub struct Tail {
     read: BTreeMap<(Address, Option<u32>), u64>,
     /// Why the last call may have left lines out.
     unanswered: Option<String>,
+    /// The names of the agents that it did not ask, as they were down.
+    down: Vec<String>,
 }
 
 impl Tail {
     pub fn new(app: &str) -> Tail {
-        Tail { app: app.into(), read: BTreeMap::new(), unanswered: None }
+        Tail { app: app.into(), read: BTreeMap::new(), unanswered: None, down: Vec::new() }
     }
 
     /// The lines that are new since the last call, from the agents that answer.
@@ -83,7 +88,9 @@ impl Tail {
         self.unanswered = status.as_ref().err().map(|error| error.to_string());
         let Ok(status) = status else { return Vec::new() };
         let mut all: Vec<LogLine> = Vec::new();
-        for agent in status.roles.iter().filter(|role| role.role == Role::Agent && role.up) {
+        let agents = || status.roles.iter().filter(|role| role.role == Role::Agent);
+        self.down = agents().filter(|it| !it.up).map(|it| status.map.nodes[&it.node].name.clone()).collect();
+        for agent in agents().filter(|it| it.up) {
             let Some(address) = status.map.address(agent.node, Role::Agent) else { continue };
             let read = self.read.entry((address, agent.pid)).or_default();
             let command = Command::Logs { app: self.app.as_str().into(), after: *read };

@@ -33,6 +33,15 @@ fn a_drain_that_is_refused_half_way_says_what_it_has_begun() {
     assert!(complaint.contains("too few") && complaint.ends_with("storage-4"), "{complaint}");
 }
 
+#[test]
+fn logs_that_lack_a_machines_lines_do_not_succeed() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 2");
+    let down = &cluster.nodes("agent")[0];
+    down.kill();
+    let complaint = cluster.refuses("logs contract");
+    assert!(complaint.contains(&down.id), "{complaint}");
+}
+
 /// The map cannot change until this is dropped.
 fn lock_registry(cluster: &Cluster) -> File {
     let lock = File::create(cluster.dir().join("registry/lock")).unwrap();

@@ -188,6 +188,51 @@ fn a_founder_that_was_stopped_before_any_election_does_not_block_the_founding() 
     (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
 }
 
+impl Fleet {
+    /// Starts a member whose etcd runs the shell's `words` the first time, in place of starting.
+    fn start_faulty_member(&self, machine: usize, words: &str) -> Foreground {
+        let folder = self.cluster.scratch.path().join(format!("faulty-{machine}"));
+        std::fs::create_dir(&folder).unwrap();
+        let script = format!(
+            "#!/bin/sh\n[ \"$1\" != --version ] && mkdir \"$0.tried\" 2>/dev/null && {words}\nPATH=${{PATH#*:}} exec etcd \"$@\""
+        );
+        // A file that this process wrote could still be open in a child that another test is starting, and would not run.
+        succeeds(
+            Command::new("sh")
+                .args(["-c", r#"echo "$0" >etcd; chmod +x etcd"#, &script])
+                .current_dir(&folder),
+        );
+        let mut etcd =
+            self.cluster.command(&format!("etcd --address {} --data etcd-{machine}", host(machine)));
+        etcd.env("PATH", format!("{}:{}", folder.display(), std::env::var("PATH").unwrap()));
+        Foreground::start(&mut etcd, &self.cluster.scratch.path().join(format!("etcd-{machine}.log")))
+    }
+}
+
+/// One founder is left running with a list of processes that have gone, and the others' disks are empty again.
+#[test]
+fn a_founding_that_most_members_drop_out_of_begins_again() {
+    let fleet = Fleet::init("etcds", 3);
+    let _members = [
+        fleet.start("etcd", 0),
+        fleet.start_faulty_member(1, "exit 1"),
+        fleet.start_faulty_member(2, "exit 1"),
+    ];
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
+}
+
+#[test]
+fn a_replacement_whose_etcd_hangs_is_made_again() {
+    let fleet = Fleet::init("etcds", 3);
+    let mut members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key old")));
+    members.pop();
+    fleet.wipe("etcd-2");
+    let _replacement = fleet.start_faulty_member(2, "exec sleep 600");
+    assert_eq!(fleet.ask_etcd(2, "get key --print-value-only"), "old");
+    assert_eq!(fleet.etcd_members(0).len(), 3);
+}
+
 fn orders(keep: u32) -> String {
     format!(
         r#"import {{ feed, mutation, query }} from "hence";
