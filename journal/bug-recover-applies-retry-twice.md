@@ -6,8 +6,12 @@
 
 **Fix** (rule 93). Each loss has the date on which it was given up. A key from before then that has no receipt gets 410.
 
-**What stays.** A key that its client dated ahead, past the recovery, is applied again. Once its date has come it looks just like a new
-key, so the only cure is to refuse every dated key for half a receipt's life, which is half an hour by default.
+A key that its client had dated ahead, past the recovery, was still applied again. Now (rule 134) a key that comes over 2 s before its date gets 410 too, unless that date is
+later than the ledger could have taken. So a client whose clock is fast is refused for up to half a receipt's life, but only where a lost record was kept. The test is `rule_134_…`.
+
+**What stays.** Such a retry is applied again if it comes once its date has. Take two runs that lose the same disks: in one the key was applied early, and in the other another key was, with the same writes.
+The stores and the map are alike in both, and in the second the key is a new one from a right clock. Only a note of the key outside the ledger could tell them apart. A note of the
+dates alone would refuse every client for as long as the fastest clock is ahead. A note of each key, in the map or beside the rows, would put the registry or a second read in the way of such writes, and was not built.
 `known_issue_a_key_dated_after_a_recovery_is_applied_again_if_its_receipt_was_lost` shows it.
 
 **An independent check** found two bugs that this caused. With one member away and nothing lost, every call that had waited out the outage

@@ -36,6 +36,8 @@ use crate::replica::Replica;
 const MAX_MISDATED: usize = 1 << 15;
 /// A gateway's floor is less than this behind cluster time, while all is well.
 const FLOOR_LAG: Duration = Duration::from_secs(1);
+/// A key that is dated further ahead than this was not made by a clock that agrees with the cluster's.
+const FAST_CLOCK: Duration = Duration::from_secs(2);
 
 /// Since when a leader knows that receipts have been held for as long as the present settings say.
 pub struct Retention {
@@ -104,8 +106,11 @@ fn may_have_had(loss: &Loss, issued: Issued, cx: &Context) -> bool {
             Issued::Dated(date) => {
                 // The clocks may have been far ahead then. The dates that they had skipped are those of new keys.
                 let by_todays_clocks = cx.date() - cx.time().since(loss.stretch.through);
-                date <= loss.date
-                    && (date <= by_todays_clocks || loss.date < date + cx.map.settings.receipt_life)
+                let is_older = date <= loss.date
+                    && (date <= by_todays_clocks || loss.date < date + cx.map.settings.receipt_life);
+                // Rule 134. The date of a client whose clock is fast does not say that its key is new.
+                let is_ahead = date > cx.date() + FAST_CLOCK && date <= current(by_todays_clocks, cx).through;
+                is_older || (is_ahead && rules::holds(134))
             }
             // These do not outlast the wait for an operator, unless the ledger went on around a hole.
             Issued::After(time) | Issued::Undated { sent: time } => {

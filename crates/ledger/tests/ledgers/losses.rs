@@ -117,6 +117,25 @@ fn clocks_that_were_far_ahead_at_a_recovery_cost_no_new_key_once_they_are_right(
     assert!(matches!(dated(&mut script, 2, during), Verdict::KeyExpired));
 }
 
+#[test]
+fn rule_134_a_key_that_is_ahead_of_its_date_is_not_applied_again_if_its_receipt_was_lost() {
+    let mut script = Script::new(6, Tuning::default());
+    script.edit(|map| map.settings.receipt_life = seconds(200));
+    let ahead = |script: &Script| script.wall() + seconds(60);
+    let date = ahead(&script);
+    let stamp = stamp_of(dated(&mut script, 1, date));
+    lose_everything(&mut script);
+    settle(&mut script, stamp.time());
+    assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
+
+    // Right clocks are served at once, and this one when its dates are later than any that was taken.
+    let date = script.wall() + seconds(1);
+    stamp_of(dated(&mut script, 2, date));
+    script.wait(seconds(45));
+    let date = ahead(&script);
+    stamp_of(dated(&mut script, 3, date));
+}
+
 /// Once its date has come, nothing that is left tells such a key from a new one.
 #[test]
 #[should_panic(expected = "it is applied again")]
