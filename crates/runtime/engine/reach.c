@@ -50,8 +50,11 @@ static bool reach_global(JSContext *ctx, JSAtom name) {
 static bool reach_from_code(JSContext *ctx, JSFunctionBytecode *code) {
     FOR_EACH_INSTRUCTION(at, code) {
         bool names_global = *at == OP_get_var || *at == OP_get_var_undef || *at == OP_make_var_ref;
-        if (*at == OP_import || (names_global && !reach_global(ctx, get_u32(at + 1))))
+        bool imports = *at == OP_import || (*at == OP_special_object && at[1] == OP_SPECIAL_OBJECT_IMPORT_META);
+        if (imports || (names_global && !reach_global(ctx, get_u32(at + 1))))
             return false;
+        if (*at == OP_push_this && !code->is_strict_mode)
+            JS_MarkValue(ctx->rt, ctx->global_obj, reach_holder);
     }
     return true;
 }
