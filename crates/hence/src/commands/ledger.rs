@@ -165,11 +165,6 @@ fn is_sound(status: &Status, ledger: LedgerId) -> bool {
     !asks(status, ledger) && leader_report(status, ledger).is_some()
 }
 
-/// Whether stores can follow every ledger.
-pub fn all_have_leaders(status: &Status) -> bool {
-    (0..).zip(&status.map.ledgers).all(|(ledger, _)| is_sound(status, ledger))
-}
-
 /// The report of the current epoch's leader, and its line for that ledger.
 fn leader_report(status: &Status, ledger: LedgerId) -> Option<(&Report, &LedgerReport)> {
     let current = (ledger, epoch_of(status, ledger));
