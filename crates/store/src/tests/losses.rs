@@ -367,6 +367,7 @@ fn older_rows_stay_until_those_that_were_chosen_have_been_copied() {
             assert!(Lost::of(&cluster.status()).is_empty());
             wiped.inspect(|&store| restart(&mut cluster, store, MemoryDisk::wipe));
         }
+        assert_eq!(cluster.ledger().model.discards, [], "rows were given up");
         cluster.world.clear_filter();
         cluster.start(0);
         forget_what_had_no_copy(&mut cluster, loss, vec![(bases[0], Span::ALL.into())]);
