@@ -6,13 +6,12 @@ and the gateway still had the key. A deploy would have missed it in the same way
 **Cause.** Maps were known by their versions, which a restore uses again. The gateway's was the higher, so it seemed to have every edit.
 
 **Fix** (rule 152). A heartbeat names the last edit in its map, whose id is random. If the controller's map had another by that version, the node is sent
-that map, the version is raised past the node's if need be, and no edit is done until the gateways have it.
+that map, the version is raised past the node's if need be, and no edit is done until the gateways have it. A grant names the edit too, so a gateway that was cut off meanwhile
+starts no call under the lost map. Only one that has had more than 64 lost edits cannot tell by that, and is right once it has been sent the map.
 
 Controllers that are left running themselves could change nothing, and said nothing, as a read that found an earlier version passed for one that found no news. It is now
 an error, which `hence status` and every edit show, with the remedy. They still wait for an operator: etcd can go back by accident, and following it would bring back revoked keys.
 
-**Tests.** The three in `control/tests/control/restores.rs`.
+**Tests.** The three in `control/tests/control/restores.rs`, and the gateway's `a_lease_does_not_return_under_a_map_that_the_registry_has_lost`.
 
-**Cost.** Eight bytes in each heartbeat.
-
-A gateway that was cut off all through the restore has the lost map from when it is heard again until the version has been raised, which is one write to etcd for each that was lost.
+**Cost.** Eight bytes in each heartbeat and each grant.

@@ -61,8 +61,9 @@ enum Probe {
 
 pub struct Leases {
     council: u64,
-    /// The version of the map that a gateway needs in order to judge calls.
-    pub map_version: u64,
+    /// The version of the map that a gateway needs in order to judge calls, and the last edit in that.
+    map_version: u64,
+    last_edit: u64,
     /// Since when most of the council has been known to know of it.
     council_known: Option<Moment>,
     /// A little longer than a gateway takes it to be, as its clock may run slower than this one.
@@ -95,6 +96,7 @@ impl Leases {
         Leases {
             council: map.council(),
             map_version: map.version,
+            last_edit: map.recent_edits.last_by(map.version),
             council_known: None,
             lease: if causal::rules::holds(16) { map.settings.lease * 5 / 4 } else { map.settings.lease / 4 },
             started: io.now(),
@@ -120,6 +122,11 @@ impl Leases {
             self.probe = Probe::Sending { id: io.random(), due: io.now() };
         }
         changed
+    }
+
+    /// Has later grants end a gateway's lapse only once it has this map.
+    pub fn require(&mut self, map: &Map) {
+        (self.map_version, self.last_edit) = (map.version, map.recent_edits.last_by(map.version));
     }
 
     pub fn doubt_that_most_know_the_council(&mut self) {
@@ -177,6 +184,7 @@ impl Leases {
         Some(Control::Grant {
             council,
             map_version: self.map_version,
+            last_edit: self.last_edit,
             asked,
             floor: granted,
             cleared: self.clear(now),

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::Time;
-use wire::map::{Map, Role};
+use wire::map::{Map, RecentEdits, Role};
 use wire::message::control::Control;
 use wire::{Address, Io, Moment, Peer};
 
@@ -29,6 +29,7 @@ const SLACK: u32 = 16;
 pub struct Grant {
     pub council: u64,
     pub map_version: u64,
+    pub last_edit: u64,
     pub asked: Moment,
     pub floor: Time,
     pub cleared: Time,
@@ -46,6 +47,7 @@ struct Granted {
 pub struct Leases {
     council: u64,
     map_version: u64,
+    edits: RecentEdits,
     length: Duration,
     renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
@@ -66,6 +68,7 @@ impl Leases {
         self.renewal = map.shortest_renewal().max(map.settings.lease / RENEWALS_A_LEASE);
         self.next_renewal = Moment(0);
         self.map_version = map.version;
+        self.edits = map.recent_edits.clone();
         let controllers = || map.with_role(Role::Controller).map(|(_, address)| address);
         if self.council != map.council()
             || !controllers().all(|address| self.controllers.contains_key(&address))
@@ -76,7 +79,7 @@ impl Leases {
     }
 
     pub fn grant(&mut self, from: Address, grant: Grant, now: Moment) {
-        let Grant { council, map_version, asked, floor, cleared } = grant;
+        let Grant { council, map_version, last_edit, asked, floor, cleared } = grant;
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
@@ -86,7 +89,8 @@ impl Leases {
         // A grant may have been long on its way, and the controller's count began before it left.
         let start = if causal::rules::holds(16) { asked } else { now };
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
-        if now < granted.until || map_version <= self.map_version {
+        let has_its_map = map_version <= self.map_version && !self.edits.contradict(map_version, last_edit);
+        if now < granted.until || has_its_map {
             granted.until = granted.until.max(start + self.length);
         }
         granted.cleared = granted.cleared.max(cleared);

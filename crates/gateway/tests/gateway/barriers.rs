@@ -122,3 +122,24 @@ fn a_call_that_has_waited_for_a_lease_is_judged_by_the_new_map_even_if_that_come
         assert_eq!((rig.calls[revoked].status, rig.seen(0).len()), (Some(401), 0));
     }
 }
+
+#[test]
+fn a_lease_does_not_return_under_a_map_that_the_registry_has_lost() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.set(&[0, 1, 2], |controller| controller.map.version = 10);
+    rig.run(1000);
+    let host = rig.world.host_of(rig.gateway);
+    rig.world.pause(host);
+    rig.world.run_for(5000 * MILLISECOND);
+    rig.set(&[0, 1, 2], |controller| {
+        controller.map.apps.get_mut("app").unwrap().keys.clear();
+        controller.map.version = 2;
+        controller.map.recent_edits.done.push((77, 2));
+    });
+    rig.world.resume(host);
+    let revoked = rig.send(call("echo", None));
+    rig.run(500);
+    rig.set(&[0, 1, 2], |controller| controller.map.version = 11);
+    rig.run(1000);
+    assert_eq!((rig.calls[revoked].status, rig.seen(0).len()), (Some(401), 0));
+}

@@ -112,9 +112,11 @@ impl Machine for Controller {
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
                 let map_version = self.map.version;
+                let last_edit = self.map.recent_edits.last_by(map_version);
                 io.send(
                     from,
-                    Control::Grant { council, map_version, asked, floor, cleared: self.cleared }.into(),
+                    Control::Grant { council, map_version, last_edit, asked, floor, cleared: self.cleared }
+                        .into(),
                 );
             }
             Message::Control(Control::AwaitClearing { time, .. }) => self.awaited = Some((from, time)),

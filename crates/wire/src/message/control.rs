@@ -37,10 +37,11 @@ pub enum Control {
     /// The gateway may use this lease once it has raised its floor to `floor`. No gateway with a
     /// lease from this controller will start a request below `cleared`.
     /// It counts only while `council` is that of the gateway's map. It ends a lapse only if that map is
-    /// at `map_version`, the last to change apps or settings (rule 86).
+    /// at `map_version`, the last to change apps or settings (rule 86), and had the same `last_edit` then (rule 152).
     Grant {
         council: u64,
         map_version: u64,
+        last_edit: u64,
         asked: Moment,
         floor: Time,
         cleared: Time,
