@@ -13,7 +13,7 @@ use wire::flow::{Resource, Wait};
 use wire::message::append::{Append, Attempt, Issued, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use wire::message::span::Activity;
-use wire::{Address, Io, Moment, Peer, Table};
+use wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::job::{JobId, RootKind, Stage};
 use crate::{Executor, claim};
@@ -26,6 +26,12 @@ const GIVE_UP: Duration = Duration::from_secs(4);
 /// A detour that has worked is taken at once for this long. A guarded mutation that waited for the
 /// leader before every attempt would lose each time to those that can reach it.
 const DETOUR_STANDS: Duration = Duration::from_secs(2);
+/// Attempts wait here and not on a link, which would be dropped with all of them if it held much more.
+const MAX_LINK_BACKLOG: usize = 48 << 20;
+/// An attempt needs this many times its size to be free there, so that large ones leave room for smaller ones.
+const LINK_HEADROOM: usize = 4;
+/// A link that holds no more than this takes an attempt of any size.
+const SHORT_BACKLOG: usize = 1 << 20;
 
 /// By leader, the backup through which it was last reached, and until when to go that way.
 pub type Detours = Table<Address, (Address, Moment)>;
@@ -80,12 +86,10 @@ impl Executor {
         let ledger = claim::ledger(attempt, directory.ledgers.len());
         let members = &directory.ledgers[usize::from(ledger)];
         let Some(&first) = members.first() else { return };
-        let last_leader = leader.replace(first);
-        let same_leader = last_leader == Some(first);
+        let same_leader = *leader == Some(first);
         if same_leader && now < *again {
             return;
         }
-        job.has_resent |= last_leader.is_some();
         let mut after_the_silent = members.iter().skip_while(|&&member| Some(member) != *sent_to).skip(1);
         let attempt = attempt.clone();
         self.detours.retain(|_, (_, until)| now < *until);
@@ -95,7 +99,12 @@ impl Executor {
             Some(&backup) => (backup, Append::Detour { id, ledger, attempt }),
             None => (first, Append::Submit { id, ledger, attempt }),
         };
+        let backlog = io.backlog(Peer::At(to));
+        if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * codec::size(&message) > MAX_LINK_BACKLOG {
+            return;
+        }
         io.send(Peer::At(to), message.into());
+        job.has_resent |= leader.replace(first).is_some();
         *sent_to = Some(to);
         *sent = now;
         *again = now + UNANSWERED.min(directory.settings.request_limit / 3);

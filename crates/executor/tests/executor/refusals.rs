@@ -118,6 +118,30 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
 }
 
 #[test]
+fn a_large_attempt_waits_for_room_on_the_link_and_leaves_it_to_small_ones() {
+    let io = &mut Outbox::default();
+    let app = "import { mutation } from 'hence';
+        export const large = mutation(() => 'x'.repeat(4e6));
+        export const small = mutation(() => 1);";
+    let mut executor = start(app, Limits::default(), io);
+    for (id, function) in [(1, "large"), (2, "small")] {
+        let key = Some(IdempotencyKey::Client { key: function.into(), sent: Time::ZERO });
+        executor.receive(CALLER, Invoke::Request(Request { key, ..query(id, function) }).into(), io);
+    }
+    executor.poll(io);
+    let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    for (backlog, attempts) in [(40 << 20, 1), (0, 2)] {
+        io.backlog = backlog;
+        for _ in 0..5 {
+            executor.poll(io);
+            io.now = io.now + Duration::from_millis(10);
+        }
+        assert_eq!(io.appends.len(), attempts);
+    }
+}
+
+#[test]
 fn calls_that_would_wait_long_for_the_thread_go_back_to_their_callers() {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);

@@ -35,6 +35,8 @@ pub struct Outbox {
     pub misses: Vec<(Peer, Miss)>,
     /// What was sent to ledgers.
     pub appends: Vec<Append>,
+    /// What every link is said to hold.
+    pub backlog: usize,
 }
 
 impl Io for Outbox {
@@ -57,7 +59,7 @@ impl Io for Outbox {
     }
     fn flush(&mut self) {}
     fn backlog(&self, _: Peer) -> usize {
-        0
+        self.backlog
     }
     fn close(&mut self, _: Peer) {}
     fn halt(&mut self, reason: String) {
