@@ -45,6 +45,12 @@ pub enum Errand {
         sent: Micros,
         left: Vec<String>,
     },
+    /// New counters were added to while they were being missed. With the adders' tokens, they then read so.
+    Tally {
+        sent: Micros,
+        adds: i64,
+        counts: Vec<i64>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,13 @@ type Ticket = { ticket: string };
 export const punch = mutation(async (ctx, { ticket }: Ticket) => tickets.add(ctx, ticket, 1));
 export const punches = query(async (ctx, ids: string[]) => tickets.getMany(ctx, ids));
 
+const punchEach = async (ctx: any, ids: string[]) => ids.forEach((id) => tickets.add(ctx, id, 1));
+export const punchAll = mutation(punchEach);
+export const punchAllForAll = mutation({ barrier: true }, punchEach);
+
+export const putBallast = mutation(async (ctx, { id, bytes }: { id: string; bytes: number }) => ballast.put(ctx, id, "x".repeat(bytes)));
+export const weighBallast = query(async (ctx, ids: string[]) => (await ballast.getMany(ctx, ids)).map((value) => value?.length ?? 0));
+
 export const punchInQuery = query(async (ctx: any, { ticket }: Ticket) => tickets.add(ctx, ticket, 1));
 
 export const guardedPunch = mutation({ guard: "ticket" }, async (ctx, { ticket }: Ticket) => tickets.add(ctx, ticket, 1));

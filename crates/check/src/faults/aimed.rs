@@ -5,6 +5,7 @@
 
 use anyhow::Result;
 use rustix::process::Signal;
+use serde_json::json;
 
 use super::cluster::{MACHINES, Role::*};
 use super::hardware::Condition;
@@ -83,13 +84,28 @@ pub fn strand_idle_leader(nemesis: &mut Nemesis) -> Result<()> {
 
 /// Its heartbeats and small batches still pass, so it does not look dead.
 pub fn drop_large_packets(nemesis: &mut Nemesis, node: usize) -> Result<()> {
-    let machine = nemesis.cluster.nodes[node].machine;
-    let others = Vec::from_iter((0..MACHINES).filter(|&other| other != machine));
-    nemesis.name_victim(format!("machine {machine}"));
-    nemesis.cluster.network.drop_large(&[machine], &others)?;
+    drop_large_packets_of(nemesis, node)?;
     nemesis.hold();
     nemesis.hold();
     Ok(())
+}
+
+fn drop_large_packets_of(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    let machine = nemesis.cluster.nodes[node].machine;
+    let others = Vec::from_iter((0..MACHINES).filter(|&other| other != machine));
+    nemesis.name_victim(format!("machine {machine}"));
+    nemesis.cluster.network.drop_large(&[machine], &others)
+}
+
+/// No large write reaches it, so its batches stay small, and its backups see nothing wrong.
+pub fn drop_idle_leaders_large_packets(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.lull();
+    on_leader(nemesis, drop_large_packets_of)?;
+    // Any one write may be for another ledger.
+    (0..12).try_for_each(|_| {
+        let id = nemesis.new_id();
+        nemesis.call("putBallast", json!({"id": id, "bytes": 4000})).map(drop)
+    })
 }
 
 /// Each relay in turn falls some ticks behind the others, too briefly to be suspected. With shards, a cache then
@@ -102,6 +118,33 @@ pub fn lag_relays(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.pause(0.0..0.05);
     }
     Ok(())
+}
+
+/// A cache holds one shard's changes back for another's relay, which is late. Meanwhile its fetches are slow, so
+/// that a key is missed again, and written, before its first miss is answered. The ledgers go on throughout.
+pub fn lag_shard_under_slow_fetches(nemesis: &mut Nemesis) -> Result<()> {
+    let set_shards = |nemesis: &Nemesis, shards: u64| {
+        nemesis.cluster.hence(&["settings", "--shards", &shards.to_string()])
+    };
+    let shards = nemesis.cluster.shards()?;
+    set_shards(nemesis, shards.max(2))?;
+    nemesis.hold();
+    let ranges = nemesis.cluster.machines_of_ranges()?;
+    for _ in 0..30 {
+        // All replicas of a range, or a fetch would turn to another.
+        let machines = &ranges[nemesis.rng.usize(..ranges.len())];
+        let mut slow = nemesis.all(|node| node.role == Storage && machines.contains(&node.machine));
+        nemesis.rng.shuffle(&mut slow);
+        nemesis.tamper(&slow, Condition { stalls_followers: true, ..Condition::SOUND })?;
+        nemesis.clients.set_mood(Mood::Tallying);
+        nemesis.pause(0.1..0.11);
+        nemesis.clients.set_mood(Mood::Usual);
+        nemesis.tamper(&slow[1..], Condition::SOUND)?;
+        nemesis.pause(0.03..0.05);
+        nemesis.tamper(&slow[..1], Condition::SOUND)?;
+        nemesis.pause(0.5..0.7);
+    }
+    set_shards(nemesis, shards).map(drop)
 }
 
 /// The backups have given the leader up and proposed where its log ends, when it wakes with writes to save.

@@ -7,6 +7,8 @@ use super::aimed::*;
 use super::cluster::{MACHINES, Role::*};
 use super::harms::*;
 use super::imports::*;
+use super::lopsided::*;
+use super::losses::*;
 use super::machines::*;
 use super::membership::*;
 use super::registry::*;
@@ -29,6 +31,8 @@ pub struct Kind {
     pub needs_namespaces: bool,
     /// It outlasts a receipt's life, so it is left out unless that is short.
     pub outlasts_receipts: bool,
+    /// It destroys receipts, so no other fault could send the writes before it again. It is left out unless it is named.
+    pub destroys_receipts: bool,
     pub in_short_form: bool,
 }
 
@@ -41,6 +45,7 @@ const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> K
         whole_within: HEALED,
         needs_namespaces: false,
         outlasts_receipts: false,
+        destroys_receipts: false,
         in_short_form: false,
     }
 }
@@ -68,6 +73,10 @@ impl Kind {
 
     const fn outlasts_receipts(self) -> Kind {
         Kind { outlasts_receipts: true, ..self }
+    }
+
+    const fn destroys_receipts(self) -> Kind {
+        Kind { destroys_receipts: true, ..self }
     }
 
     const fn short(self) -> Kind {
@@ -240,4 +249,12 @@ pub const KINDS: &[Kind] = &[
         .needs_namespaces(),
     fault("let relays lag in turn", lag_relays),
     fault("freeze a machine past its receipts", freeze_past_receipts).outlasts_receipts(),
+    fault("drop an idle leader's large packets", drop_idle_leaders_large_packets).needs_namespaces(),
+    fault("lag a shard under slow fetches", lag_shard_under_slow_fetches),
+    fault("add one member very many times", add_one_member_often),
+    fault("read one set very many times", read_one_set_often),
+    fault("miss one large value very many times", miss_one_value_often),
+    fault("fan out to colliding ids", fan_out_to_colliding_ids),
+    fault("lose an id on every replica, recover", lose_id).loses_disks(),
+    fault("lose every ledger, recover", lose_ledgers).may_stop_service().loses_disks().destroys_receipts(),
 ];

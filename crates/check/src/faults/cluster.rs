@@ -24,6 +24,7 @@ pub const APP: &str = "witness";
 const SOURCE: &str = include_str!("../../app/witness/index.ts");
 const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
+const LOPSIDED: &str = include_str!("../../app/witness/lopsided.ts");
 const TOOLS: &str = "hardware";
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -242,6 +243,7 @@ impl Cluster {
         fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
         fs::write(folder.join("errands.ts"), ERRANDS)?;
         fs::write(folder.join("catalog.ts"), CATALOG)?;
+        fs::write(folder.join("lopsided.ts"), LOPSIDED)?;
         self.hence(&["deploy", &folder.to_string_lossy()])
     }
 
@@ -261,14 +263,18 @@ impl Cluster {
 
     /// `hence verify` says nothing of etcd, so this waits until each of its members is a part of it.
     pub fn await_etcd(&self) -> Result<()> {
-        let health = |cluster: &Cluster| {
+        self.etcdctl(&["endpoint", "health"]).map(drop).context("etcd did not get all its members back")
+    }
+
+    /// Runs it until it succeeds.
+    pub fn etcdctl(&self, arguments: &[&str]) -> Result<String> {
+        self.insist(|cluster| {
             let mut command = Command::new("etcdctl");
             command.env("ETCDCTL_API", "3").current_dir(cluster.folder.join("cluster/credentials"));
             command.args(["--cacert", "authority.pem", "--cert", "member.pem", "--key", "member.key"]);
-            command.args(["--endpoints", &cluster.addresses(Role::Etcd).join(","), "endpoint", "health"]);
+            command.args(["--endpoints", &cluster.addresses(Role::Etcd).join(",")]).args(arguments);
             output_of(&mut command)
-        };
-        self.insist(health).map(drop).context("etcd did not get all its members back")
+        })
     }
 
     pub fn start_the_dead(&mut self) -> Result<()> {

@@ -70,6 +70,19 @@ pub fn flip_one_bit(folder: &Path, rng: &mut Rng) -> Result<String> {
     })
 }
 
+/// Flips a bit of this text in each of the folder's files that has it, and counts those.
+pub fn spoil(folder: &Path, text: &str) -> Result<usize> {
+    let mut spoiled = 0;
+    for path in output_of(Command::new("find").arg(folder).args(["-type", "f"]))?.lines() {
+        let bytes = fs::read(path)?;
+        if let Some(at) = bytes.windows(text.len()).position(|window| window == text.as_bytes()) {
+            File::options().write(true).open(path)?.write_all_at(&[bytes[at] ^ 1], at as u64)?;
+            spoiled += 1;
+        }
+    }
+    Ok(spoiled)
+}
+
 /// Zeroes the first or the last sector of a file, where it is likely to describe itself, and says where.
 pub fn zero_one_sector(folder: &Path, rng: &mut Rng) -> Result<String> {
     damage_once(folder, rng, |file, _, rng| {

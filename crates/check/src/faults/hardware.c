@@ -10,13 +10,14 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
-struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger; };
+struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger, stalls_followers; };
 // A write is followed by the bytes that it replaced. A sync covers the first `offset` bytes of the list.
 struct entry { uint64_t is_sync, inode, offset, old_size, replaced; };
 
@@ -35,7 +36,15 @@ __attribute__((constructor)) static void attach(void) {
     close(file);
 }
 
+// On few cores the two share a thread.
+static int is_follower(void) {
+    char name[16];
+    return !prctl(PR_GET_NAME, name) && (!strcmp(name, "relay") || !strcmp(name, "store") || !strcmp(name, "relay+store"));
+}
+
+// Every role reads the clock in each turn.
 int clock_gettime(clockid_t clock, struct timespec *time) {
+    while (controls->stalls_followers && is_follower()) usleep(1000);
     if (!true_clock) true_clock = dlsym(RTLD_NEXT, "clock_gettime");
     int result = true_clock(clock, time);
     if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += controls->clock_ahead_s;

@@ -1,4 +1,4 @@
-//! A wall clock that jumps, and a disk that is slow, hangs, fails or loses power.
+//! A wall clock that jumps, a thread that stalls, and a disk that is slow, hangs, fails or loses power.
 //!
 //! `hardware.c` is preloaded into each node, and stands between it and the C library. To lose power is to
 //! undo the writes that no sync has covered. Making, renaming and removing files is never undone, so this
@@ -32,6 +32,8 @@ pub struct Condition {
     pub failing_reads_percent: i64,
     /// Those are the ledger's reads instead.
     pub fails_ledger: bool,
+    /// The threads of the relay and the store get no core, while the ledger's runs on.
+    pub stalls_followers: bool,
 }
 
 impl Condition {
@@ -44,6 +46,7 @@ impl Condition {
         lists_writes: false,
         failing_reads_percent: 0,
         fails_ledger: false,
+        stalls_followers: false,
     };
 }
 
@@ -98,6 +101,7 @@ impl Hardware {
             condition.lists_writes.into(),
             condition.failing_reads_percent,
             condition.fails_ledger.into(),
+            condition.stalls_followers.into(),
         ];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;

@@ -73,10 +73,12 @@ pub fn abort_import(nemesis: &mut Nemesis) -> Result<()> {
 
 /// Every write of the import that no sync has covered is undone, just after the command has said that it is done.
 pub fn lose_power_after_import(nemesis: &mut Nemesis) -> Result<()> {
-    lose_power_after(nemesis, &Vec::from_iter(0..MACHINES), |nemesis| {
-        let (generation, input) = prepare(nemesis)?;
-        run(nemesis.cluster.command(&["import", APP, &input]), generation, nemesis.recording)
-    })
+    lose_power_after(nemesis, &Vec::from_iter(0..MACHINES), import_without_healing)
+}
+
+pub fn import_without_healing(nemesis: &mut Nemesis) -> Result<()> {
+    let (generation, input) = prepare(nemesis)?;
+    run(nemesis.cluster.command(&["import", APP, &input]), generation, nemesis.recording)
 }
 
 /// Two stores come back as they were before an import, which is in no ledger for them to replay.

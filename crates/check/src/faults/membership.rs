@@ -35,7 +35,7 @@ pub fn replace_by_name(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// Two zones' machines get a second storage node each, and the third zone's storage is lost and made up for.
-/// Then all disks of two machines are wiped, which must not have had every copy of anything.
+/// Then all disks of two machines are wiped: those that have every copy of most ranges, which must be none.
 pub fn wipe_machines_with_two_nodes(nemesis: &mut Nemesis) -> Result<()> {
     let (zone, first_added) = (nemesis.rng.usize(..ZONES.len()), nemesis.cluster.nodes.len());
     let mut machines = nemesis.machines_with(usize::MAX, Storage);
@@ -48,8 +48,14 @@ pub fn wipe_machines_with_two_nodes(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.pause(12.0..14.0);
     ensure!(nemesis.verify(REFILLED), "a zone's storage was not made up for");
 
-    let elsewhere = machines.iter().find(|&machine| machine % ZONES.len() != machines[0] % ZONES.len());
-    wipe_storage(nemesis, nemesis.nodes_on(&[machines[0], *elsewhere.context("one zone has all storage")?]))?;
+    let ranges = nemesis.cluster.machines_of_ranges()?;
+    let pairs = machines.iter().flat_map(|&one| machines.iter().map(move |&other| [one, other]));
+    let pairs = pairs.filter(|[one, other]| one % ZONES.len() != other % ZONES.len());
+    let held_alone = |pair: &[usize; 2]| {
+        ranges.iter().filter(|range| range.iter().all(|machine| pair.contains(machine))).count()
+    };
+    let worst = pairs.max_by_key(held_alone).context("one zone has all storage")?;
+    wipe_storage(nemesis, nemesis.nodes_on(&worst))?;
     nemesis.cluster.start_the_dead()?;
     ensure!(nemesis.verify(REFILLED), "two machines' storage was not made up for");
     retire(nemesis, &Vec::from_iter(first_added..nemesis.cluster.nodes.len()))?;

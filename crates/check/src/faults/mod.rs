@@ -8,6 +8,8 @@ mod disks;
 mod hardware;
 mod harms;
 pub mod imports;
+mod lopsided;
+mod losses;
 mod machines;
 mod membership;
 mod network;
@@ -18,9 +20,10 @@ mod status;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 pub use cluster::{Cluster, Layout};
 pub use network::Network;
@@ -171,6 +174,24 @@ impl<'a> Nemesis<'a> {
         let unexplained = is_stuck() && self.cluster.waiting_for()?.is_empty() && is_stuck();
         ensure!(!unexplained, "requests were stuck, and `hence status` did not say why");
         Ok(())
+    }
+
+    /// Calls the app beside the clients, in one session of its own. It must be answered within the longest stall.
+    fn call(&self, function: &str, arguments: Value) -> Result<Value> {
+        let words = ["call", cluster::APP, function, &arguments.to_string()];
+        let result = self.cluster.hence_within(Duration::from_micros(LONGEST_STALL), &words);
+        Ok(serde_json::from_str(&result.with_context(|| format!("`{function}` failed, or took too long"))?)?)
+    }
+
+    fn require_answer(&self, function: &str, arguments: Value, right: Value) -> Result<()> {
+        let answer = self.call(function, arguments)?;
+        ensure!(answer == right, "`{function}` gave {answer}, and not {right}");
+        Ok(())
+    }
+
+    /// An id that nothing has used.
+    fn new_id(&mut self) -> String {
+        format!("{}/{:x}", self.clients.name(), self.rng.u64(..))
     }
 
     /// The members that pass the test, by their places in the cluster.

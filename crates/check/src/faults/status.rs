@@ -1,5 +1,6 @@
-//! What `hence status --json` says of where things are. It serves to aim faults, and never to excuse one.
+//! What `hence status --json` and the registry say of where things are. It serves to aim faults, and never to excuse one.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -37,7 +38,48 @@ struct Listed {
     ledgers: Vec<usize>,
 }
 
+#[derive(Deserialize)]
+struct Map {
+    nodes: BTreeMap<u64, Named>,
+    ranges: Vec<Range>,
+    settings: Settings,
+}
+
+#[derive(Deserialize)]
+struct Named {
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Range {
+    replicas: Vec<u64>,
+}
+
+#[derive(Deserialize)]
+struct Settings {
+    shards: u64,
+}
+
 impl Cluster {
+    fn map(&self) -> Result<Map> {
+        let keys = self.etcdctl(&["get", "--prefix", "/hence/", "--keys-only"])?;
+        let key = keys.lines().find(|key| key.ends_with("/map")).context("the registry has no map")?;
+        let document = self.etcdctl(&["get", key, "--print-value-only"])?;
+        Ok(serde_json::from_str(document.split_once('\n').context("the map has no heading")?.1)?)
+    }
+
+    pub fn shards(&self) -> Result<u64> {
+        Ok(self.map()?.settings.shards)
+    }
+
+    /// For each range, the machines that have its replicas.
+    pub fn machines_of_ranges(&self) -> Result<Vec<Vec<usize>>> {
+        let Map { nodes, ranges, .. } = self.map()?;
+        let node = |id: &u64| self.nodes.iter().find(|node| node.member && node.name == nodes[id].name);
+        let machines = |range: &Range| range.replicas.iter().filter_map(node).map(|it| it.machine).collect();
+        Ok(ranges.iter().map(machines).collect())
+    }
+
     fn status(&self) -> Result<Status> {
         Ok(serde_json::from_str(&self.hence(&["status", "--json"])?)?)
     }

@@ -50,6 +50,15 @@ pub fn late_writes(graph: &Graph, findings: &mut Findings) {
     }
 }
 
+/// A counter has every add that its reader's tokens stand for, and no others were made.
+pub fn tallies(graph: &Graph, findings: &mut Findings) {
+    for errand in &graph.history.errands {
+        if let Errand::Tally { adds, counts, .. } = errand {
+            findings.require(counts.iter().all(|count| count == adds), || format!("{errand:?}"));
+        }
+    }
+}
+
 /// Of two tickets that race for a key, at most one is punched, and each status says truly which.
 pub fn rivals(graph: &Graph, findings: &mut Findings) {
     let audited = audited(graph);

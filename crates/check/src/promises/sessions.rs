@@ -11,4 +11,5 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
             format!("{attempt} saw {vector:?}, though the tokens of attempts {from:?} stand for {floor:?}")
         });
     }
+    super::errands::tallies(graph, findings);
 }

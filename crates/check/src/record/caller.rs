@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bench::Target;
@@ -79,6 +79,10 @@ impl Caller {
 
     pub fn mood(&self) -> Mood {
         *self.shared.mood.lock().expect("no client panics")
+    }
+
+    pub fn has_forgotten(&self, began: Instant) -> bool {
+        self.shared.forgotten.lock().expect("no client panics").is_some_and(|forgotten| began <= forgotten)
     }
 
     pub fn recording(&self) -> &Recording {

@@ -9,7 +9,7 @@ use bench::Target;
 use fastrand::Rng;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use super::caller::{ATTEMPT_LIFE, Caller, GIVE_UP, short_timeout};
@@ -21,6 +21,8 @@ use crate::history::{Event, Recording};
 pub const NEIGHBOUR: &str = "neighbour";
 const DOERS: usize = 4;
 const RACES: usize = 40;
+const TALLIES: usize = 8;
+const ADDS: i64 = 13;
 const CONNECTIONS: usize = 300;
 const TICKETS_A_REQUEST: usize = 500;
 /// A baton that is held up is dropped, and the next one tried.
@@ -106,6 +108,16 @@ impl Errands {
                 let _ = timeout(LAP_LIFE, errands.chase_baton()).await;
             }
         });
+        for gateway in 0..self.home.len() {
+            let errands = self.clone();
+            tasks.spawn_local(async move {
+                while errands.rest(5).await {
+                    if errands.mood() == Mood::Tallying {
+                        errands.tally(gateway).await;
+                    }
+                }
+            });
+        }
         for _ in 0..2 {
             let errands = self.clone();
             tasks.spawn_local(async move {
@@ -315,6 +327,41 @@ impl Errands {
             let (left, _) = step("edits", &[], "", &format!("{second},{late}")).await?;
             self.note(Errand::LateWrite { sent, left: left.unwrap_or_default() });
         }
+        Some(())
+    }
+
+    /// See [`Errand::Tally`]. One gateway takes it all, so that one cache does. A call that fails ends it.
+    async fn tally(self: &Rc<Self>, gateway: usize) -> Option<()> {
+        let (name, sent) = (fastrand::u64(..), self.recording().now());
+        let ids: Vec<_> = (0..TALLIES).map(|tally| format!("{}/{name}/{tally}", self.name)).collect();
+        let call = |function: &'static str, ids: &[String], token: String| {
+            let (errands, arguments) = (self.clone(), json!(ids).to_string());
+            spawn_local(async move {
+                let request =
+                    Request { function, arguments: &arguments, token: &token, ..Request::default() };
+                send(&errands.home[gateway..=gateway], request).await.filter(|answer| answer.status == 200)
+            })
+        };
+        call("punches", &ids, String::new());
+        sleep(Duration::from_millis(15)).await;
+        // A barrier puts the later misses ahead of a cache that lags.
+        let first = call("punchAllForAll", &ids, String::new()).await.ok()??.token;
+        let mut adds = Vec::new();
+        for add in 1..ADDS {
+            adds.push(call("punchAll", &ids, String::new()));
+            if add % 4 == 0 {
+                ids.chunks(1).for_each(|id| drop(call("punches", id, String::new())));
+            }
+            sleep(Duration::from_millis(4)).await;
+        }
+        let mut tokens = vec![first];
+        for add in adds {
+            tokens.push(add.await.ok()??.token);
+        }
+        // Until the frontier has passed them, a token's writes do not come from the cache.
+        sleep(Duration::from_millis(300)).await;
+        let answer = call("punches", &ids, tokens.join(",")).await.ok()??;
+        self.note(Errand::Tally { sent, adds: ADDS, counts: serde_json::from_str(&answer.body).ok()? });
         Some(())
     }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bench::Target;
@@ -65,6 +65,8 @@ pub enum Mood {
     Racing,
     /// Many writes are barriers, and strangers keep looking through every gateway.
     Watching,
+    /// New counters are read and added to many times at once, through every gateway.
+    Tallying,
     /// Some writes have keys that are dated by a clock that has jumped this far.
     ClockAhead {
         seconds: i64,
@@ -76,6 +78,8 @@ struct Shared {
     recording: Arc<Recording>,
     stopping: AtomicBool,
     mood: Mutex<Mood>,
+    /// Writes that began before this are not sent again.
+    forgotten: Mutex<Option<Instant>>,
     /// When each operation began that has no final answer yet.
     waiting: Mutex<BTreeMap<Id, Micros>>,
 }
@@ -99,6 +103,7 @@ impl Clients {
             recording,
             stopping: AtomicBool::new(false),
             mood: Mutex::new(Mood::Usual),
+            forgotten: Mutex::default(),
             waiting: Mutex::default(),
         });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
@@ -144,6 +149,11 @@ impl Clients {
 
     pub fn set_mood(&self, mood: Mood) {
         *self.shared.mood.lock().expect("no client panics") = mood;
+    }
+
+    /// No write that has begun so far is sent again, as its receipt is about to be destroyed.
+    pub fn forget_writes(&self) {
+        *self.shared.forgotten.lock().expect("no client panics") = Some(Instant::now());
     }
 
     /// How long the oldest unanswered operation has waited.

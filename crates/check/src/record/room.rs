@@ -86,7 +86,9 @@ impl Room {
                         let plan = Plan { room: self.name.clone(), ..Plan::default() };
                         Some(Call { plan, ..self.stranger(&mut rng) })
                     }
-                    Mood::Usual | Mood::Lull | Mood::Racing | Mood::ClockAhead { .. } => None,
+                    Mood::Usual | Mood::Lull | Mood::Racing | Mood::Tallying | Mood::ClockAhead { .. } => {
+                        None
+                    }
                 };
                 if let Some(call) = call {
                     let caller = self.caller.clone();
@@ -103,6 +105,9 @@ impl Room {
         let Finished { operation, call, began } = archive.get(place)?;
         // Such a key counts as new once its receipt has gone, and the replay may have to wait.
         if call.key.starts_with(NOT_A_UUID) && began.elapsed() > self.receipt_life / 4 {
+            return None;
+        }
+        if self.caller.has_forgotten(*began) {
             return None;
         }
         let Call { function, key, plan, .. } = call.clone();

@@ -334,6 +334,12 @@ fn an_effect_in_one_app_without_its_cause_in_another() {
 }
 
 #[test]
+fn a_counter_that_lacks_an_add_of_its_readers_tokens() {
+    let tally = Errand::Tally { sent: 0, adds: 13, counts: vec![13, 12] };
+    assert_eq!(broken_by(|story| story.history.errands.push(tally)), ["sessions"]);
+}
+
+#[test]
 fn a_late_remove_that_takes_what_it_never_saw() {
     let left = ["second", "late", "second"].map(String::from).into();
     assert_eq!(

@@ -1,0 +1,62 @@
+//! More is destroyed than Hence promises to survive, and the operator gives it up. Nothing else may go with it.
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::cluster::{APP, Role::*};
+use super::harms::kill_everything;
+use super::registry::recover_as_advised;
+use super::{Nemesis, disks, imports};
+
+/// A large value, which is in no ledger, rots on every replica. Its id is then written to, in another family.
+pub fn lose_id(nemesis: &mut Nemesis) -> Result<()> {
+    let (id, mark, filler) = (nemesis.new_id(), nemesis.new_id(), "x".repeat(50_000));
+    let line = json!({"family": "ballast", "id": id, "value": format!("{filler}{mark}{filler}")});
+    let input = nemesis.cluster.folder.join("doomed.jsonl");
+    std::fs::write(&input, line.to_string())?;
+    nemesis.cluster.hence(&["import", APP, &input.to_string_lossy()])?;
+
+    let mut spoiled = 0;
+    for store in nemesis.all(|node| node.role == Storage) {
+        nemesis.signal(&[store], Signal::STOP);
+        nemesis.pause(0.02..0.05);
+        spoiled += disks::spoil(&nemesis.cluster.nodes[store].folder.join("store"), &mark)?;
+        nemesis.signal(&[store], Signal::CONT);
+    }
+    ensure!(spoiled >= 3, "an imported value was in {spoiled} files");
+    nemesis.cluster.insist(|cluster| {
+        // This makes every store read its rows.
+        let is_whole = cluster.hence(&["verify"]).is_ok();
+        ensure!(!is_whole && cluster.hence(&["storage", "lost", &id])?.contains(&id), "no loss was noticed");
+        Ok(())
+    })?;
+    nemesis.call("punch", json!({"ticket": id}))?;
+    nemesis.hold();
+    nemesis.cluster.hence(&["storage", "recover"])?;
+    nemesis.require_answer("weighBallast", json!([id]), json!([0]))?;
+    nemesis.require_answer("punches", json!([id]), json!([1]))
+}
+
+/// The stores have all their records on their disks, so only receipts are lost. A retry must then be refused.
+pub fn lose_ledgers(nemesis: &mut Nemesis) -> Result<()> {
+    let (ticket, key) = (nemesis.new_id(), uuid::Uuid::now_v7().to_string());
+    let arguments = json!({"ticket": ticket}).to_string();
+    let punch = ["call", APP, "punch", &arguments, "--idempotency-key", &key];
+    nemesis.cluster.hence(&punch)?;
+    nemesis.lull();
+    nemesis.clients.forget_writes();
+    nemesis.hold();
+    nemesis.wait_for_service(0);
+    // Every store folds for an import.
+    imports::import_without_healing(nemesis)?;
+    kill_everything(nemesis)?;
+    for node in nemesis.all(|node| node.role == Storage) {
+        disks::wipe(&nemesis.cluster.nodes[node].folder.join("ledger"))?;
+    }
+    nemesis.cluster.start_the_dead()?;
+    recover_as_advised(nemesis);
+    // Its outcome would do as well as a refusal.
+    let _ = nemesis.cluster.hence(&punch);
+    nemesis.require_answer("punches", json!([ticket]), json!([1]))
+}
