@@ -143,6 +143,11 @@ impl DataFile {
     pub fn name(&self) -> String {
         file_name(self.number())
     }
+
+    /// Does as [`Folder::read_from_device`] does.
+    pub fn read_from_device(&self, extent: Range<u64>) -> Result<Bytes> {
+        self.claim.folder.read_from_device(&self.name(), extent)
+    }
 }
 
 /// Keeps a file on the disk. Once the last is dropped, the file goes unless the manifest lists it.

@@ -101,6 +101,7 @@ struct Device {
     /// How many of the next reads fail.
     failing_reads: u64,
     fails_to_open_data: bool,
+    is_only_cached: bool,
     /// Whether a real disk would have an old folder.
     has_set_aside: bool,
     cache_probes: u64,
@@ -212,6 +213,12 @@ impl MemoryDisk {
     /// While this is set, opening a table or a file of blobs fails with a read error.
     pub fn fail_opens(&self, failing: bool) {
         lock(&self.folder().device).fails_to_open_data = failing;
+    }
+
+    /// While this is set the device fails every read, but the kernel has every file cached.
+    #[cfg(test)]
+    pub(crate) fn fail_beneath_the_cache(&self, failing: bool) {
+        lock(&self.folder().device).is_only_cached = failing;
     }
 
     /// The sectors of all its files, in order.
@@ -403,6 +410,7 @@ impl Folder for MemoryFolder {
     fn read_from_device(&self, name: &str, extent: Range<u64>) -> Result<Bytes> {
         match self.open(name) {
             Ok(None) | Err(Fault::Unavailable(_)) => Ok(Bytes::new()),
+            Ok(Some(_)) if lock(&self.device).is_only_cached => Ok(Bytes::new()),
             Ok(Some(file)) => file.read(extent),
             Err(fault) => Err(fault),
         }

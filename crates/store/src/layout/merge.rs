@@ -66,7 +66,12 @@ impl Passed {
 impl Merger {
     /// Begins on the slices of some runs, newest first.
     pub fn new(runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
-        let reader = Reader::new(Rows::default(), Mode::Scan);
+        Merger::in_mode(Mode::Scan, runs, is_bottom)
+    }
+
+    /// Does as [`Merger::new`] does, with another way of scanning.
+    pub fn in_mode(mode: Mode, runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
+        let reader = Reader::new(Rows::default(), mode);
         let runs = runs.into_iter().map(|slices| RunCursor::new(slices, &reader)).collect::<Result<_>>()?;
         let (place, sources, entries_left, feed, passed, has_dropped) = Default::default();
         Ok(Merger { runs, reader, is_bottom, place, sources, entries_left, feed, passed, has_dropped })
