@@ -69,18 +69,14 @@ impl References {
         }
     }
 
-    /// New requests start at the frontier, so they need nothing at or below it.
-    pub fn drop_through(&mut self, frontier: Time) {
-        while self.records.first_key_value().is_some_and(|(stamp, _)| stamp.time() <= frontier - CALLS_LAG) {
+    pub fn drop_through(&mut self, time: Time) {
+        while self.records.first_key_value().is_some_and(|(stamp, _)| stamp.time() <= time) {
             self.drop_oldest();
         }
-        self.searches.retain(|stamp, _| stamp.time() > frontier - CALLS_LAG);
+        self.searches.retain(|stamp, _| stamp.time() > time);
     }
 
     fn drop_oldest(&mut self) {
         self.bytes -= self.records.pop_first().map_or(0, |(_, record)| record.weight());
     }
 }
-
-/// Calls from other executors bring views that are a little older.
-const CALLS_LAG: Duration = Duration::from_millis(200);

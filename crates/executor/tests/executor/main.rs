@@ -7,6 +7,7 @@ mod chains;
 mod evictions;
 mod late_writes;
 mod misses;
+mod references;
 mod refusals;
 mod results;
 mod rig;

@@ -81,6 +81,19 @@ pub fn start_among(
     log: Log,
     io: &mut Outbox,
 ) -> Executor {
+    start_at(FRONTIER, port, roster, app, limits, log, io)
+}
+
+/// Likewise, with a cache that is at `frontier`.
+pub fn start_at(
+    frontier: Time,
+    port: u16,
+    roster: Range<u16>,
+    app: &str,
+    limits: Limits,
+    log: Log,
+    io: &mut Outbox,
+) -> Executor {
     let (cache_server, bundle) = (address(1), Bundle::of(app.to_owned()));
     let (region, mut cache) = (Arc::new(cache::Region::create(0, 0).unwrap()), cache::Cache::default());
     cache.add_region(0, region.clone());
@@ -96,7 +109,7 @@ pub fn start_among(
     });
     let roster =
         Roster { app: "app".into(), version: 1, slots: roster.map(|port| Some(address(port))).collect() };
-    cache.reset(FRONTIER);
+    cache.reset(frontier);
     executor.receive(CALLER, Invoke::Code(CODE, Some(bundle.into())).into(), io);
     executor.receive(CALLER, Invoke::Roster(roster.into()).into(), io);
     executor
@@ -134,7 +147,12 @@ pub fn query(id: u64, function: &str) -> Request {
 
 /// Hands the executor a call from another, which may write.
 pub fn call(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
-    let (view, seen) = (View::at(FRONTIER), View::default());
+    call_at(View::at(FRONTIER), executor, id, function, io);
+}
+
+/// Likewise, from a request that reads `view`.
+pub fn call_at(view: View, executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
+    let seen = View::default();
     let call = Call {
         id,
         app: "app".into(),
