@@ -13,4 +13,8 @@ large batch, and is replaced in the usual way.
 
 **An independent check** found that one detour lost with its connection, and another three seconds later, replaced a sound leader. The last detour now has the usual
 timeout in which to be answered (`one_detour_that_is_lost_with_its_connection_replaces_no_leader`). A leader whose queue is full answers at once, and so is not suspected; that is by reading.
-That adds about 0.6 s to the wait. With it or without, about a third of such writes took 11 to 14 s and not 5 (2 of 6 runs, and 3 of 8). That was not traced.
+That adds about 0.6 s to the wait. With it or without, about a third of such writes took 11 to 14 s and not 5 (2 of 6 runs, and 3 of 8).
+
+**Why it sometimes took twice as long.** The bad link was also a controller's or etcd's, so the backup's proposal was held up. The old leader was reprieved, and led the next epoch
+too, whose backups began their 2.5 s again. A backup now remembers whom it sealed against, and gives that leader only the usual timeout for the next detour
+(`a_deaf_leader_whose_backups_proposal_was_lost_is_replaced_at_the_next_detour`).

@@ -83,11 +83,13 @@ impl Backup {
         }
     }
 
-    /// Notes that it has passed an attempt on to the leader.
-    pub fn passed_on(&mut self, now: Moment) {
+    /// Notes that it has passed an attempt on to the leader. One that `was_deaf` before gets no second long trial.
+    pub fn passed_on(&mut self, now: Moment, was_deaf: bool) {
         let run = self.unanswered.filter(|&(_, last)| now.since(last) < DETOURS_ENDED);
         if run.is_none() || !self.leader_is_deaf() {
-            self.unanswered = Some((run.map_or(now, |(first, _)| first), now));
+            let began =
+                if was_deaf { Moment(now.0.saturating_sub(NO_VERDICT.as_micros() as u64)) } else { now };
+            self.unanswered = Some((run.map_or(began, |(first, _)| first), now));
         }
     }
 
