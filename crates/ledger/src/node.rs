@@ -177,10 +177,12 @@ impl LedgerNode {
                 }
             }
             Append::Fetch(stamp) => {
-                let record = self.with_participant(stamp.ledger(), io, |participant, cx| {
-                    participant.replica.fetch(stamp, cx.files)
+                let taken = self.with_participant(stamp.ledger(), io, |participant, cx| {
+                    participant.fetches.ask(from, stamp.time(), &mut participant.replica.log, cx)
                 });
-                io.send(from, Append::Fetched(stamp, record.flatten()).into());
+                if taken.is_none() {
+                    io.send(from, Append::Fetched(stamp, None).into());
+                }
             }
             Append::Fetched(..) => {}
         }

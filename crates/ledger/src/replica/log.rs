@@ -311,6 +311,11 @@ impl Log {
         self.recent_from(self.marks.saved)
     }
 
+    /// Whether reading what it has at this time needs no disk.
+    pub fn is_in_memory(&self, time: Time) -> bool {
+        time > self.recent_after
+    }
+
     fn recent_from(&self, after: Time) -> impl Iterator<Item = &Arc<Entry>> {
         self.recent.range(self.recent.partition_point(|(time, _)| *time <= after)..).map(|(_, entry)| entry)
     }

@@ -15,16 +15,13 @@ mod table;
 
 use std::io;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, assert_rule, rules};
+use causal::{Time, assert_rule, rules};
 use files::{Entered, Ticket};
 pub use files::{Files, NEWCOMERS_NOTE, folder_format};
 pub use frames::{FRAME_HEADER, Name};
-use lattice::Record;
-use log::Log;
-pub use log::is_in_order;
+pub use log::{Log, is_in_order};
 use receipts::Receipts;
 pub use scrub::{Progress, Scrub};
 use wire::Moment;
@@ -191,11 +188,6 @@ impl Replica {
         }
         tail.marks.horizon.join(self.marks().horizon);
         self.append(&tail, cx)
-    }
-
-    pub fn fetch(&mut self, stamp: Stamp, files: &mut Files) -> io::Result<Option<Arc<Record>>> {
-        let moment = Stretch { after: Time(stamp.time().0.saturating_sub(1)), through: stamp.time() };
-        Ok(self.log.read(moment, usize::MAX, files)?.0.pop().map(|entry| entry.record.clone()))
     }
 
     pub fn has_all_receipts(&mut self) -> bool {

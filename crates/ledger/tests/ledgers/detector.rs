@@ -1,11 +1,14 @@
 //! When a late member is replaced, and when it is waited for. Times here are simulated, and so exact.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use causal::Time;
 use hence_ledger::Tuning;
 use wire::map::NodeId;
+use wire::message::append::Append;
 use wire::message::replicate::{Health, Replicate, Step};
+use wire::{Message, Peer};
 
 use crate::cluster::{millis, seconds};
 use crate::script::Script;
@@ -184,4 +187,38 @@ fn a_ledger_does_not_keep_moving_when_some_member_always_looks_slow() {
     }
     let moves = script.epoch().number - 1;
     assert!((2..=5).contains(&moves), "{moves} moves in 40 s");
+}
+
+#[test]
+fn a_flood_of_fetches_costs_a_newcomer_only_a_few_reads() {
+    let mut script = Script::new(4, Tuning::default());
+    let stamps = Vec::from_iter((0..50).map(|key| script.write(key)));
+    let [.., backup] = script.members();
+    let newcomer = (0..4).find(|node| !script.members().contains(node)).unwrap();
+    script.kill(backup);
+    script.wait(seconds(2));
+    assert!(script.members().contains(&newcomer));
+
+    let (executor, host, to) =
+        (script.world.add_probe("executor"), script.host(newcomer), script.address(newcomer));
+    script.world.send(executor, Peer::At(to), Append::Fetch(stamps[0]));
+    script.wait(millis(20));
+    let reads = script.disk(newcomer).counts().reads;
+    script.world.pause(host);
+    for &stamp in stamps.iter().cycle().take(1000) {
+        script.world.send(executor, Peer::At(to), Append::Fetch(stamp));
+    }
+    script.wait(millis(20));
+    script.world.resume(host);
+    script.wait(millis(100));
+
+    let fetched = |(_, message)| match message {
+        Message::Append(Append::Fetched(_, Some(record))) => record.stamp(),
+        other => panic!("the executor got {other:?}"),
+    };
+    let answers = BTreeSet::from_iter(script.world.received(executor).into_iter().map(fetched));
+    assert_eq!(answers, BTreeSet::from_iter(stamps));
+    // They may arrive over several turns.
+    let reads = script.disk(newcomer).counts().reads - reads;
+    assert!((1..10).contains(&reads), "{reads} reads");
 }
