@@ -149,8 +149,11 @@ impl Audit {
             self.ask(Oversee::Digest { ledger, horizon, through }, map, io);
             (self.asked, self.due) = (Some((horizon, through)), now + DIGEST_PATIENCE);
         } else if now >= self.due && self.tries < TRIES {
+            // Members whose turns are longer than a try seldom all answer within one.
+            let descriptions = std::mem::take(&mut self.descriptions);
             *self = Audit {
                 epoch: self.epoch.clone(),
+                descriptions: if self.asked.is_none() { descriptions } else { BTreeMap::new() },
                 tries: self.tries + 1,
                 due: now + RETRY,
                 ..Audit::default()

@@ -28,6 +28,8 @@ use crate::{Disk, Tuning};
 
 /// Further requests for a digest go unanswered.
 const MAX_DIGESTS: usize = 256;
+/// Several times what it takes to add up a piece.
+const SYNC_TIME_PER_PIECE: Duration = Duration::from_millis(20);
 
 /// The ledger role of one node: its part in every ledger.
 pub struct LedgerNode {
@@ -242,7 +244,13 @@ impl LedgerNode {
         }
     }
 
-    /// Reads one piece a turn, so that commits go on between them.
+    /// Reads one piece a turn, so that commits go on between them. Slow syncs make turns few, and leave time for more.
+    fn advance_digests(&mut self, io: &mut dyn Io) {
+        let State::Running { files, .. } = &self.state else { return self.advance_digest(io) };
+        let more = files.syncs.quickest().div_duration_f32(SYNC_TIME_PER_PIECE) as usize;
+        (0..=more).for_each(|_| self.advance_digest(io));
+    }
+
     fn advance_digest(&mut self, io: &mut dyn Io) {
         let Some((asker, ledger, mut digest)) = self.digests.pop_front() else { return };
         match self
@@ -347,7 +355,7 @@ impl Machine for LedgerNode {
             files.poll().unwrap_or_else(|error| self.halt(error, io));
         }
         // These come first, so that participants see at once any gap that they leave.
-        self.advance_digest(io);
+        self.advance_digests(io);
         let mut next = self.advance_scrubber(io);
         self.each_participant(io, |participant, cx| participant.poll(cx).map(|due| next = next.min(due)));
         self.registry_probe.answered = false;

@@ -1,6 +1,7 @@
 //! Whether every key and every ledger has three identical copies.
 
 use anyhow::{Result, ensure};
+use wire::map::Role;
 use wire::message::admin::Status;
 use wire::message::control::Detail;
 use wire::message::survey::Sample;
@@ -27,7 +28,7 @@ impl Verify {
         let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
         let sample =
             self.quick.map_or(Sample::ALL, |percent| Sample::new(percent / 100.0, crate::random_seed()));
-        let in_need = ledger_in_need(&status);
+        let (in_need, down) = (ledger_in_need(&status), members_down(&status));
         let audit = || match self.quick {
             Some(_) => Ok(Vec::from_iter(in_need)),
             None => cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()),
@@ -46,7 +47,9 @@ impl Verify {
             (findings, audit.join().expect("a panic aborts"))
         });
         let (findings, audit) = (findings?, audit?);
-        let problems = [findings.problems, audit].concat();
+        // A member that has been through an audit was only late with a heartbeat.
+        let down = if audit.is_empty() { Vec::new() } else { down };
+        let problems = [findings.problems, down, audit].concat();
         drop(spinner);
         warnings.iter().for_each(|what| print(format!("Warning: {what}")));
         problems.iter().for_each(print);
@@ -68,6 +71,19 @@ impl Verify {
         });
         Ok(())
     }
+}
+
+/// A line for each member of a ledger that the controllers do not hear.
+fn members_down(status: &Status) -> Vec<String> {
+    let is_up =
+        |node| status.roles.iter().any(|role| (role.node, role.role, role.up) == (node, Role::Ledger, true));
+    let mut lines = Vec::new();
+    for (ledger, epoch) in status.map.ledgers.iter().enumerate() {
+        let down = epoch.members.iter().filter(|member| !is_up(member.node));
+        let nodes = down.filter_map(|member| status.map.nodes.get(&member.node));
+        lines.extend(nodes.map(|node| format!("ledger {ledger}: {} is down", node.name)));
+    }
+    lines
 }
 
 /// A ledger with a member that has not reported a whole copy, if there is one.

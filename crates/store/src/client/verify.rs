@@ -217,20 +217,14 @@ fn misplacement(map: &Map, nodes: &[NodeId], copies: &str) -> Option<String> {
     (!map.is_spread(&known)).then(|| format!("its {copies} are not on three machines: {names}"))
 }
 
-/// Whether members are whole is for the ledgers' own audit, which asks them. What they last told a
-/// controller is out of date after every move.
+/// Whether members are up and whole is for the ledgers' own audit, which asks them. What they last told a
+/// controller is out of date after every move, and one slow sync makes them seem down.
 fn ledger_problems(status: &Status) -> Vec<String> {
     let mut problems = Vec::new();
     for (ledger, epoch) in (0..).zip(&status.map.ledgers) {
         let members: Vec<NodeId> = epoch.members.iter().map(|member| member.node).collect();
         if let Some(problem) = misplacement(&status.map, &members, "members") {
             problems.push(format!("ledger {ledger}: {problem}"));
-        }
-        let is_up = |node| {
-            status.roles.iter().any(|role| (role.node, role.role, role.up) == (node, Role::Ledger, true))
-        };
-        for node in members.into_iter().filter(|&node| !is_up(node)) {
-            problems.push(format!("ledger {ledger}: {} is down", name(&status.map, node)));
         }
     }
     problems

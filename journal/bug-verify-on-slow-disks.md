@@ -1,0 +1,17 @@
+# `hence verify` failed, or took minutes, when every disk was slow
+
+**How it showed.** On an overloaded host with one disk, it passed up to 53 s after a fault, and three times not at all ([(d)](runs/promises-after-the-fixes.md)).
+Slowing every sync to 300 ms does the same with no fault.
+
+**Causes.** A ledger node syncs on its only thread, so its turns are then a second long.
+
+- The ledgers [kept failing over](bug-failovers-feed-each-other.md).
+- An audit needed all three members to describe themselves within the same 250 ms. Their answers now add up over its tries.
+- A member read one piece of one ledger in a turn, so each megabyte cost several syncs. It now reads one more for each 20 ms that its quickest sync takes.
+- A member that was late with a heartbeat was called down, and failed the command though it then answered the audit. That line is now given only if the audit fails too.
+
+**Tests.** `an_audit_passes_though_members_answer_at_different_times` and `an_audit_does_not_wait_for_a_sync_between_every_two_pieces`. The last cause has none.
+
+**Cost.** Commits on slow disks take up to a quarter longer during a `verify`, by estimate.
+
+**What is left.** A member that says nothing for 3 s still fails it. A write takes at least as long as the syncs ahead of it, and `verify` longer as the ledgers grow.
