@@ -51,7 +51,7 @@ In the two that were looked at, the median write then took 1 to 3 s and the medi
 the smaller misses, of 10 to 13 s, were not each traced. A single `verify` also takes longer as the ledgers grow: from 0.4 s to 4.5 s in a run of 700 s. **So all faults with the default settings have not passed together on the final code.**
 
 **(e) `hence verify` passed although the check was failing every store's reads.** It happens when that is the first fault, three seconds into a cluster's life, and did on b050f8b too, in one of two runs.
-The check assumes that an import makes `verify` read files through the call that it fails. Stores may still have the rows in memory, or read cached pages by another call, but which it was has not been traced. The check was not changed.
+The check assumes that an import makes `verify` read files through the call that it fails. Stores may still have the rows in memory, or read cached pages by another call, but which it was had not been traced. The check was not changed. It has [since been fixed](../bug-verify-reads-the-cache.md).
 
 ## Faults that `hence-check run` lacks
 

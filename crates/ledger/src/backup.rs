@@ -26,6 +26,9 @@ pub fn heartbeat_interval(last: Time, cx: &Context) -> Duration {
 pub const LOSSES: u32 = 3;
 /// How long a leader may give no verdict on any of the attempts that a backup keeps passing on.
 const NO_VERDICT: Duration = Duration::from_millis(2500);
+/// Nor may it let this many batches go by after the last of them. However slow commits are, a verdict takes fewer
+/// (rule 174).
+const NO_VERDICT_BATCHES: u32 = 5;
 /// An executor tries each member in turn, a second apart. After a longer pause it has been served, or has given up.
 const DETOURS_ENDED: Duration = Duration::from_secs(5);
 
@@ -48,11 +51,13 @@ pub struct Backup {
     /// When it passed on the first and the last of the attempts since the leader's last verdict. The last stays
     /// once they are far enough apart.
     unanswered: Option<(Moment, Moment)>,
+    /// How many batches it has synced since that last one.
+    batches: u32,
 }
 
 impl Backup {
     pub fn new(now: Moment) -> Backup {
-        Backup { leader: None, heard: now, timeout: None, losses: 0, unanswered: None }
+        Backup { leader: None, heard: now, timeout: None, losses: 0, unanswered: None, batches: 0 }
     }
 
     pub fn sync(
@@ -63,7 +68,13 @@ impl Backup {
         cx: &mut Context,
     ) -> io::Result<()> {
         acknowledge(from, batch, replica, cx)?;
-        *self = Backup { leader: Some(from), heard: cx.now(), losses: 0, ..*self };
+        *self = Backup {
+            leader: Some(from),
+            heard: cx.now(),
+            losses: 0,
+            batches: self.batches.saturating_add(1),
+            ..*self
+        };
         Ok(())
     }
 
@@ -86,10 +97,11 @@ impl Backup {
     /// Notes that it has passed an attempt on to the leader. One that `was_deaf` before gets no second long trial.
     pub fn passed_on(&mut self, now: Moment, was_deaf: bool) {
         let run = self.unanswered.filter(|&(_, last)| now.since(last) < DETOURS_ENDED);
-        if run.is_none() || !self.leader_is_deaf() {
+        if run.is_none_or(|(first, last)| last.since(first) < NO_VERDICT) {
             let began =
                 if was_deaf { Moment(now.0.saturating_sub(NO_VERDICT.as_micros() as u64)) } else { now };
             self.unanswered = Some((run.map_or(began, |(first, _)| first), now));
+            self.batches = 0;
         }
     }
 
@@ -100,6 +112,7 @@ impl Backup {
     /// Whether attempts reach the leader neither from their executors nor from here.
     pub fn leader_is_deaf(&self) -> bool {
         self.unanswered.is_some_and(|(first, last)| last.since(first) >= NO_VERDICT)
+            && self.batches >= NO_VERDICT_BATCHES
     }
 
     pub fn leader_is_gone(&self) -> bool {

@@ -5,7 +5,7 @@
 //! detector that learns from that comes to put up with a disk that is failing.
 //!
 //! - **Slow disks all round.** Each node estimates its syncs as TCP does its round trips, and the
-//!   median of the three members counts.
+//!   median of the three members counts, once for each sync that a batch may find ahead of it.
 //! - **Futile failovers.** One that ends with the same members, or with an epoch that saves next to nothing,
 //!   doubles the timeout, as a failed view change does in [PBFT]. One that replaced a stalled member has
 //!   helped, however soon that member is back.
@@ -35,6 +35,8 @@ const MIN_USEFUL_BATCHES: u64 = 10;
 /// What one node has seen of one ledger's recent failures.
 #[derive(Default)]
 pub struct Detector {
+    /// How many syncs a batch may have to wait for, its own included.
+    syncs_in_a_wait: u32,
     /// How often the timeout had been doubled at the last failover.
     backoff: u32,
     last_failover: Option<Moment>,
@@ -49,8 +51,9 @@ pub struct Detector {
 impl Detector {
     /// Returns how late a member may be. `sync` is the longest that a sound disk's sync should take.
     pub fn timeout(&self, sync: Duration, cx: &Context) -> Duration {
-        // A batch may have to wait for the sync of another ledger on the same node.
-        (cx.map.settings.suspect_after * 2 / 5 + 2 * sync) * (1 << self.backoff(cx.now()))
+        // Two syncs in a row may both be that slow. More will seldom be.
+        let others = self.syncs_in_a_wait.saturating_sub(2) * cx.files.sync_estimate.round_trip().min(sync);
+        (cx.map.settings.suspect_after * 2 / 5 + 2 * sync + others) * (1 << self.backoff(cx.now()))
     }
 
     /// Returns how late a member may be while the ledger is moving, or is not known to have three whole copies.
@@ -61,6 +64,15 @@ impl Detector {
     fn backoff(&self, now: Moment) -> u32 {
         let decayed = self.last_failover.map_or(0.0, |last| now.since(last).div_duration_f32(BACKOFF_DECAY));
         self.backoff.saturating_sub(decayed as u32)
+    }
+
+    /// A node syncs for all its ledgers on one thread. A batch that has just missed a turn may wait for each of the
+    /// others twice (rule 173).
+    pub fn count_neighbours(&mut self, cx: &Context) {
+        let has = |epoch: &Epoch, node| epoch.members.iter().any(|member| member.node == node);
+        let ledgers_on = |node| cx.map.ledgers.iter().filter(|epoch| has(epoch, node)).count() as u32;
+        let most = cx.recorded_epoch().members.iter().map(|member| ledgers_on(member.node)).max();
+        self.syncs_in_a_wait = 2 * most.unwrap_or(1) - 1;
     }
 
     /// Takes note that `next` has followed `last`, in which this node wrote so many `batches`.

@@ -13,6 +13,8 @@ use wire::message::replicate::{Replicate, Step};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Room, Settings};
 use world::{Fate, Host, Random, World};
 
+use crate::slow_syncs::TimedDisk;
+
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -234,7 +236,7 @@ impl Cluster {
         if !self.world.is_up(self.host(node)) {
             let disk = self.disk(node).clone();
             disk.crash(self.world.random().bits());
-            let machine = LedgerNode::new(self.identity(node), disk, self.tuning.clone());
+            let machine = LedgerNode::new(self.identity(node), TimedDisk(disk), self.tuning.clone());
             self.world.start(self.host(node), self.address(node), machine);
         }
     }

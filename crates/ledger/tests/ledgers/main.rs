@@ -18,5 +18,6 @@ mod rules;
 mod script;
 mod seeded;
 mod service;
+mod slow_syncs;
 mod streams;
 mod unreadable;

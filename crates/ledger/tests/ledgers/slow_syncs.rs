@@ -1,0 +1,120 @@
+//! Every disk is slow at once, as when they are one disk. Nothing has failed, and no other node would do better.
+
+use std::cell::RefCell;
+use std::io;
+use std::time::Duration;
+
+use causal::View;
+use hence_ledger::{Chore, Disk, FreeSpace, MemoryDisk, Tuning};
+use wire::Peer;
+use wire::message::append::Append;
+use world::Meter;
+
+use crate::client::attempt;
+use crate::cluster::{Cluster, millis, seconds};
+
+// A disk must be `Send`, and a meter is not.
+thread_local!(static SYNC: RefCell<(Meter, Duration)> = RefCell::default());
+
+/// A disk whose commits take as long as [`set_sync_time`] has said.
+pub struct TimedDisk(pub MemoryDisk);
+
+impl Disk for TimedDisk {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.0.read(name, offset, length)
+    }
+    fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        SYNC.with_borrow(|(meter, time)| meter.spend(*time));
+        self.0.commit(name, offset, bytes)
+    }
+    fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_unsynced(name, bytes)
+    }
+    fn queue(&mut self, chore: Chore) {
+        self.0.queue(chore)
+    }
+    fn chores_done(&mut self) -> io::Result<u64> {
+        self.0.chores_done()
+    }
+    fn free_space(&mut self) -> FreeSpace {
+        self.0.free_space()
+    }
+}
+
+/// Slows the disks down by degrees, so that the detectors keep up.
+fn set_sync_time(cluster: &mut Cluster, time: Duration) {
+    for step in 1..=20 {
+        SYNC.set((cluster.world.meter(), time * step / 20));
+        cluster.world.run_for(seconds(2));
+    }
+}
+
+fn epochs(cluster: &Cluster) -> u64 {
+    cluster.map().ledgers.iter().map(|epoch| epoch.number).sum()
+}
+
+#[test]
+fn ledgers_that_share_their_nodes_do_not_fail_over_because_all_syncs_are_slow() {
+    for sync in [150, 300, 600, 1500].map(millis) {
+        let mut cluster = Cluster::new(1, 3, 4, Tuning::default());
+        set_sync_time(&mut cluster, sync);
+        let before = epochs(&cluster);
+        cluster.world.run_for(seconds(60));
+        assert_eq!(epochs(&cluster), before, "with syncs of {sync:?}");
+    }
+}
+
+#[test]
+fn a_leader_whose_commits_are_slow_is_not_taken_for_deaf() {
+    let mut cluster = Cluster::new(1, 6, 4, Tuning::default());
+    set_sync_time(&mut cluster, millis(1900));
+    let (before, executor) = (epochs(&cluster), cluster.world.add_probe("executor"));
+    let backup = Peer::At(cluster.address(cluster.map().ledgers[0].members[1].node));
+    for id in 0..60 {
+        let attempt = attempt(id, id, None, View::default()).into();
+        cluster.world.send(executor, backup, Append::Detour { id, ledger: 0, attempt });
+        cluster.world.run_for(seconds(if id % 6 == 5 { 12 } else { 1 }));
+    }
+    assert_eq!(epochs(&cluster), before);
+}
+
+#[test]
+fn an_audit_passes_though_members_answer_at_different_times() {
+    let mut cluster = Cluster::new(1, 3, 4, Tuning::default());
+    set_sync_time(&mut cluster, millis(400));
+    for _ in 0..5 {
+        assert_eq!(cluster.audit(), [""; 0]);
+    }
+}
+
+#[test]
+fn an_audit_does_not_wait_for_a_sync_between_every_two_pieces() {
+    let mut cluster = Cluster::new(1, 3, 4, Tuning { table_bytes: 64, ..Tuning::default() });
+    let (executor, leader) = (cluster.world.add_probe("executor"), cluster.map().ledgers[0].members[0].node);
+    for id in 0..200 {
+        let attempt = attempt(id, id, None, View::default()).into();
+        cluster.world.send(
+            executor,
+            Peer::At(cluster.address(leader)),
+            Append::Submit { id, ledger: 0, attempt },
+        );
+        cluster.world.run_for(millis(20));
+    }
+    set_sync_time(&mut cluster, millis(300));
+    let began = cluster.world.now();
+    assert_eq!(cluster.audit(), [""; 0]);
+    assert!(cluster.world.now() - began < seconds(60), "{:?}", cluster.world.now() - began);
+}
+
+#[test]
+#[should_panic(expected = "failovers that cannot help")]
+fn known_issue_ledgers_fail_over_in_vain_when_all_syncs_jump_to_seconds() {
+    let mut cluster = Cluster::new(1, 6, 4, Tuning::default());
+    let before = epochs(&cluster);
+    SYNC.set((cluster.world.meter(), seconds(2)));
+    cluster.world.run_for(seconds(60));
+    assert_eq!(epochs(&cluster), before, "failovers that cannot help");
+}
