@@ -145,6 +145,17 @@ fn a_stranger_cannot_take_all_connections_but_the_users_of_one_address_can() {
 }
 
 #[test]
+#[should_panic(expected = "a user is let in")]
+fn known_issue_a_stranger_keeps_out_the_users_of_its_own_address() {
+    let (_cluster, direct) = Cluster::serving();
+    let (balancer, mut strangers) = (Balancer::before(&direct.gateways[0]), Vec::new());
+    for _ in 0..20 {
+        strangers.extend((0..20).filter_map(|_| TcpStream::connect(&balancer.address).ok()));
+        balancer.user(&direct.key).expect("a user is let in");
+    }
+}
+
+#[test]
 fn a_stranger_that_takes_no_responses_cannot_hold_all_connections_to_gateways() {
     let (_cluster, direct) = Cluster::serving();
     let balancer = Balancer::before(&direct.gateways[0]);
