@@ -38,8 +38,8 @@ pub fn folder_format() -> medium::Format {
     let shape = wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
-        // It only added a last variant to `Op` and to `Issued`, and files that may be missing.
-        "3-966c5c00e9a0df73" => medium::Format::new(version).extending("3-9443fc1165872ba3"),
+        // It only added last variants to `Op` and to `Issued`, and files that may be missing.
+        "3-3444ae7c60abf342" => medium::Format::new(version).extending("3-9443fc1165872ba3"),
         _ => medium::Format::new(version),
     }
 }
