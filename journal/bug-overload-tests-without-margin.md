@@ -18,3 +18,7 @@ The first's longest wait is about 188 ms, and was 198 at worst: 150 in the queue
 
 **An independent check** ran seeds 1 to 140: the first scenario failed with one (121), and the second with none. It tried for more margin by counting the wait further on towards the 150 ms. That took the first's worst
 from 200 ms to 189, but made the second refuse with 4 seeds of 140, as its own waits reach 187 ms. To count that wait only under steep growth, or only up to 10 ms, did not part the two either. So nothing was changed.
+
+**A second try** ran the onset of each with seeds 1 to 300. The first scenario failed with two (121 and 240), and the second with none. Shedding 30 ms sooner after six rounds of growth, which the second never
+reaches, halved the waits of 195 ms or more but saved neither seed. In one a call that had waited 150 ms was 50 ms in flight, after five rounds; the second scenario's queue reaches 145 ms then. In the other
+the fourth round of growth came only after 165 ms, and with fewer rounds a stall would shed. So that was undone too.
