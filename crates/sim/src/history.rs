@@ -183,6 +183,11 @@ impl History {
         self.answers.iter().rfind(|answer| answer.run.request + 1 == self.requests.len())
     }
 
+    /// The id of each record's mark.
+    pub fn marks(&self) -> Vec<Text> {
+        self.records.values().map(|run| run.request.to_string().into()).collect()
+    }
+
     pub fn overhear(&mut self, message: &Message) {
         match message {
             Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
@@ -281,6 +286,9 @@ impl History {
         }
         if let Some((spans, through)) = record.discarded() {
             return self.note_discard(spans, through, record.stamp().time());
+        }
+        if let Some(salvages) = record.salvaged() {
+            return self.note_salvages(salvages);
         }
         let Some(run) = self.mark(record).or(self.stamped.get(&record.stamp()).copied()) else { return };
         if let Some(other) = self.records.insert(record.stamp(), run).filter(|&other| other != run) {

@@ -14,9 +14,9 @@ use crate::workload::program::{Family, Step};
 pub fn check(model: &Model) -> Verdict {
     let (history, losses) = (model.history, &model.history.losses);
     let mut kept = BTreeMap::new();
-    for (record, id) in model.writes() {
+    for (record, family, id) in model.writes() {
         let (stamp, request) = (model.saved[record].stamp, model.saved[record].run.request);
-        if !losses.is_given_up(stamp, id) {
+        if model.is_kept(record, family, id) {
             let other = kept.insert(request, stamp).filter(|&other| other != stamp);
             if let Some(other) =
                 other.filter(|_| history.requests[request].key.as_deref().is_none_or(is_dated))

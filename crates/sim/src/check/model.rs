@@ -20,6 +20,8 @@ pub struct Model<'a> {
     pub saved: Vec<Saved>,
     pub record_of: BTreeMap<RunId, usize>,
     edits: Table<(Family, &'a str), Vec<Edit<'a>>>,
+    /// The keys that a salvage has changed.
+    salvaged: BTreeSet<(Family, &'a str)>,
 }
 
 pub struct Saved {
@@ -52,8 +54,13 @@ struct Replay<'a, 'm> {
 
 impl<'a> Model<'a> {
     pub fn new(history: &'a History) -> Result<Model<'a>, String> {
-        let mut model =
-            Model { history, saved: Vec::new(), record_of: BTreeMap::new(), edits: Table::default() };
+        let mut model = Model {
+            history,
+            saved: Vec::new(),
+            record_of: BTreeMap::new(),
+            edits: Table::default(),
+            salvaged: BTreeSet::new(),
+        };
         for (record, (&stamp, &run)) in history.records.iter().enumerate() {
             let program = history.program(run);
             let barrier = program.function == Function::Barrier;
@@ -69,6 +76,10 @@ impl<'a> Model<'a> {
         for record in 0..model.saved.len() {
             model.saved[record].saw = model.seen_by(model.saved[record].run)?;
         }
+        let first = history.inspections.iter().filter(|it| it.snapshot == history.losses.settled);
+        let changed = first
+            .filter(|it| it.value != model.stored(it.family, &it.id, &model.in_view(&View::at(it.snapshot))));
+        model.salvaged = changed.map(|it| (it.family, it.id.as_str())).collect();
         Ok(model)
     }
 
@@ -77,9 +88,14 @@ impl<'a> Model<'a> {
         snapshot >= self.history.losses.settled
     }
 
-    /// Each record, with each id that it writes to.
-    pub fn writes(&self) -> BTreeSet<(usize, &str)> {
-        self.edits.values().flatten().filter_map(|edit| Some((edit.record?, edit.id))).collect()
+    /// Each record, with each key that it writes to.
+    pub fn writes(&self) -> BTreeSet<(usize, Family, &str)> {
+        self.edits.values().flatten().filter_map(|edit| Some((edit.record?, edit.family, edit.id))).collect()
+    }
+
+    /// Whether no operator has given up a record's writes to a key.
+    pub fn is_kept(&self, record: usize, family: Family, id: &str) -> bool {
+        !self.history.losses.is_given_up(self.saved[record].stamp, id, self.salvaged.contains(&(family, id)))
     }
 
     pub fn in_view(&self, view: &View) -> Records {
@@ -119,9 +135,10 @@ impl<'a> Model<'a> {
 
     fn read(&self, family: Family, id: &str, part: &Part, seen: &Records, own: &[Edit<'a>]) -> Value {
         let saved = self.edits.get(&(family, id)).into_iter().flatten();
-        let is_kept = |record: usize| !self.history.losses.is_given_up(self.saved[record].stamp, id);
         let edits: Vec<&Edit> = saved
-            .filter(|edit| edit.record.is_some_and(|record| seen.contains(record) && is_kept(record)))
+            .filter(|edit| {
+                edit.record.is_some_and(|record| seen.contains(record) && self.is_kept(record, family, id))
+            })
             .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
             .collect();
         let cleared = edits.iter().rposition(|edit| matches!(edit.change, Change::Clear));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use causal::{LedgerId, Stamp, Time};
 use lattice::spans::Spans;
-use lattice::{Place, Span};
+use lattice::{Place, Salvage, Span};
 use wire::map::Map;
 use wire::message::replicate::Stretch;
 
@@ -17,6 +17,9 @@ pub struct Losses {
     /// What some disk is known to have had after the harm.
     pub copies: Vec<Portion>,
     given_up: Vec<Portion>,
+    /// The records that ledgers have lost, whatever stores kept of them.
+    lost: Vec<Portion>,
+    salvages: Vec<Salvage>,
     /// No snapshot from here on has any of that.
     pub settled: Time,
 }
@@ -44,12 +47,25 @@ impl Portion {
 }
 
 impl Losses {
-    pub fn is_given_up(&self, stamp: Stamp, id: &str) -> bool {
-        self.given_up.iter().any(|portion| portion.contains(stamp, id))
+    /// Whether a key lacks a record. A salvage of its id counts only if it `has_changed` that key.
+    pub fn is_given_up(&self, stamp: Stamp, id: &str, has_changed: bool) -> bool {
+        let is_in = |portions: &[Portion]| portions.iter().any(|portion| portion.contains(stamp, id));
+        let covers = |salvage: &&Salvage| salvage.spans.iter().any(|span| span.contains(Place::of(id)));
+        match self.salvages.iter().rfind(covers).filter(|_| has_changed) {
+            Some(&Salvage { discard_through: Some(through), .. }) if stamp.time() <= through => true,
+            Some(&Salvage { discard_through: None, base, .. }) if is_in(&self.lost) => stamp.time() > base,
+            _ => is_in(&self.given_up),
+        }
+    }
+
+    pub fn has_salvages(&self) -> bool {
+        !self.salvages.is_empty()
     }
 
     /// Notes what a map says that each span lacks of the records that ledgers have lost.
     pub fn note_settlements(&mut self, map: &Map) {
+        let lost = |(ledger, stretch)| Portion { ledger: Some(ledger), stretch, ..Portion::until(Time::MAX) };
+        self.lost = map.lost_records().map(lost).collect();
         for settlement in &map.settlements {
             for kept in &settlement.kept {
                 let stretch = Stretch { after: kept.prefix.frontier, ..settlement.loss };
@@ -69,11 +85,28 @@ impl Losses {
 }
 
 impl History {
-    /// Notes a record at `time` that gives up some spans. What an import replaced goes with them.
+    /// Notes a record at `time` that gives up some spans.
     pub(super) fn note_discard(&mut self, spans: &[Span], through: Time, time: Time) {
+        let portion = Portion {
+            spans: spans.iter().copied().collect(),
+            ..Portion::until(self.or_last_import(through))
+        };
+        self.losses.give_up(portion, time);
+    }
+
+    pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
+        for salvage in salvages {
+            let discard_through = salvage.discard_through.map(|through| self.or_last_import(through));
+            let salvage = Salvage { discard_through, ..salvage.clone() };
+            if !self.losses.salvages.contains(&salvage) {
+                self.losses.salvages.push(salvage);
+            }
+        }
+    }
+
+    /// What an import replaced does not come back, and nor does the import.
+    fn or_last_import(&self, time: Time) -> Time {
         let imports = self.records.iter().filter(|(_, run)| self.imports.iter().any(|it| it.run == **run));
-        let through = imports.map(|(stamp, _)| stamp.time()).fold(through, Time::max);
-        self.losses
-            .give_up(Portion { spans: spans.iter().copied().collect(), ..Portion::until(through) }, time);
+        imports.map(|(stamp, _)| stamp.time()).fold(time, Time::max)
     }
 }

@@ -23,6 +23,7 @@ use super::{AFTERMATH, LOOK_EVERY, OPERATOR_ARRIVES, Simulation, TO_CONVERGE, TO
 use crate::cluster::Reach;
 use crate::history::Portion;
 use crate::nemesis::{Nemesis, choose_victims};
+use crate::workload::program::Family;
 use crate::{Failure, check};
 
 const TO_ANSWER: Duration = Duration::from_secs(1);
@@ -42,6 +43,9 @@ impl Simulation {
             self.lose_rows()?
         };
 
+        if self.cluster.history.borrow().losses.has_salvages() {
+            self.see_what_was_salvaged()?;
+        }
         self.pass(AFTERMATH);
         self.workload.stop();
         let deadline = self.now() + TO_REPAIR;
@@ -56,6 +60,21 @@ impl Simulation {
             self.wait(AFTERMATH);
         }
         check::after_losses(&self.cluster.history.borrow())
+    }
+
+    /// Only the stores know which keys a salvage has changed. So those are judged from an inspection on.
+    fn see_what_was_salvaged(&mut self) -> Result<(), Failure> {
+        self.workload.stop();
+        self.await_until(self.now() + TO_CONVERGE, Self::is_answered)?;
+        self.await_until(self.now() + TO_CONVERGE, |this| {
+            let (snapshot, mut keys) = (this.audit()?, this.plan.habits.mix.keys());
+            let marks = this.cluster.history.borrow().marks();
+            keys.extend(marks.into_iter().map(|id| (Family::Marks, id)));
+            this.cluster.history.borrow_mut().losses.settled = snapshot;
+            this.cluster.inspect_replicas(&keys, snapshot)
+        })?;
+        self.workload.start(self.now());
+        Ok(())
     }
 
     /// Two machines or a zone are destroyed or wiped, and the other members of some ledger lose all or part of their logs.
@@ -119,6 +138,7 @@ impl Simulation {
             self.wait(ORDER_TAKES);
             self.disturb(|this| this.wait(DISTURBANCE));
         }
+        let loses_a_store = !is_rough && self.random.one_in(2) && self.lose_the_best_replica();
         let overdue = self.now() + TO_CONVERGE;
         self.await_until(self.now() + TO_REPAIR, |this| {
             if this.cluster.recover_as_advised() {
@@ -126,14 +146,34 @@ impl Simulation {
             }
             // A range whose last replica is far behind waits for a better one, as long as some store is down.
             let is_partial = |it: &Settlement| it.floor > Time(1) && !it.spans(|_| true).covers(Span::ALL);
-            if this.now() > overdue && this.cluster.map().settlements.iter().any(is_partial) {
+            if this.now() > overdue
+                && (loses_a_store || this.cluster.map().settlements.iter().any(is_partial))
+            {
                 this.cluster.bring_back();
+                loses_a_store.then(|| this.give_up_rows()).transpose()?;
             }
             this.is_settled()
         })?;
         self.workload.receipts_lost = Some(self.now());
         self.cluster.heal();
         Ok(())
+    }
+
+    /// Wipes a store as soon as a loss is settled, before the others can have copied from it.
+    fn lose_the_best_replica(&mut self) -> bool {
+        let (deadline, earlier) = (self.now() + 2 * ORDER_TAKES, self.cluster.map().settlements);
+        while self.cluster.map().settlements == earlier {
+            if self.now() > deadline {
+                return false;
+            }
+            self.wait(Duration::from_millis(2));
+        }
+        let store = self.random.pick(&self.cluster.nodes_with(Role::Store));
+        self.cluster.world.note(format_args!("a loss: the store of node {store}"));
+        self.cluster.kill(store);
+        self.cluster.nodes[store].disks.iter().for_each(|disks| disks.store.wipe());
+        self.cluster.history.borrow_mut().losses.copies.clear();
+        true
     }
 
     /// Three stores or more are damaged alike, or all but one of some range's.
@@ -220,29 +260,10 @@ impl Simulation {
                 },
             )?);
         }
-        self.cluster.world.note(format_args!("the operator gives up {:?} through {through:?}", lost.spans()));
-        let attempt = Arc::new(Attempt {
-            claim: Claim {
-                key: self.random.bits().into(),
-                fingerprint: 0,
-                issued: Issued::After(status.frontier),
-            },
-            guard: None,
-            view: View::at(status.frontier),
-            writes: vec![Write::discard_through(through, lost.spans().into())],
-            outcome: Outcome::Returned("null".into()),
-            barrier: true,
-            only_asks: false,
-        });
-        let time = self.ask(
-            |map| map.leader(0),
-            Append::Submit { id: 0, ledger: 0, attempt },
-            |it| match it {
-                Message::Append(Append::Verdict { verdict: Verdict::Saved(stamp), .. }) => Some(stamp.time()),
-                Message::Append(Append::Verdict { verdict: Verdict::Earlier { barrier, .. }, .. }) => barrier,
-                _ => None,
-            },
-        )?;
+        let mut time = status.frontier;
+        for write in lost.remedy(through).writes {
+            time = self.append(write, time)?;
+        }
         while !lost.is_over(&self.status()?, time) {
             if self.now() > deadline + TO_REPAIR {
                 return Err("the stores do not empty what was given up".into());
@@ -250,6 +271,30 @@ impl Simulation {
             self.wait(LOOK_EVERY);
         }
         Ok(())
+    }
+
+    /// Has the first ledger save a record of one write, and returns its time.
+    fn append(&mut self, write: Write, after: Time) -> Result<Time, String> {
+        self.cluster.world.note(format_args!("the operator saves {:?}", write.op));
+        let (id, key) = (self.random.bits(), self.random.bits().into());
+        let attempt = Arc::new(Attempt {
+            claim: Claim { key, fingerprint: 0, issued: Issued::After(after) },
+            guard: None,
+            view: View::at(after),
+            writes: vec![write],
+            outcome: Outcome::Returned("null".into()),
+            barrier: true,
+            only_asks: false,
+        });
+        let time = |answer| match answer {
+            Message::Append(Append::Verdict { id: its, verdict, .. }) if its == id => match verdict {
+                Verdict::Saved(stamp) => Some(stamp.time()),
+                Verdict::Earlier { barrier, .. } => barrier,
+                _ => None,
+            },
+            _ => None,
+        };
+        self.ask(|map| map.leader(0), Append::Submit { id, ledger: 0, attempt }, time)
     }
 
     fn status(&mut self) -> Result<Status, String> {

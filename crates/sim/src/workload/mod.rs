@@ -133,8 +133,7 @@ impl Workload {
 
     /// A stranger reads everything.
     pub fn audit(&mut self, now: Duration, history: &mut History) {
-        let marks = history.records.values().map(|run| run.request.to_string().into()).collect();
-        let program = self.habits.mix.audit(history.requests.len(), marks);
+        let program = self.habits.mix.audit(history.requests.len(), history.marks());
         self.open_request(None, program, None, now, history);
     }
 
