@@ -20,7 +20,7 @@ pub struct Tuning {
     pub trim_slack: Duration,
     /// How long an epoch must have lasted before it is ended merely to improve its members.
     pub calm: Duration,
-    /// How long a former member keeps its copy at the least, so that coming back is cheap.
+    /// How long a former member keeps its copy, so that coming back is cheap, unless deleted data must go sooner.
     pub linger: Duration,
 }
 

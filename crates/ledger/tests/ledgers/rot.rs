@@ -225,6 +225,18 @@ fn a_label_that_changes_under_a_scrub_is_not_taken_for_damaged() {
     }
 }
 
+#[test]
+fn a_former_member_keeps_no_deleted_data_for_longer_than_is_set() {
+    let mut script = Script::new(4, Tuning::default());
+    script.edit(|map| map.settings.purge_after = seconds(10));
+    script.write(0);
+    let [.., leaving] = script.members();
+    script.edit(|map| map.nodes.get_mut(&leaving).expect("it is in the map").draining = true);
+    script.await_next_epoch();
+    script.wait(seconds(9));
+    assert!(script.disk(leaving).clone().list().unwrap().iter().all(|name| !name.ends_with(".log")));
+}
+
 /// This is a third disk harmed, and more than is promised.
 #[test]
 fn the_last_copy_does_not_pass_for_a_shorter_log_because_one_frame_has_rotted() {
