@@ -592,6 +592,46 @@ fn a_restart_of_every_node_needs_no_operator_with_any_two_emptied_or_with_new_on
     }
 }
 
+/// Each of the two is off, emptied or back from an image. One member alone on its own disk always waits.
+#[test]
+fn a_restart_of_every_node_needs_no_operator_whatever_has_become_of_any_two() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Harm {
+        Off,
+        Emptied,
+        Old,
+    }
+    let harms = [Harm::Off, Harm::Emptied, Harm::Old];
+    let pairs = (0..5).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let both = || harms.into_iter().flat_map(|one| harms.map(|other| [one, other]));
+    for (pair, harms) in pairs.flat_map(|pair| both().map(move |harms| (pair, harms))) {
+        let mut script = Script::new(5, Tuning::default());
+        script.edit(|map| map.settings.recover_after = seconds(2));
+        let members = script.members();
+        let is_member = pair.map(|node| members.contains(&node));
+        if is_member == [true; 2] && harms.contains(&Harm::Off) && !harms.contains(&Harm::Old) {
+            continue;
+        }
+        let images = pair.map(|node| script.disk(node).image());
+        script.wait(seconds(1));
+        let stamp = script.write(0);
+        nodes(&script).for_each(|node| script.kill(node));
+        let mut off = Vec::new();
+        for ((node, harm), image) in pair.into_iter().zip(harms).zip(images) {
+            match harm {
+                Harm::Off => off.push(node),
+                Harm::Emptied => script.disk(node).wipe(),
+                Harm::Old => script.disk(node).restore(image),
+            }
+        }
+        let rest = others(&script, &off);
+        start(&mut script, &rest);
+        script.wait(seconds(4));
+        assert_eq!(script.epoch().number, 2, "{pair:?} {harms:?}: {:?}", script.waiting_for());
+        script.expect_receipt(0, stamp);
+    }
+}
+
 /// Starts the nodes that have a write, once the others have had time to go on without it.
 #[track_caller]
 fn expect_to_keep_a_write(script: &mut Script, knowing: &[NodeId], key: u64) {
