@@ -30,6 +30,4 @@ are at least three, in two zones. `Standing` has two new fields, and `Objection`
 The tests are `rule_101_…` and `rule_103_…` in `restores.rs`. While every node answers, no two emptied nodes and no new ones make a restart wait
 (`a_restart_of_every_node_needs_no_operator_…`).
 
-**What is left.** A node knows that it was emptied only until it restarts again, and then counts as a witness. If the registry has gone back, a member is empty too, the
-one node that knows better is down and no controller remembers, the ledger then forks (`known_issue_an_emptied_node_that_restarts_again_passes_for_a_witness`).
-A mark on the disk would close that, but would keep the node in doubt until each ledger's next epoch, however far off. It has not been tried.
+At first a node knew that it was emptied only until it restarted. [Its disk now says so](bug-emptied-node-passes-for-a-witness.md).

@@ -458,7 +458,7 @@ fn an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk() {
     let _nodes = Vec::from_iter((0..3).map(|machine| fleet.join(machine, EVERYTHING)));
     eventually("it says what to do", || {
         let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        status.contains("If the cluster is new").then_some(())
+        (status.contains("If the cluster is new") && cluster.nodes("ledger").len() == 3).then_some(())
     });
     succeeds(&mut cluster.command("ledger recover --without-latest-members"));
     fleet.wait_until_serving(3);
