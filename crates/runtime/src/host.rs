@@ -59,6 +59,11 @@ pub trait Host {
     /// Learns that this step ends the call for its CPU time or memory. Misses take more of both than hits.
     fn note_breach(&mut self, _call: CallId) {}
 
+    /// Whether to save trips by fetching more of a feed than it is sure to need.
+    fn may_read_ahead(&self, _call: CallId) -> bool {
+        true
+    }
+
     /// Whether a `ctx.call` began it, here or elsewhere.
     fn is_callee(&self, _call: CallId) -> bool {
         false

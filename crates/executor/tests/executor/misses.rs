@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lattice::{Adds, Elements, Selector, Value};
+use lattice::{Adds, Elements, Feed, Selector, Value};
 use runtime::Limits;
 use wire::message::invoke::{Invoke, Outcome, Refusal};
 use wire::message::miss::Miss;
@@ -12,7 +12,7 @@ use wire::{Machine, Peer, codec};
 
 use crate::rig::{Outbox, connect_cache, request, start};
 
-const APP: &str = "import { query, register, set } from 'hence';
+const APP: &str = "import { feed, query, register, set } from 'hence';
     const sets = set('sets');
     const count = async (ctx, length) => {
       const all = Array.from({ length }, (_, n) => sets.has(ctx, `${n % 2}`, `${n}`));
@@ -32,6 +32,9 @@ const APP: &str = "import { query, register, set } from 'hence';
     export const distinct = query(async (ctx) => (await Promise.all(ids(4e4).map((id) => pages.get(ctx, id)))).length);
     export const endless = query((ctx) => { for (;;) pages.get(ctx, ctx.uuid()) });
     export const unawaited = query((ctx) => { for (let id = 0; id < 2e5; id++) pages.get(ctx, `${id}`) });
+    const log = feed('log');
+    export const merge = query((ctx) => log.mergeNewest(ctx, ['a'], 2, { with: [8, 9] }));
+    export const mergeDeep = query((ctx) => log.mergeNewest(ctx, ['a'], 2));
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -209,4 +212,24 @@ fn a_function_that_misses_without_end_breaks_its_limit() {
 #[should_panic(expected = "used more than 4 MiB")]
 fn known_issue_a_call_that_still_misses_after_eight_reruns_is_billed_for_that() {
     assert_eq!(cold("unawaited", 4), "null");
+}
+
+#[test]
+fn a_merge_fails_only_for_what_it_needs_of_a_feed_that_is_too_large() {
+    for (function, expected) in [("merge", "[9,8]"), ("mergeDeep", "too large")] {
+        let io = &mut Outbox::default();
+        let mut executor = start(APP, Limits::default(), io);
+        request(&mut executor, 0, function, io);
+        connect_cache(&mut executor, io);
+        while let Some((server, id, wants)) = next_read(io) {
+            let values = match wants[0].selector {
+                Selector::Newest(1) => Ok(vec![Some(Value::Feed(Box::new(Feed::new(2, 1, &["1"]))))]),
+                _ => Err(Unable::TooLarge),
+            };
+            executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+            executor.poll(io);
+        }
+        let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
+        assert!(format!("{:?}", answer.outcome).contains(expected), "{:?}", answer.outcome);
+    }
 }
