@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lattice::{Adds, Elements, Feed, Selector, Value};
+use causal::{Stamp, Time};
+use lattice::{Adds, Elements, Family, Feed, Kind, Op, Origin, Record, Selector, Value, Write};
 use runtime::Limits;
+use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Outcome, Refusal};
 use wire::message::miss::Miss;
 use wire::message::read::{Unable, Want};
 use wire::{Machine, Peer, codec};
 
-use crate::rig::{Outbox, connect_cache, request, start};
+use crate::rig::{CALLER, Outbox, connect_cache, query, request, start};
 
 const APP: &str = "import { feed, query, register, set } from 'hence';
     const sets = set('sets');
@@ -35,13 +37,14 @@ const APP: &str = "import { feed, query, register, set } from 'hence';
     const log = feed('log');
     export const merge = query((ctx) => log.mergeNewest(ctx, ['a'], 2, { with: [8, 9] }));
     export const mergeDeep = query((ctx) => log.mergeNewest(ctx, ['a'], 2));
+    export const page = query((ctx) => sets.members(ctx, '0', { limit: 1 }));
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
 /// A copy of one member. Each set has the multiples of five.
 fn member(want: &Want) -> Option<Value> {
     let Selector::Element(name) = &want.selector else { panic!("it asked for {want:?}") };
-    let adds = name.ends_with(['0', '5']).then(|| Adds::only(causal::Stamp::UNSAVED));
+    let adds = name.ends_with(['0', '5']).then(|| Adds::only(Stamp::UNSAVED));
     Some(Value::Set(Arc::new(Elements::one(name, adds))))
 }
 
@@ -232,4 +235,29 @@ fn a_merge_fails_only_for_what_it_needs_of_a_feed_that_is_too_large() {
         let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
         assert!(format!("{:?}", answer.outcome).contains(expected), "{:?}", answer.outcome);
     }
+}
+
+#[test]
+fn a_page_is_not_too_large_for_its_sessions_recent_writes() {
+    let io = &mut Outbox::default();
+    let (mut executor, mut page) = (start(APP, Limits::default(), io), query(0, "page"));
+    let origin = Origin { stamp: Stamp::new(Time(2), 0), view: page.token.clone() };
+    let (family, op) = (Family::new("app", "sets", Kind::Set), Op::Remove("a".into()));
+    let record = Record { origin, writes: vec![Write { family, op, ids: ["0".into()].into() }] };
+    page.token.include(record.stamp());
+    executor.receive(CALLER, Invoke::Request(page).into(), io);
+    connect_cache(&mut executor, io);
+    executor.receive(CALLER, Append::Fetched(record.stamp(), Some(record.into())).into(), io);
+    for _ in 0..10 {
+        executor.poll(io);
+        io.now = io.now + Duration::from_millis(10);
+        let Some((server, id, wants)) = next_read(io) else { continue };
+        let values = match wants[0].selector {
+            Selector::Page { limit: 1, .. } => Ok(vec![Some(Value::empty(Kind::Set))]),
+            _ => Err(Unable::TooLarge),
+        };
+        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+    }
+    let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
+    assert_eq!(answer.outcome, Outcome::Returned("[]".into()));
 }

@@ -1,0 +1,12 @@
+# A page could get a 422 only just after its session had written
+
+**How it showed.** By reading. A session deletes 400 fields of 100 KB, and at once reads a page of 20. That is "too large", though a moment later it is answered.
+
+**Cause.** Writes above the snapshot are laid over a page that is longer by as many elements as they touch, and the stores' limit was held against that one.
+
+**Fix.** If such a read is too large, the request begins again at a snapshot that holds its references. A callee is refused, which comes to the same.
+
+**Test.** `a_page_is_not_too_large_for_its_sessions_recent_writes` (executor).
+
+**Cost.** A page that really is too large may be read twice. A request whose snapshot has expired now also gives up its references for the new one.
+A request's own writes still lengthen its pages, but that depends on the function alone.
