@@ -351,6 +351,22 @@ fn what_no_executor_can_read_is_not_tried_again_at_each_level_of_a_chain() {
 }
 
 #[test]
+fn a_machine_that_took_long_to_say_that_it_is_unavailable_is_passed_over_for_a_while() {
+    let mut middle = Middle::new();
+    middle.run(1000);
+    middle.answer(0, Err(Refusal::Unavailable));
+    middle.run(10);
+    middle.call(1);
+    middle.run(10);
+    assert_eq!((middle.calls.len(), middle.returns.len()), (1, 2), "its whole roster is on that machine");
+    middle.run(10_000);
+    middle.call(1);
+    connect_cache(&mut middle.executor, &mut middle.io);
+    middle.run(10);
+    assert_eq!(middle.callees(), [middle.choices[0]; 2]);
+}
+
+#[test]
 fn a_call_waits_briefly_for_a_newer_roster_which_is_seldom_asked_for() {
     let mut middle = Middle::new();
     middle.call(2);
