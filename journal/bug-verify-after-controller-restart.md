@@ -12,3 +12,6 @@ makes a role count as down. Every command that asks for the status prefers one t
 **Tests.** `a_status_that_calls_a_running_role_down_is_provisional` and `a_command_asks_again_while_the_status_is_provisional`.
 
 **What it cost.** `Status` has one more field. If only a controller that has just started answers, and a node is really down, a command waits up to four heartbeats.
+
+An independent check restarted everything, and an import that began then failed half a second after the controllers were back. It had asked them once, waited for etcd, and not asked again,
+as the registry listed the same ones. Now it does (`a_command_asks_the_controllers_again_after_it_has_waited_for_the_registry`). If all are frozen, a command takes 2 s longer to fail.

@@ -59,8 +59,7 @@ impl Cluster {
 
     /// The controllers that answer, at least one, with the newest map first.
     fn reach(&self) -> Result<Vec<(net::Client, Status)>> {
-        let known = self.controllers();
-        let mut answered = self.ask_all(&known)?;
+        let mut answered = self.ask_all(&self.controllers())?;
         if answered.is_empty() && self.description.local.is_some() {
             bail!("no controller answers; start the cluster with `hence up`");
         } else if answered.is_empty() {
@@ -70,10 +69,8 @@ impl Cluster {
                 None if self.has_been_founded() => bail!(LOST_MAP),
                 None => {}
             }
-            let listed = map.as_ref().map(controllers_in).unwrap_or_default();
-            if listed != known {
-                answered = self.ask_all(&listed)?;
-            }
+            // Even the same ones may answer now, if they too were waiting for the registry.
+            answered = self.ask_all(&map.as_ref().map(controllers_in).unwrap_or_default())?;
         }
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();

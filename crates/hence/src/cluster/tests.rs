@@ -6,11 +6,11 @@ use std::time::Duration;
 use causal::Time;
 use lattice::{Place, Span};
 use wire::map::{Node, Range, Role};
-use wire::message::admin::{Admin, Reply, RoleStatus, Status};
+use wire::message::admin::{Admin, Declined, Reply, RoleStatus, Status};
 use wire::message::control::{Detail, Missing, RangeReport, Report};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
-use super::{CONTROLLERS, Cluster, Description, obstacle_to_serving, write_json};
+use super::{Cluster, Description, obstacle_to_serving};
 
 /// A cluster of one node, whose store has part of the only range.
 pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> Status {
@@ -69,21 +69,19 @@ fn a_damaged_copy_serves_its_range_but_an_unfinished_one_does_not() {
     assert_eq!(obstacle(false).as_deref(), Some("some keys have no store"));
 }
 
-/// A controller that has yet to hear every node.
+/// A controller whose first answer is spoilt, as when it has just started.
 struct JustStarted {
-    address: Address,
-    answers_in_doubt: u32,
+    status: Status,
+    spoil: Option<Spoil>,
 }
+
+type Spoil = fn(Status) -> Result<Status, Declined>;
 
 impl Machine for JustStarted {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         let Message::Admin(Admin::Ask { id, .. }) = message else { return };
-        let mut status =
-            Status { is_provisional: self.answers_in_doubt > 0, ..status_with_store(false, &[], 0) };
-        let node = Arc::make_mut(&mut status.map).nodes.get_mut(&1).unwrap();
-        node.roles.insert(Role::Controller, self.address);
-        self.answers_in_doubt = self.answers_in_doubt.saturating_sub(1);
-        io.send(from, Admin::Answer { id, reply: Ok(Reply::Status(status)) }.into());
+        let reply = self.spoil.take().unwrap_or(Ok)(self.status.clone()).map(Reply::Status);
+        io.send(from, Admin::Answer { id, reply }.into());
     }
 
     fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
@@ -93,17 +91,34 @@ impl Machine for JustStarted {
     }
 }
 
+/// The status that a command gets from such a controller.
+fn status_after(spoil: Spoil) -> anyhow::Result<Status> {
+    let folder = tempfile::tempdir()?;
+    let cluster = Cluster::described(folder.path(), Description::new(None, 1, Default::default(), None))?;
+    let (listener, mut status) =
+        (net::Listener::bind(([127, 0, 0, 1], 0).into())?, status_with_store(false, &[], 0));
+    Arc::make_mut(&mut status.map)
+        .nodes
+        .get_mut(&1)
+        .unwrap()
+        .roles
+        .insert(Role::Controller, listener.address());
+    cluster.registry()?.create(&status.map)?;
+    cluster.remember(&status.map);
+    let mut driver = net::Driver::new(Some(listener), cluster.membership())?;
+    let waker = driver.waker();
+    std::thread::spawn(move || driver.run(&mut JustStarted { status, spoil: Some(spoil) }));
+    let status = cluster.status();
+    waker.stop();
+    status
+}
+
 #[test]
 fn a_command_asks_again_while_the_status_is_provisional() {
-    let folder = tempfile::tempdir().unwrap();
-    let cluster =
-        Cluster::described(folder.path(), Description::new(None, 1, Default::default(), None)).unwrap();
-    let listener = net::Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let address = listener.address();
-    let mut driver = net::Driver::new(Some(listener), cluster.membership()).unwrap();
-    let waker = driver.waker();
-    std::thread::spawn(move || driver.run(&mut JustStarted { address, answers_in_doubt: 1 }));
-    write_json(&folder.path().join(CONTROLLERS), &[address]).unwrap();
-    assert!(!cluster.status().unwrap().is_provisional);
-    waker.stop();
+    assert!(!status_after(|status| Ok(Status { is_provisional: true, ..status })).unwrap().is_provisional);
+}
+
+#[test]
+fn a_command_asks_the_controllers_again_after_it_has_waited_for_the_registry() {
+    status_after(|_| Err(Declined::NotNow("waiting for the map".into()))).unwrap();
 }
