@@ -12,19 +12,20 @@ const PREFIX: &str = "format-";
 /// The version of everything in one kind of data folder.
 pub struct Format {
     version: String,
-    /// An earlier version, whose files are all valid in this one.
-    extends: Option<&'static str>,
+    /// Earlier versions, whose files are all valid in this one.
+    extends: Vec<&'static str>,
 }
 
 impl Format {
     /// Names a format. Two are the same only if their versions read the same.
     pub fn new(version: impl ToString) -> Format {
-        Format { version: version.to_string(), extends: None }
+        Format { version: version.to_string(), extends: Vec::new() }
     }
 
     /// Also takes a folder of an `earlier` version that this one only adds to. Claiming it marks it as this one's.
-    pub fn extending(self, earlier: &'static str) -> Format {
-        Format { extends: Some(earlier), ..self }
+    pub fn extending(mut self, earlier: &'static str) -> Format {
+        self.extends.push(earlier);
+        self
     }
 
     /// Fails with `InvalidData` if the folder holds data in any other format. It writes nothing.
@@ -35,7 +36,7 @@ impl Format {
         };
         let names: Vec<String> = names.collect::<io::Result<_>>()?;
         let marks = || names.iter().filter_map(|name| name.strip_prefix(PREFIX));
-        let other = marks().find(|&found| found != self.version && Some(found) != self.extends);
+        let other = marks().find(|&found| found != self.version && !self.extends.contains(&found));
         // A file system's root has a `lost+found` from the start.
         let is_empty = names.iter().all(|name| name == "lost+found");
         let found = match other {
@@ -60,9 +61,10 @@ impl Format {
         if !mark.try_exists()? {
             let new_folders = folder.ancestors().position(Path::exists).unwrap_or(0);
             fs::create_dir_all(&folder)?;
-            match self.extends.map(|earlier| folder.join(Format::new(earlier).mark())) {
-                Some(earlier) if earlier.try_exists()? => fs::rename(earlier, &mark)?,
-                _ => drop(File::create(&mark)?),
+            let mut earlier = self.extends.iter().map(|earlier| folder.join(Format::new(earlier).mark()));
+            match earlier.find(|mark| mark.exists()) {
+                Some(earlier) => fs::rename(earlier, &mark)?,
+                None => drop(File::create(&mark)?),
             }
             mark.ancestors().take(new_folders + 3).try_for_each(|path| File::open(path)?.sync_all())?;
         }

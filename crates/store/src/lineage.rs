@@ -9,26 +9,30 @@ use causal::{LedgerId, Time, rules};
 use serde::{Deserialize, Serialize};
 use wire::map::{Branch, Epoch, Map};
 
-/// The number, the branches and the unproven branches of each ledger's epoch. It is empty if an earlier build wrote the rows.
+/// What the rows know of each ledger's epoch. What an earlier build did not write is empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage(Vec<(u64, Vec<Branch>, Vec<Branch>)>);
+pub struct Lineage {
+    /// Its number and its branches.
+    epochs: Vec<(u64, Vec<Branch>)>,
+    /// Its [`Epoch::unproven`] branches. The manifest has these in its second appendix.
+    #[serde(skip)]
+    pub unproven: Vec<Vec<Branch>>,
+}
 
 impl Lineage {
     pub fn of(map: &Map) -> Lineage {
-        Lineage(
-            map.ledgers
-                .iter()
-                .map(|epoch| (epoch.number, epoch.branches.clone(), epoch.unproven.clone()))
-                .collect(),
-        )
+        Lineage {
+            epochs: map.ledgers.iter().map(|epoch| (epoch.number, epoch.branches.clone())).collect(),
+            unproven: map.ledgers.iter().map(|epoch| epoch.unproven.clone()).collect(),
+        }
     }
 
     /// Its epochs that are on other branches than the map's, as far as it knows them. They have stamped up to `base`.
     pub fn forks(&self, map: &Map, base: Time) -> Vec<(LedgerId, Epoch)> {
-        let own = self.0.iter().cloned().map(|(number, branches, unproven)| Epoch {
+        let own = self.epochs.iter().cloned().enumerate().map(|(ledger, (number, branches))| Epoch {
             number,
             branches,
-            unproven,
+            unproven: self.unproven.get(ledger).cloned().unwrap_or_default(),
             start: base,
             ..Epoch::default()
         });

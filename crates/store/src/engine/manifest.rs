@@ -10,6 +10,7 @@ use lattice::Span;
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 use wire::loss::Newest;
+use wire::map::Branch;
 use wire::message::control::MissingFile;
 
 use super::files::{Claim, DataFile, file_name, file_number};
@@ -57,8 +58,14 @@ struct Appendix {
     newest_set_aside: Vec<Newest>,
 }
 
-/// It follows the appendix in the same way, and has an entry for each of `set_aside`.
-type Standings = Vec<Standing>;
+/// It follows the appendix in the same way.
+#[derive(Default, Serialize, Deserialize)]
+struct SecondAppendix {
+    /// For each entry of `set_aside`.
+    standings: Vec<Standing>,
+    /// See [`Lineage::unproven`].
+    unproven: Vec<Vec<Branch>>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct ListedSetAside {
@@ -125,9 +132,12 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         rosters: rosters(version),
         newest_set_aside: version.set_aside.iter().map(|kept| kept.newest.clone()).collect(),
     };
-    let standings: Standings = version.set_aside.iter().map(|kept| kept.standing).collect();
+    let second = SecondAppendix {
+        standings: version.set_aside.iter().map(|kept| kept.standing).collect(),
+        unproven: appendix.lineage.unproven.clone(),
+    };
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest, appendix, standings), 0, shared.sector);
+    put_twice(&mut bytes, &(FORMAT, manifest, appendix, second), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -174,7 +184,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
     }
     let ((_, manifest), is_sound) = take_either::<(Format, Manifest)>(bytes.clone()).ok_or(failure)?;
-    let (appendix, standings) = take_appendices(bytes).unwrap_or_default();
+    let (mut appendix, SecondAppendix { standings, unproven }) = take_appendices(bytes).unwrap_or_default();
+    appendix.lineage.unproven = unproven;
     if !is_sound {
         tracing::warn!("one copy of the store's manifest is damaged, so the other is used");
     }
@@ -259,11 +270,11 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
 }
 
 /// What follows the manifest in its file, as far as the build that wrote it went.
-fn take_appendices(bytes: Bytes) -> Option<(Appendix, Standings)> {
-    if let Some(((.., appendix, standings), _)) = take_either::<(Format, Manifest, _, _)>(bytes.clone()) {
-        return Some((appendix, standings));
+fn take_appendices(bytes: Bytes) -> Option<(Appendix, SecondAppendix)> {
+    if let Some(((.., appendix, second), _)) = take_either::<(Format, Manifest, _, _)>(bytes.clone()) {
+        return Some((appendix, second));
     }
-    take_either::<(Format, Manifest, _)>(bytes).map(|((.., appendix), _)| (appendix, Vec::new()))
+    take_either::<(Format, Manifest, _)>(bytes).map(|((.., appendix), _)| (appendix, Default::default()))
 }
 
 /// Opens the runs that were set aside, and returns them with the tables that do not open.
@@ -381,5 +392,31 @@ impl Opener<'_> {
             table.note_damage("one copy of a footer");
         }
         Ok(Some(table))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::{Engine, MemoryDisk};
+
+    /// If this fails, a field has been added where an earlier build wrote another. Put it in a later appendix.
+    #[test]
+    fn a_manifest_that_ends_with_its_first_appendix_is_read_in_full() {
+        let (disk, all) = (MemoryDisk::default(), Spans::from(Span::ALL));
+        let engine = Engine::open(&disk, 0).unwrap();
+        engine.commit(|version| version.give_up(&all, &all, Time(1), Time(2))).unwrap();
+        let folder = &engine.shared.folder;
+        let file = folder.open(NAME).unwrap().unwrap();
+        let (start, _) = take_either::<(Format, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();
+        let lineage = vec![(3u64, vec![Branch { first: 1, run: 7 }]); 2];
+        let (newest, rosters) = (Newest::all(Time(1)), BTreeMap::<u64, Roster>::new());
+        let appendix = (vec![Some(Time(2))], Some(&newest), lineage, rosters, vec![&newest]);
+        let mut bytes = Vec::new();
+        put_twice(&mut bytes, &(start, appendix), 0, engine.sizes.sector);
+        folder.replace(NAME, &bytes).unwrap();
+
+        let version = Engine::open(&disk, 0).unwrap().version();
+        assert_eq!((version.set_aside[0].given_up, version.newest.of(0)), (Some(Time(2)), Time(1)));
     }
 }
