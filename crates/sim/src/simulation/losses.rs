@@ -107,7 +107,7 @@ impl Simulation {
         self.workload.receipts_lost = Some(Duration::MAX);
 
         // A store that is down while a loss is settled gives way to those that are up.
-        let is_rough = self.random.one_in(2);
+        let is_rough = self.random.one_in(3);
         let mut copies = self.cluster.synced_rows(|node| !is_rough && !victims.contains(&node));
         for (ledger, members) in (0..).zip(&members) {
             if members.iter().any(|node| !victims.contains(node) && !others.contains(node)) {
@@ -117,10 +117,11 @@ impl Simulation {
         for &node in victims.iter().chain(&others) {
             self.cluster.cut_power(node);
             let disks = self.cluster.nodes[node].disks.clone().expect("it stores");
-            match (victims.contains(&node), self.random.below(3)) {
+            match (victims.contains(&node), self.random.below(4)) {
                 (true, _) if stay_away => self.cluster.destroy(node),
                 (true, 0) => disks.wipe(),
                 (false, 0) => disks.make_unreadable(self.random.bits(), Reach::NotWatermarks),
+                (false, 2) => disks.ledger.corrupt_one_of(|name| name.ends_with(".log"), self.random.bits()),
                 (false, 1) if stay_away => {
                     disks.ledger.restore(images[stores.partition_point(|&it| it < node)].clone());
                     let had = (0..).zip(self.members(&imaged)).filter(|(_, members)| members.contains(&node));
@@ -159,7 +160,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Wipes a store as soon as a loss is settled, before the others can have copied from it.
+    /// Wipes the store that has most of a loss as soon as that is settled, before the others can have copied from it.
     fn lose_the_best_replica(&mut self) -> bool {
         let (deadline, earlier) = (self.now() + 2 * ORDER_TAKES, self.cluster.map().settlements);
         while self.cluster.map().settlements == earlier {
@@ -168,7 +169,7 @@ impl Simulation {
             }
             self.wait(Duration::from_millis(2));
         }
-        let store = self.random.pick(&self.cluster.nodes_with(Role::Store));
+        let Some(store) = self.cluster.best_of_a_loss() else { return false };
         self.cluster.world.note(format_args!("a loss: the store of node {store}"));
         self.cluster.kill(store);
         self.cluster.nodes[store].disks.iter().for_each(|disks| disks.store.wipe());
