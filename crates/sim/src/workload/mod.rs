@@ -170,7 +170,8 @@ impl Workload {
                 let backoff = self.random.millis(5..150);
                 return self.plan(now + backoff, Action::Resend { send });
             }
-            Err(409) if *reuses_key => {}
+            // Once a receipt is lost, the request that reuses its key may take it.
+            Err(409) if *reuses_key || Some(made) <= self.receipts_lost => {}
             Err(410) if is_dated && may_be_forgotten => {}
             Err(400 | 410)
                 if is_dated && self.clocks.excuse_a_refusal(made) && (may_be_forgotten || !had_receipt()) => {
