@@ -85,7 +85,9 @@ fn add(settlement: &mut Settlement, mut remnants: Vec<&Remnant>, version: u64) {
     let common = remnants.last().zip(newest.filter(|&newest| newest <= settlement.loss.after));
     let common = common.map(|(shortest, newest)| Prefix { newest, ..shortest.prefix });
     for alike in remnants.chunk_by(|a, b| common.is_some() || a.prefix == b.prefix) {
-        let offered = Spans::from_iter(alike.iter().flat_map(|remnant| &remnant.spans).copied());
+        // Rule 176. Rows that are being read again then count too, or the loss would seem to have left a trace.
+        let set_aside = alike.iter().filter(|_| common.is_some()).flat_map(|remnant| &remnant.set_aside);
+        let offered = Spans::from_iter(alike.iter().flat_map(|it| &it.spans).chain(set_aside).copied());
         let spans = Vec::from_iter(offered.difference(&settlement.spans(|_| true)).iter());
         if !spans.is_empty() {
             settlement.kept.push(Kept { spans, prefix: common.unwrap_or(alike[0].prefix), version });

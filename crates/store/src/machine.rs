@@ -195,7 +195,12 @@ impl Store {
             engine.commit(Version::dispute_branch)?;
         }
         self.overruled = None;
+        let earlier = self.replica.take();
         self.replica = Replica::open(self.uplink.node(), map, engine.clone(), self.default_memory)?;
+        self.replica
+            .iter_mut()
+            .zip(earlier)
+            .for_each(|(replica, earlier)| replica.count_rereads_of(&earlier));
         Ok(())
     }
 

@@ -98,6 +98,8 @@ pub struct Remnant {
     pub prefix: Prefix,
     /// The spans that are whole.
     pub spans: Vec<Span>,
+    /// Those whose rows are being read again, and have none of the lost records.
+    pub set_aside: Vec<Span>,
     /// They agree with every settlement in this version of the map.
     pub map_version: u64,
 }

@@ -156,8 +156,10 @@ impl Lost {
         self.spans = self.spans.intersection(&latest.spans);
         latest.spans = self.spans.clone();
         // The round that was under way at first may have passed the spans already.
-        let is_behind =
-            |(node, rounds): &(&NodeId, &u64)| **rounds < *self.rereads.entry(**node).or_insert(**rounds) + 2;
-        latest.rereads.iter().find(is_behind).map(|(node, _)| *node)
+        // A store that restarts counts from zero.
+        for (&node, &rounds) in &latest.rereads {
+            self.rereads.entry(node).and_modify(|first| *first = rounds.min(*first)).or_insert(rounds);
+        }
+        latest.rereads.iter().find(|&(node, &rounds)| rounds < self.rereads[node] + 2).map(|(node, _)| *node)
     }
 }

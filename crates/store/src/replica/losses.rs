@@ -114,6 +114,15 @@ impl Replica {
             || self.engine.version().set_aside.iter().any(|kept| kept.standing != Standing::Agreed)
     }
 
+    /// The rows that are set aside, can be read again, and have no record of a loss. They will go on past it.
+    fn set_aside_without(&self, ledger: LedgerId, loss: Stretch) -> Spans {
+        let version = self.engine.version();
+        let rows = version.set_aside.iter().filter(|kept| {
+            kept.standing == Standing::Agreed && kept.base.is_some() && kept.newest.of(ledger) <= loss.after
+        });
+        Spans::from_iter(rows.flat_map(|kept| kept.spans.iter())).difference(self.rereader.unreadable())
+    }
+
     /// What it has of each loss that the ledgers have not trimmed, where that can no longer change.
     pub fn remnants(&self, trim: Time) -> Vec<Remnant> {
         let (stopping, whole) = (self.stopping_losses(), self.whole());
@@ -136,6 +145,7 @@ impl Replica {
                 loss,
                 prefix,
                 spans: whole.iter().collect(),
+                set_aside: self.set_aside_without(ledger, loss).iter().collect(),
                 map_version: self.map.version,
             })
         };

@@ -445,3 +445,35 @@ fn verify_fails_if_two_copies_are_on_one_machine() {
     let problems = cluster.operate(Verify::new(status), Verify::outcome).problems;
     assert_eq!(problems.iter().filter(|it| it.contains("not on three machines")).count(), ranges + 1);
 }
+
+/// The planned source of a move has lost the range since, and is too far away to say so twice before a copy is stale.
+#[test]
+fn a_move_gets_past_a_slow_source_that_lacks_the_range() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.run(Duration::from_secs(3));
+    cluster.world.set_filter(|envelope| match envelope.message {
+        wire::Message::Survey(_) => world::Fate::Break,
+        _ => world::Fate::Deliver,
+    });
+    cluster.drain(3, false);
+    cluster.drain(0, true);
+    cluster.run(Duration::from_secs(1));
+    let map = cluster.map();
+    let (range, planned) =
+        map.ranges.iter().find_map(|it| Some((it, *it.joining.first()?))).expect("one moves");
+    let index = |node| (0..4).find(|&store| cluster.identity(store).node == node).unwrap();
+    let (source, target) = (index(planned.source), index(planned.to));
+    let hosts = [source, target].map(|store| cluster.stores[store].0);
+    super::damage::restart(&mut cluster, source, crate::MemoryDisk::wipe);
+    cluster.world.set_delay(hosts[0], hosts[1], Duration::from_millis(300)..Duration::from_millis(301));
+    cluster.world.set_filter(move |envelope| match envelope.message {
+        wire::Message::Survey(wire::message::survey::Survey::Begin { .. })
+            if envelope.from.ip() == hosts[0].address(0).ip() =>
+        {
+            world::Fate::Hold
+        }
+        _ => world::Fate::Deliver,
+    });
+    cluster.run(Duration::from_secs(8));
+    assert!(cluster.map().range_of(range.span.first).unwrap().replicas.contains(&planned.to));
+}

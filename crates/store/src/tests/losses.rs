@@ -198,6 +198,48 @@ fn empty_disks_do_not_pass_for_replicas_after_a_ledger_has_lost_everything() {
     assert_whole(&mut cluster);
 }
 
+/// Each store opens its disk again and again, as it has nothing that the ledger can bring up to date.
+#[test]
+fn stores_that_are_stranded_are_seen_to_read_their_disks_again() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(3));
+    (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.world.run_for(Duration::from_millis(2700));
+    let mut first = Lost::of(&cluster.status());
+    assert!(!first.is_empty() && first.unheard.is_empty());
+    let is_confirmed = (0..16).any(|_| {
+        cluster.world.run_for(Duration::from_millis(250));
+        first.recheck(&mut Lost::of(&cluster.status())).is_none()
+    });
+    assert!(is_confirmed, "`hence storage recover` would wait for ever");
+}
+
+/// The rows cannot be brought up to date while the ledger is down, so no store has them whole when its loss is settled.
+#[test]
+fn rule_176_rows_that_can_be_read_again_count_towards_a_loss_that_left_no_trace() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["aside"]);
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    let after = cluster.ledger().closed;
+    cluster.run(seconds(3));
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "aside"));
+    cluster.run(seconds(2));
+    assert_eq!(has_value(&mut cluster, "aside"), None);
+    cut_power(&mut cluster);
+    assert!(cluster.stores[0].1.corrupt_text(b"walue of aside.") > 0);
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed + seconds(1) }));
+    cluster.world.run_for(seconds(1));
+    start_all(&mut cluster);
+    let first = (0..300).find_map(|_| {
+        cluster.world.run_for(Duration::from_millis(10));
+        cluster.map().settlements.pop()
+    });
+    assert!(first.expect("it is settled").keeps_nothing());
+    cluster.run(seconds(5));
+    assert_eq!(has_value(&mut cluster, "aside"), Some(true));
+    assert_whole(&mut cluster);
+}
+
 /// An id is lost, and then the ledger's end. Its rows come back, or are given up with the writes since kept.
 #[test]
 fn rows_that_are_set_aside_outlast_a_loss_of_which_no_store_had_anything() {
