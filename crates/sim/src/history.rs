@@ -264,6 +264,7 @@ impl History {
 
     /// An import counts from its first record, and comes after all other records of that time.
     fn note_import(&mut self, id: Time, time: Time) {
+        self.losses.last_import = self.losses.last_import.max(time);
         let import = self.imports.iter().find(|import| import.id.is_none_or(|own| own == id));
         let Some(run) = import.map(|import| import.run) else {
             return self.complaints.push(format!("the import {id:?} has a record, though nobody sent it"));
@@ -285,10 +286,10 @@ impl History {
             return self.note_import(id, record.stamp().time());
         }
         if let Some((spans, through)) = record.discarded() {
-            return self.note_discard(spans, through, record.stamp().time());
+            return self.losses.note_discard(spans, through, record.stamp().time());
         }
         if let Some(salvages) = record.salvaged() {
-            return self.note_salvages(salvages);
+            return self.losses.note_salvages(salvages);
         }
         let Some(run) = self.mark(record).or(self.stamped.get(&record.stamp()).copied()) else { return };
         if let Some(other) = self.records.insert(record.stamp(), run).filter(|&other| other != run) {

@@ -8,8 +8,6 @@ use lattice::{Place, Salvage, Span};
 use wire::map::Map;
 use wire::message::replicate::Stretch;
 
-use super::History;
-
 #[derive(Default)]
 pub struct Losses {
     /// When ledgers lost records, if they did.
@@ -20,6 +18,8 @@ pub struct Losses {
     /// The records that ledgers have lost, whatever stores kept of them.
     lost: Vec<Portion>,
     salvages: Vec<Salvage>,
+    /// The time of the last record of any import, a repeat included. Keys that are given up keep nothing older.
+    pub(super) last_import: Time,
     /// No snapshot from here on has any of that.
     pub settled: Time,
 }
@@ -82,31 +82,23 @@ impl Losses {
         }
         self.settled = self.settled.max(time);
     }
-}
 
-impl History {
     /// Notes a record at `time` that gives up some spans.
     pub(super) fn note_discard(&mut self, spans: &[Span], through: Time, time: Time) {
         let portion = Portion {
             spans: spans.iter().copied().collect(),
-            ..Portion::until(self.or_last_import(through))
+            ..Portion::until(through.max(self.last_import))
         };
-        self.losses.give_up(portion, time);
+        self.give_up(portion, time);
     }
 
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
         for salvage in salvages {
-            let discard_through = salvage.discard_through.map(|through| self.or_last_import(through));
+            let discard_through = salvage.discard_through.map(|through| through.max(self.last_import));
             let salvage = Salvage { discard_through, ..salvage.clone() };
-            if !self.losses.salvages.contains(&salvage) {
-                self.losses.salvages.push(salvage);
+            if !self.salvages.contains(&salvage) {
+                self.salvages.push(salvage);
             }
         }
-    }
-
-    /// What an import replaced does not come back, and nor does the import.
-    fn or_last_import(&self, time: Time) -> Time {
-        let imports = self.records.iter().filter(|(_, run)| self.imports.iter().any(|it| it.run == **run));
-        imports.map(|(stamp, _)| stamp.time()).fold(time, Time::max)
     }
 }
