@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use wire::message::invoke::Outcome;
 
 use super::{Model, Verdict};
+use crate::history::Request;
 use crate::workload::is_dated;
 use crate::workload::program::{Family, Step};
 
@@ -18,9 +19,9 @@ pub fn check(model: &Model) -> Verdict {
         let (stamp, request) = (model.saved[record].stamp, model.saved[record].run.request);
         if model.is_kept(record, family, id) {
             let other = kept.insert(request, stamp).filter(|&other| other != stamp);
-            if let Some(other) =
-                other.filter(|_| history.requests[request].key.as_deref().is_none_or(is_dated))
-            {
+            let Request { key, first_send, .. } = &history.requests[request];
+            let is_rightly_dated = |key| is_dated(key) && history.sends[*first_send].at > losses.clocks_set;
+            if let Some(other) = other.filter(|_| key.as_deref().is_none_or(is_rightly_dated)) {
                 return Err(format!("request {request} is applied at {other:?} and at {stamp:?}"));
             }
         } else if let Some(copy) = losses.copies.iter().find(|copy| copy.contains(stamp, id)) {

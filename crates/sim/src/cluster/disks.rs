@@ -12,6 +12,7 @@ pub struct Disks {
     pub ledger: ledger::MemoryDisk,
     pub store: store::MemoryDisk,
     failing: Rc<Cell<bool>>,
+    failing_reads: Rc<Cell<bool>>,
     damaged: Rc<Cell<bool>>,
     has_lost_power: Rc<Cell<bool>>,
 }
@@ -45,6 +46,7 @@ impl Default for Disks {
             store: store::MemoryDisk::on(volume.clone()),
             volume,
             failing: Rc::default(),
+            failing_reads: Rc::default(),
             damaged: Rc::default(),
             has_lost_power: Rc::default(),
         }
@@ -66,7 +68,7 @@ impl Disks {
     pub fn reopen(&self, draw: u64) {
         self.ledger.crash(draw);
         self.store.fail(false);
-        self.store.fail_reads(0);
+        self.fail_store_reads(false);
         // Otherwise only the process died, and what it had not synced may yet be lost in a later power cut.
         if self.has_lost_power.take() {
             self.store.cut_power(draw);
@@ -100,11 +102,17 @@ impl Disks {
     /// While this is set the store's reads fail, though no byte changes.
     pub fn fail_store_reads(&self, failing: bool) {
         self.store.fail_reads(if failing { u64::MAX } else { 0 });
+        self.failing_reads.set(failing);
         self.damaged.set(self.damaged.get() || failing);
     }
 
     pub fn are_failing(&self) -> bool {
         self.failing.get()
+    }
+
+    /// A node may stop if its writes fail, or if reads that still fail have kept its store from opening.
+    pub fn excuse_a_halt(&self, reason: &str) -> bool {
+        self.failing.get() || self.failing_reads.get() && reason.starts_with("the store cannot read its disk")
     }
 
     /// Does what a node does before it asks to join under a new name.

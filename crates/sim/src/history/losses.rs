@@ -12,6 +12,8 @@ use wire::message::replicate::Stretch;
 pub struct Losses {
     /// When ledgers lost records, if they did.
     pub harmed: Duration,
+    /// Keys from before then may be dated after a recovery, which cannot tell them from new ones.
+    pub clocks_set: Duration,
     /// What some disk is known to have had after the harm.
     pub copies: Vec<Portion>,
     given_up: Vec<Portion>,

@@ -34,6 +34,7 @@ const DISTURBANCE: Duration = Duration::from_secs(4);
 impl Simulation {
     pub(super) fn lose_data(&mut self) -> Result<(), Failure> {
         self.cluster.restore_all();
+        self.cluster.history.borrow_mut().losses.clocks_set = self.cluster.clocks.changed;
         self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
         self.pass(AFTERMATH);
         self.workload.start(self.now());

@@ -172,6 +172,7 @@ impl Workload {
             }
             // Once a receipt is lost, the request that reuses its key may take it.
             Err(409) if *reuses_key || Some(made) <= self.receipts_lost => {}
+            Err(400) if *reuses_key && is_dated && self.receipts_lost.is_some() => {}
             Err(410) if is_dated && may_be_forgotten => {}
             Err(400 | 410)
                 if is_dated && self.clocks.excuse_a_refusal(made) && (may_be_forgotten || !had_receipt()) => {
