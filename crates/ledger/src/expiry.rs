@@ -91,11 +91,13 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention
 /// The end of a log is lost with its records. If the stores have kept none of those either, as when nothing was missing
 /// after all, it is as if no such attempt had been made (rule 111).
 pub fn objection_to_lost(issued: Issued, replica: &Replica, cx: &Context) -> Option<Verdict> {
+    // A settlement leaves the map once the stores are past it. An idle log is not trimmed that far.
+    let passed = replica.marks().horizon.trimmed.max(cx.uplink.pulse().trim);
     let mut losses = replica.entered.losses.iter().filter(|loss| may_have_had(loss, issued, cx));
     losses.find_map(|loss| match cx.map.settlement(cx.ledger, loss.stretch) {
         _ if loss.part.is_some() => Some(Verdict::KeyExpired),
         Some(settlement) if settlement.keeps_nothing() => None,
-        None if replica.marks().horizon.trimmed < loss.stretch.through => Some(Verdict::DateUnchecked),
+        None if passed < loss.stretch.through => Some(Verdict::DateUnchecked),
         _ => Some(Verdict::KeyExpired),
     })
 }

@@ -89,6 +89,18 @@ fn rule_122_a_log_that_has_had_no_record_is_not_one_that_begins_afresh() {
     assert_eq!(replay_after(&mut script, loss.through).keys, [0]);
 }
 
+/// The settlement leaves the map once the stores are past it. No record has been saved, so the log is not trimmed.
+#[test]
+fn an_old_key_does_not_wait_for_a_settlement_that_has_come_and_gone() {
+    let mut script = Script::new(6, Tuning::default());
+    let date = script.wall();
+    stamp_of(dated(&mut script, 1, date));
+    lose_everything(&mut script);
+    script.registry.borrow_mut().trim = script.epoch().start + seconds(1);
+    script.wait(seconds(5));
+    assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
+}
+
 #[test]
 fn an_old_key_is_taken_if_the_stores_have_kept_nothing_of_what_was_lost() {
     let mut script = Script::new(6, Tuning::default());
