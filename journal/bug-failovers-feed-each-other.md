@@ -19,6 +19,8 @@ cost its source 0.2 s of CPU. With every sync slowed to 0.4 s or so, the logs lo
 
 The last two cannot be the whole of that run, as its tokens had few references after the first six seconds.
 
+After the fixes that share passed on two cores. `scenario failover --rounds 5`, on two cores with disks in memory, had a median of 160 ms and a worst of 240 ms over 40 faults.
+
 **Cost.** Where a node is in k ledgers, a failure is noticed later by 2k − 3 usual syncs. No message or format changed.
 
 **What is left.** Syncs or turns that jump to seconds still cause failovers until the estimates catch up (`known_issue_ledgers_fail_over_in_vain_when_all_syncs_jump_to_seconds`).

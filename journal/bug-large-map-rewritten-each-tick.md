@@ -14,3 +14,6 @@ Larger patches would have cured only changes up to their size, and every read of
 **An independent check** found the same in feeds, whose rows are copied for each change: one `appendMany` a tick could have a whole cache copied each time. Feeds of 256 KB or more now
 draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick`). Shorter ones draw at a 256th, so a cache copies at most
 1 GB of them in a second, and then drops those that change. The same test shows that. No call was seen to be held up by them, and the cost was not measured.
+
+**On a crowded machine** other apps can still wait over a second. A map that has been dropped is missed at each whole read, and the cache server spends about half a second
+of CPU on each 12 MB, mostly in building and dropping its tree. On two idle cores the longest wait was 0.8 to 1.0 s. No fix was tried: it needs that work off the server's thread.

@@ -18,3 +18,4 @@ That adds about 0.6 s to the wait. With it or without, about a third of such wri
 **Why it sometimes took twice as long.** The bad link was also a controller's or etcd's, so the backup's proposal was held up. The old leader was reprieved, and led the next epoch
 too, whose backups began their 2.5 s again. A backup now remembers whom it sealed against, and gives that leader only the usual timeout for the next detour
 (`a_deaf_leader_whose_backups_proposal_was_lost_is_replaced_at_the_next_detour`).
+Eight runs then took 5.6 to 8.3 s.

@@ -10,4 +10,6 @@ a disk, and a copy that only the kernel's memory has is no copy. Ledgers already
 
 **Test.** `a_copy_that_only_the_kernels_cache_still_has_does_not_pass_a_comparison`.
 
+That fault, as the first of a run on a real disk, failed three times of three before the fix and passed three times after. With disks in memory it passes either way.
+
 **Cost.** `verify` reads from the disk what it could have had from memory, and opens a file for each read. Not measured.
