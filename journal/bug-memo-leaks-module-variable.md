@@ -34,6 +34,6 @@ results are named by their epoch. A package that fills a cache thus costs one mo
 `a_memo_follows_the_state_of_other_modules_and_of_packages`, in `bundler/tests/bundling.rs`.
 
 **Cost.** Murmurline's warm `timeline` went from 13.5 to 14.1 µs of CPU, and its `thread` from 5.3 to 6.5. In a debug build each `get`, each 32 arguments of a `getMany`
-and each turn of a run take 20 µs more if memos reach zod 3 or marked, and 150 µs with zod 4, so that a call has time for about 6,000. All kept their results after four runs at most.
+and each turn of a run take 20 µs more if memos reach zod 3 or marked, and 150 µs with zod 4. [That is not billed](bug-watching-memos-breaks-limits.md). All kept their results after four runs at most.
 State that is too large to compare, that keeps changing, or that cannot be
 compared turns an engine's memos into plain calls. [The guarantees](../docs/guarantees.md#not-promised) list what is not watched.

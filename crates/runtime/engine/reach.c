@@ -2,9 +2,6 @@
 
    It follows what the collector follows, and the globals that code names. It runs no code. */
 
-/* To compare more values than this at each lookup would cost more than most memos save. */
-#define MAX_WATCHED 50000
-
 /* The collector's callback takes no argument of ours. What is in it has its mark set. */
 static _Thread_local struct State *reaching;
 
@@ -124,8 +121,8 @@ static void free_state(JSContext *ctx, struct State *state) {
 }
 
 /* The state of all that `roots` reach, in place of an `earlier` one. Null if no later comparison could tell, or if
-   each would take too long. */
-struct State *hence_note_reach(JSContext *ctx, struct State *earlier, size_t count, const JSValue *roots) {
+   it has over `most` values. */
+struct State *hence_note_reach(JSContext *ctx, struct State *earlier, size_t most, size_t count, const JSValue *roots) {
     if (earlier)
         free_state(ctx, earlier);
     struct State *state = reaching = new_state(ctx);
@@ -133,8 +130,8 @@ struct State *hence_note_reach(JSContext *ctx, struct State *earlier, size_t cou
         return NULL;
     for (size_t index = 0; index < count; index++)
         JS_MarkValue(ctx->rt, roots[index], reach_holder);
-    struct Listing list = {ctx, &state->contents};
-    if (reach_all(ctx) && list_contents(&list, state) && list.count + list.bytes <= MAX_WATCHED)
+    struct Listing list = {ctx, &state->contents, .most = most};
+    if (reach_all(ctx) && list_contents(&list, state) && list.count + list.bytes <= most)
         return state;
     free_state(ctx, state);
     return NULL;

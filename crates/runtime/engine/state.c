@@ -20,6 +20,8 @@ struct Listing {
     bool is_check, differs;
     /* How many values it has come to, and how many bytes of buffers. */
     size_t count, bytes;
+    /* It lists no more values than this. */
+    size_t most;
 };
 
 #define FOR_EACH_IN(type, item, list) for (type *item = (type *)(list).buf; (uint8_t *)item < (list).buf + (list).size; item++)
@@ -37,7 +39,7 @@ static INLINE void list_value(struct Listing *list, JSValue value) {
     JSValue *before = (JSValue *)list->contents->buf;
     if (list->is_check)
         list->differs |= index >= list->contents->size / sizeof(value) || !(is_identical(before[index], value) || JS_IsException(before[index]));
-    else if (!dbuf_put(list->contents, (uint8_t *)&value, sizeof(value)))
+    else if (index < list->most && !dbuf_put(list->contents, (uint8_t *)&value, sizeof(value)))
         /* So that no other value takes its address. */
         js_dup(value);
 }
@@ -160,7 +162,7 @@ struct State *hence_note_state(JSContext *ctx) {
             hold(state, holder);
     }
     state->module_count = count_modules(ctx);
-    return list_contents(&(struct Listing){ctx, &state->contents}, state) ? state : NULL;
+    return list_contents(&(struct Listing){ctx, &state->contents, .most = SIZE_MAX}, state) ? state : NULL;
 }
 
 bool hence_is_state_unchanged(JSContext *ctx, struct State *state) {

@@ -4,9 +4,9 @@ mod support;
 
 use std::time::Duration;
 
-use runtime::Limits;
+use runtime::{Limits, Step};
 use support::{App, Memoizer, bundle};
-use wire::message::invoke::Bundle;
+use wire::message::invoke::{Bundle, Outcome};
 
 const CARDS: &str = "
     const card = memo(async (ctx, id) => {
@@ -147,6 +147,41 @@ fn results_are_kept_beside_caches_frozen_tables_and_state_that_no_memo_reaches()
     );
     (0..10).for_each(|_| assert_eq!(app.call("view", "{}"), "7"));
     assert_eq!(runs(&mut app), "ran ran");
+}
+
+const FIBONACCI: &str = "
+    const fib = memo(async (ctx, n) => n < 2 ? s[n] : await fib.get(ctx, n - 1) + await fib.get(ctx, n - 2));
+    export const view = query((ctx, [who, n]) => { s[2] = who; return fib.get(ctx, n) });";
+
+/// Unless results are kept, it takes millions of runs.
+#[test]
+fn a_call_breaks_no_limit_because_a_shared_engine_has_stopped_watching() {
+    for (values, earlier_calls) in [(3, 300), (60_000, 0)] {
+        let code = format!("const s = Array.from({{ length: {values} }}, (_, n) => n); {FIBONACCI}");
+        let mut app = App::new(&code);
+        (0..earlier_calls).for_each(|who| assert_eq!(app.call("view", &format!("[{who}, 1]")), "1"));
+        let (call, step) = app.start("view", "[-1, 32]");
+        assert_eq!((step, app.runtime.take_evicted()), (Step::Waiting, vec![call]));
+        let step = app.runtime.start(call, "view", "[-1, 32]", &mut app.host);
+        assert_eq!(app.finish(call, step), Outcome::Returned("2178309".into()));
+    }
+}
+
+#[test]
+fn a_call_is_not_billed_for_watching_and_yet_an_endless_one_ends() {
+    let code = "const table = Array(45_000).fill(1), it = memo(() => table[0]);
+        export const sum = query(async (ctx, n) => { let sum = 0; while (n--) sum += await it.get(ctx); return sum });";
+    let mut app = App::load(&bundle(code), Limits { cpu: Duration::from_millis(300), ..Limits::default() });
+    assert_eq!(app.call("sum", "15000"), "15000");
+    assert!(app.call("sum", "-1").contains("of CPU time"));
+}
+
+#[test]
+fn a_call_is_not_billed_for_a_list_of_more_than_can_be_watched() {
+    let code = "const s = [], it = memo(() => s.length);
+        export const view = query((ctx) => { while (s.length < 6e5) s.push(0); return it.get(ctx) });";
+    let mut app = App::load(&bundle(code), Limits { memory_bytes: 12 << 20, ..Limits::default() });
+    assert_eq!(app.call("view", "{}"), "600000");
 }
 
 #[test]
