@@ -21,9 +21,12 @@ The tests of the first two are `a_read_of_many_keys_that_fits_when_they_hit…` 
 
 **Misses cost more than hits:** about four times the CPU, and a few hundred bytes for each read that waits. So 30,000 reads side by side broke a limit of 16 MiB only when cold.
 Now a run that has missed and broken a limit does not count (rule 162, `executor/src/reruns.rs`). Its keys are fetched and the call begins again, so each run gets further
-(`reads_side_by_side_that_fit_when_they_hit_fit_when_they_miss`). Not to bill misses would leave a function that only misses without a bound. The cost is that a call which
-does break a limit runs twice if it had missed, three times if it names other keys in each run, and nine if it gets further each time. A loop over new keys without end
-got its 422 after 11 s in a debug build, against 0.7 s in a release before. 300,000 cold reads side by side had got a 422, and took 2.2 s.
+(`reads_side_by_side_that_fit_when_they_hit_fit_when_they_miss`). Not to bill misses would leave a function that only misses without a bound. 300,000 cold reads side by side had got a 422, and take 2 s. The cost is that a call which
+does break a limit runs again if it had missed.
 
-**What stays.** The ninth run counts even if it has missed (`known_issue_a_call_that_still_misses_after_eight_reruns_is_billed_for_that`). A function that reads millions of cold keys
-and one that reads new keys for ever are alike for as many runs as fit in a request, and the second must get its 422. The time of memos that have to run is still their caller's.
+**An independent check** found that [endless readers ran too long](bug-reruns-prolong-runaways.md), and two more forms. A call's memos took more than its time only when they had to run, and callees
+that each held 1 MiB passed the request's bound only when they waited for misses together. Both now run again too (`a_call_whose_memos_take_more_than_its_time…`, `callees_that_fit_the_requests_bound…`).
+With a cache of 2 MB the 300,000 reads were answered, and a counter that their mutation added to went up once. A run's `console.log` prints in each run, as it does in the slow lane.
+
+**What stays.** The last run counts even if it has missed (the two tests named `known_issue_a_call_that_still_misses…`). A function that reads millions of cold keys
+and one that reads new keys for ever are alike for as many runs as fit in a request, and the second must get its 422.

@@ -27,6 +27,8 @@ struct Connection {
     heard: Moment,
     /// When it was asked to show that it is alive, if it has said nothing since.
     probed: Option<Moment>,
+    /// The last patrol, if it left something unsent.
+    unsent_at: Option<Moment>,
 }
 
 pub struct CacheLink {
@@ -129,12 +131,17 @@ impl CacheLink {
     /// Asks a server that owes an answer, and has been quiet, to show that it is alive.
     pub fn patrol(&mut self, has_reads: bool, io: &mut dyn Io) {
         let (Some(connection), now) = (&mut self.connection, io.now()) else { return };
+        // Nothing leaves during a long step, so that is no time in which the server failed to answer.
+        if let (Some(probed), Some(unsent_at)) = (&mut connection.probed, connection.unsent_at) {
+            *probed = *probed + now.since(unsent_at).saturating_sub(self.settings.tick);
+        }
         if !has_reads && connection.is_ready && connection.awaited.is_none() {
             connection.heard = now;
         } else if connection.probed.is_none() && now.since(connection.heard) > self.settings.tick * 3 {
             connection.probed = Some(now);
             io.send(self.server, Miss::Await(Time::ZERO).into());
         }
+        connection.unsent_at = (io.backlog(self.server) > 0).then_some(now);
     }
 
     /// Whether the server seems to be frozen.

@@ -3,7 +3,8 @@
 //! Each call has a limit, but a request may have thousands of calls waiting, each with its own heap
 //! and its own copy of the writes so far. So they are added up now and then, and past the bound the
 //! heaviest jobs are refused. That depends on what else is running, so it is never an outcome.
-//! But a job that passes the bound by itself would do so on every attempt, and has broken a limit.
+//! But a job that passes the bound by itself would do so on every attempt, and has broken a limit, unless it
+//! [had missed](crate::reruns).
 
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ impl Memory {
 /// What a job holds, in bytes.
 struct Weight {
     own: usize,
+    /// The part of that in calls which have missed. Had they hit, each might have ended before the next began.
+    missed: usize,
     /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
     /// Nor do its names and copies of what the cache lacked.
     incidental: usize,
@@ -61,14 +64,14 @@ impl Executor {
         while total > bound
             && let Some((heaviest, weight)) = weights.pop()
         {
-            if weight.own > bound {
+            if weight.own <= bound {
+                self.refuse(heaviest, self.overloaded(Resource::Memory), io);
+            } else if weight.own - weight.missed > bound || !self.excuse_weight(heaviest, io.now()) {
                 let complaint = format!(
                     "the request's calls held more than {} MiB at once: run fewer of them side by side",
                     self.memory.bound >> 20
                 );
                 self.fail_run(heaviest, Outcome::Threw(complaint), io);
-            } else {
-                self.refuse(heaviest, self.overloaded(Resource::Memory), io);
             }
             total -= weight.total();
         }
@@ -79,13 +82,15 @@ impl Executor {
         for (&id, call) in &self.work.calls {
             let Some(job) = self.work.jobs.get(&call.job) else { continue };
             let incidental = job.run.wants.weight() + job.run.asking_bytes + job.run.fetched_bytes;
-            let first = Weight { own: size_of::<Job>(), incidental };
+            let first = Weight { own: size_of::<Job>(), missed: 0, incidental };
             let weight = weights.entry(call.job).or_insert(first);
-            weight.own += size_of::<Call>() + call.arguments.len() + call.writes.bytes(call.caller.is_some());
+            let mut own = size_of::<Call>() + call.arguments.len() + call.writes.bytes(call.caller.is_some());
             if let Some(runtime) = self.programs.runtime(job.scope.code) {
-                weight.own += runtime.memory(id);
+                own += runtime.memory(id);
                 weight.incidental += runtime.engine_share(id);
             }
+            weight.own += own;
+            weight.missed += if call.reruns.has_missed { own } else { 0 };
         }
         weights
     }

@@ -20,6 +20,9 @@ impl Work {
     /// Answers [`runtime::Host::remember`].
     pub(crate) fn remember_memo(&mut self, question: MemoQuestion, memo: Memo) {
         self.with_memos(question, |memos, function, state, _| memos.remember(function, memo, state));
+        if let Some(call) = self.calls.get_mut(&question.call) {
+            call.reruns.has_missed = true;
+        }
     }
 
     fn with_memos(

@@ -1,17 +1,22 @@
 //! Runs that do not count, because of what the cache lacked.
 //!
 //! A write cannot wait for a miss, so [a remove](crate::old_tokens) may have to guess. And a miss takes more CPU time and
-//! memory than a hit, so a run that has missed and broken a limit may have broken it only for that (rule 162). In
-//! both cases the call begins again once its misses have been answered.
+//! memory than a hit, as does a memo that has to run, so a run that has missed and broken a limit may have broken it only
+//! for that (rule 162). In both cases the call begins again once its misses have been answered.
+
+use std::time::Duration;
+
+use wire::Moment;
 
 use crate::Executor;
-use crate::job::{CallId, Wake};
+use crate::job::{Call, CallId, JobId, Wake};
 
 /// A function may name other keys in each run, or more without end. After this many reruns its run counts.
 const MAX_RERUNS: u8 = 8;
-/// A breach stands once this many reruns have read no more than an earlier run. One may not have, as a job is sent its
-/// own copy of a value only when it misses it again.
-const MAX_FRUITLESS: u8 = 2;
+/// An endless one must hold up no others, and get its outcome within a request's time. So a breach stands once a call's
+/// runs have used its limit of CPU time this many times over, or have taken this long.
+const MAX_CPU: f64 = 4.0;
+const MAX_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Rerun {
@@ -27,12 +32,13 @@ pub enum Rerun {
 #[derive(Default)]
 pub struct Reruns {
     pub next: Rerun,
-    /// Whether a read of this run has missed, and how many have been answered.
+    /// Whether this run has missed a key, or has left a memo's result for the next.
     pub has_missed: bool,
-    pub found: u32,
-    most_found: Option<u32>,
     count: u8,
-    fruitless: u8,
+    /// Of the runs that broke a limit, as a share of the limit.
+    cpu: f64,
+    began: Option<Moment>,
+    is_late: bool,
 }
 
 impl Reruns {
@@ -45,20 +51,40 @@ impl Reruns {
         may_run_again
     }
 
-    pub fn note_breach(&mut self) {
-        self.fruitless += u8::from(Some(self.found) <= self.most_found);
-        self.most_found = self.most_found.max(Some(self.found));
-        if self.has_missed && self.fruitless < MAX_FRUITLESS {
-            self.discount_run();
-        }
+    pub fn note_time(&mut self, now: Moment) {
+        self.is_late = now.since(*self.began.get_or_insert(now)) > MAX_TIME;
+    }
+
+    /// Answers [`runtime::Host::excuse_breach`].
+    pub fn excuse_breach(&mut self, cpu: f64) -> bool {
+        self.cpu += cpu;
+        self.has_missed && self.cpu < MAX_CPU && !self.is_late && self.discount_run()
     }
 
     pub fn forget_run(&mut self) {
-        *self = Reruns { next: Rerun::None, has_missed: false, found: 0, ..*self };
+        (self.next, self.has_missed) = (Rerun::None, false);
     }
 }
 
 impl Executor {
+    /// Begins a job again whose calls together hold too much only for having missed. False if that has been tried enough.
+    pub(crate) fn excuse_weight(&mut self, id: JobId, now: Moment) -> bool {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return false };
+        let first = job.run.first_call;
+        let Some(Call { reruns, .. }) = self.work.calls.get_mut(&first) else { return false };
+        reruns.has_missed = true;
+        reruns.note_time(now);
+        if !reruns.excuse_breach(0.0) {
+            return false;
+        }
+        if !job.run.missing.is_empty() {
+            job.run.missing = vec![first];
+        }
+        self.abandon(first);
+        self.run_again(first);
+        true
+    }
+
     /// Drops a run that does not count, and has the call begin again.
     pub(crate) fn run_again(&mut self, id: CallId) {
         self.forget_run(id);

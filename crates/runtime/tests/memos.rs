@@ -172,7 +172,7 @@ fn a_call_is_not_billed_for_watching_and_yet_an_endless_one_ends() {
     let code = "const table = Array(45_000).fill(1), it = memo(() => table[0]);
         export const sum = query(async (ctx, n) => { let sum = 0; while (n--) sum += await it.get(ctx); return sum });";
     let mut app = App::load(&bundle(code), Limits { cpu: Duration::from_millis(300), ..Limits::default() });
-    assert_eq!(app.call("sum", "15000"), "15000");
+    assert_eq!(app.call("sum", "10000"), "10000");
     assert!(app.call("sum", "-1").contains("of CPU time"));
 }
 

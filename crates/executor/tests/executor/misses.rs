@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time};
-use lattice::{Adds, Elements, Family, Feed, Kind, Op, Origin, Record, Selector, Value, Write};
+use lattice::{Adds, Elements, Family, Feed, Json, Kind, Op, Origin, Record, Selector, Value, Write};
 use runtime::Limits;
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Outcome, Refusal};
 use wire::message::miss::Miss;
 use wire::message::read::{Unable, Want};
-use wire::{Machine, Peer, codec};
+use wire::message::watch::Directory;
+use wire::{Machine, Peer, Settings, codec};
 
-use crate::rig::{CALLER, Outbox, connect_cache, query, request, start};
+use crate::rig::{CALLER, Outbox, address, connect_cache, query, request, start, start_among};
 
-const APP: &str = "import { feed, query, register, set } from 'hence';
+const APP: &str = "import { feed, memo, query, register, set } from 'hence';
     const sets = set('sets');
     const count = async (ctx, length) => {
       const all = Array.from({ length }, (_, n) => sets.has(ctx, `${n % 2}`, `${n}`));
@@ -38,6 +39,12 @@ const APP: &str = "import { feed, query, register, set } from 'hence';
     export const merge = query((ctx) => log.mergeNewest(ctx, ['a'], 2, { with: [8, 9] }));
     export const mergeDeep = query((ctx) => log.mergeNewest(ctx, ['a'], 2));
     export const page = query((ctx) => sets.members(ctx, '0', { limit: 1 }));
+    export const further = query(async (ctx) => { while (await pages.get(ctx, ctx.uuid()) === undefined); for (;;); });
+    export const holder = query(async (ctx, id) => { const held = new Uint8Array(1 << 20); await pages.get(ctx, id); held[0] });
+    export const holders = query(async (ctx) => (await Promise.all(ids(60).map((id) => ctx.call(holder, id)))).length);
+    const slow = memo(() => console.log());
+    export const someMemos = query(async (ctx) => (await slow.getMany(ctx, ids(30))).length);
+    export const manyMemos = query(async (ctx) => (await slow.getMany(ctx, ids(3000))).length);
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -182,15 +189,37 @@ fn a_call_cannot_hold_copies_without_bound() {
 
 /// What a function gives with so many MiB of memory, when no key is cached.
 fn cold(function: &str, mebibytes: usize) -> String {
-    let io = &mut Outbox::default();
     let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: mebibytes << 20, ..Limits::default() };
-    let mut executor = start(APP, limits, io);
+    cold_with(function, limits, Duration::ZERO, || None)
+}
+
+#[allow(clippy::disallowed_methods, reason = "the meter counts real time")]
+fn compute() {
+    let began = std::time::Instant::now();
+    while began.elapsed() < Duration::from_millis(10) {}
+}
+
+/// Each read takes `delay`, and finds the value that `next` gives in all its keys. Each line of the log takes 10 ms.
+fn cold_with(
+    function: &str,
+    limits: Limits,
+    delay: Duration,
+    mut next: impl FnMut() -> Option<Json>,
+) -> String {
+    let io = &mut Outbox::default();
+    let mut executor = start_among(2, 3..9, APP, limits, Box::new(|_, _, _| compute()), io);
     request(&mut executor, 1, function, io);
-    connect_cache(&mut executor, io);
-    while let Some((server, Miss::Read { id, query, .. })) = io.misses.pop() {
-        let values = Ok(vec![Some(Value::empty(lattice::Kind::Register)); query.wants.len()]);
-        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+    executor.poll(io);
+    let settings = Settings { memo_bytes: Some(1 << 20), ..Settings::default() };
+    let directory = Arc::new(Directory { settings, ..Directory::default() });
+    executor.receive(Peer::At(address(1)), Miss::Ready(directory).into(), io);
+    while io.sent.is_empty() {
+        while executor.poll(io) == io.now {}
+        let Some((server, id, wants)) = next_read(io) else { continue };
+        io.now = io.now + delay;
         executor.poll(io);
+        let values = Ok(vec![Some(Value::Register(next())); wants.len()]);
+        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
     }
     let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
     match &answer.outcome {
@@ -208,6 +237,68 @@ fn reads_side_by_side_that_fit_when_they_hit_fit_when_they_miss() {
 #[test]
 fn a_function_that_misses_without_end_breaks_its_limit() {
     assert!(cold("endless", 4).contains("used more than 4 MiB"));
+}
+
+/// Each run reads one more key than the last, and then computes for ever.
+#[test]
+fn one_that_gets_further_in_each_run_ends_within_four_times_its_cpu_time_or_soon_after_five_seconds() {
+    for (delay, expected) in [(Duration::ZERO, 4), (Duration::from_secs(2), 2)] {
+        let (mut runs, mut reads) = (0, 0);
+        let limits = Limits { cpu: Duration::from_millis(100), ..Limits::default() };
+        let outcome = cold_with("further", limits, delay, || {
+            reads += 1;
+            (reads > runs).then(|| {
+                (runs, reads) = (runs + 1, 0);
+                "1".into()
+            })
+        });
+        assert!(outcome.contains("of CPU time") && (2..=expected).contains(&runs), "{runs} runs: {outcome}");
+    }
+}
+
+/// When they hit, each ends before the next begins.
+#[test]
+fn callees_that_fit_the_requests_bound_when_they_hit_fit_when_they_miss() {
+    let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 4 << 20, ..Limits::default() };
+    assert_eq!(cold_with("holders", limits, Duration::from_millis(30), || None), "60");
+}
+
+fn cold_memos(function: &str) -> String {
+    cold_with(
+        function,
+        Limits { cpu: Duration::from_millis(200), ..Limits::default() },
+        Duration::ZERO,
+        || None,
+    )
+}
+
+#[test]
+fn a_call_whose_memos_take_more_than_its_time_goes_on_from_those_that_are_kept() {
+    assert_eq!(cold_memos("someMemos"), "30");
+}
+
+#[test]
+#[should_panic(expected = "of CPU time")]
+fn known_issue_a_call_that_still_misses_memos_after_its_reruns_is_billed_for_that() {
+    assert_eq!(cold_memos("manyMemos"), "3000");
+}
+
+#[test]
+fn a_cache_server_is_not_given_up_on_for_a_probe_that_long_steps_have_held_back() {
+    let io = &mut Outbox::default();
+    io.backlog = 1;
+    let mut executor = start(APP, Limits::default(), io);
+    request(&mut executor, 0, "few", io);
+    connect_cache(&mut executor, io);
+    let mut is_refused_after = |turns, length| {
+        for _ in 0..turns {
+            io.now = io.now + length;
+            executor.poll(io);
+        }
+        !io.sent.is_empty()
+    };
+    assert!(!is_refused_after(5, Duration::from_secs(1)));
+    assert!(is_refused_after(40, Duration::from_millis(5)), "a frozen one was waited for");
 }
 
 /// When they hit, each is freed at once.

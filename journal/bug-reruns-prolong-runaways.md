@@ -1,0 +1,13 @@
+# Reruns kept an endless reader from its 422
+
+**How it showed.** An independent check of [rule 162](bug-cold-key-counted-many-times.md) ran endless loops over cold keys. One that read a key at a time got a 504, where it had got a 422 after 15 s.
+Four that did not await their reads got 503 after 6 s, where they had got their 422 within 4, and so did any other call that was waiting for a miss in the slow lane.
+
+**The causes.** Reruns were bounded only in number. And the slow lane took its cache server for frozen: a large read leaves a socket's worth between one long step and the next, and the probe was behind it.
+
+**The fix.** A breach stands once a call's runs have used four times its limit of CPU time, or 5 s have passed. That replaces the count of runs that got no further. A run that is dropped for its misses is not also
+run again alone. While something is unsent, a long step does not count towards the server's silence.
+
+**Tests.** `one_that_gets_further_in_each_run…` and `a_cache_server_is_not_given_up_on…`, in `executor/tests/executor/misses.rs`.
+
+**Cost.** An endless reader still takes several times as long as before rule 162: up to 8 s alone in a debug build. On a crowded executor, a call that needs several reruns may not get them.
