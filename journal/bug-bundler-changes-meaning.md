@@ -20,3 +20,6 @@ to fail every computed name would refuse packages that look for what is really a
 
 **Cost.** Those namespaces no longer deploy. A CommonJS file is now two modules of the bundle, and is parsed when it is first required.
 Bundles that were made before still load, with their old meaning until they are deployed again.
+
+**An independent check** of rule 163, and of the search of Maps and Sets, deployed and called 62 small apps that used about 50 npm packages. It found no false alarm. The rule fired only for
+a locale of `moment` that had not been imported.

@@ -37,3 +37,6 @@ results are named by their epoch. A package that fills a cache thus costs one mo
 and each turn of a run take 20 µs more if memos reach zod 3 or marked, and 150 µs with zod 4. [That is not billed](bug-watching-memos-breaks-limits.md). All kept their results after four runs at most.
 State that is too large to compare, that keeps changing, or that cannot be
 compared turns an engine's memos into plain calls. [The guarantees](../docs/guarantees.md#not-promised) list what is not watched.
+
+**A second check** ran 12,000 random calls with the C under AddressSanitizer. Their memos reached proxies, getters, cycles, resized and detached buffers, weak maps, promises and generators, amid
+collections. It also refused each of the first 200 allocations of a listing. There was no report, and no stale result.

@@ -22,4 +22,7 @@ and archives for 3,000 users took 18 s instead of 1.7. A new name would have dep
 **What is left.** The batch that loses such a race gets a 200, though its post is never shown (`known_issue_an_archive_that_loses_a_race_for_an_id_still_succeeds`).
 Only a guard could tell it: a function sees one snapshot, and in the loser's the id is free, exactly as in a run with no rival. The guard was tried, above.
 
+**A second check** tried it under a new name, on a running cluster. That deployed, and two guarded batches never both got 200 in 20 races, against 19 for `archive`. But `archive` cannot pass its batch on, since it
+does not hold the guard, and beside the new function it still won or lost unawares in 11 races of 20. So the race ends only if `archive` is taken away from its callers, and the attempt was dropped.
+
 The authors of replies are taken on the word of whoever holds the app's key. That is no bug: so is `user` in every function, and the same key may `reply` as anyone.

@@ -36,3 +36,7 @@ keeps. It still reads its own writes, but its remove may leave its session's las
 
 **The cost.** Such a remove reads its member, and its function runs again if that was not cached. Where an unseen add came just before the session's own, it
 errs towards the add and leaves both. A collapsed stamp has the highest ledger's number, and is no larger. Speed was not measured.
+
+**An independent check** upgraded clusters of b050f8b and of 53b0e3c. Their tokens, alone and joined, read their writes, and served retries and plain removes. A remove with `onlySeen` left its
+session's last add, until it was sent again with the answer's token (`known_issue_a_token_from_before_the_upgrade_leaves_its_sessions_last_add`). No fix is possible for a token that is old enough
+for a collapse: a lone add, and one that stands for an unseen add too, leave the same token and the same row. To leave an add is the lesser harm, as it shows and can be mended.

@@ -91,12 +91,23 @@ fn an_old_token_still_removes_its_sessions_own_add() {
     }
 }
 
+/// `token()` as a build from before rule 161 signed it.
+const OLD_TOKEN: &str = "AQAAAAAAD0JAAAAAAQyOAADgBwCDm8mohb1UqKE";
+
+/// The token and the stored add are those of the next test, in which the add stands for another too.
+#[test]
+#[should_panic(expected = "its own add was left")]
+fn known_issue_a_token_from_before_the_upgrade_leaves_its_sessions_last_add() {
+    let seen = Signer::new(&[1; 32]).read(OLD_TOKEN.as_bytes()).unwrap().seen;
+    let covered = covered_by("unhide", seen, Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+    assert!(covered.contains(Stamp::new(Time::from_millis(1100), 0)), "its own add was left");
+}
+
 #[test]
 fn a_token_from_before_the_upgrade_covers_no_add_that_an_earlier_build_collapsed() {
-    // `token()` as such a build signed it, and all that it kept of the session's add and of an unseen one at 1050.
-    let (signer, old, collapsed) =
-        (Signer::new(&[1; 32]), "AQAAAAAAD0JAAAAAAQyOAADgBwCDm8mohb1UqKE", adds(&[1100]));
-    for header in [old.into(), signer.join(old.as_bytes()).unwrap()] {
+    // All that such a build kept of the session's add and of an unseen one at 1050.
+    let (signer, collapsed) = (Signer::new(&[1; 32]), adds(&[1100]));
+    for header in [OLD_TOKEN.into(), signer.join(OLD_TOKEN.as_bytes()).unwrap()] {
         let session = signer.read(header.as_bytes()).unwrap();
         assert!(session.view.holds_all_of(&token()));
         let covered =
