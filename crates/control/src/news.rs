@@ -11,7 +11,7 @@ use wire::map::Map;
 pub struct News {
     /// Apps, settings or the council: what a gateway must have before an operator's command is done.
     pub of_serving: u64,
-    /// Those, or any node.
+    /// Those, any node, or the records that ledgers have lost.
     pub of_nodes: u64,
     /// How much a feed keeps: what ledger nodes must have before a deploy is done.
     pub of_keeps: u64,
@@ -29,7 +29,7 @@ impl News {
             News::of(new)
         } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
             News { of_keeps: self.of_keeps, ..News::of(new) }
-        } else if old.nodes != new.nodes {
+        } else if old.nodes != new.nodes || old.lost_records().ne(new.lost_records()) {
             News { of_nodes: new.version, ..self }
         } else {
             self

@@ -178,7 +178,8 @@ impl Subscriptions {
         time
     }
 
-    fn reset(&mut self, cache: &mut Cache, io: &mut dyn Io) {
+    /// Empties the cache, and subscribes afresh.
+    pub fn reset(&mut self, cache: &mut Cache, io: &mut dyn Io) {
         self.unsubscribe(cache, io);
         cache.reset(Time::ZERO);
     }

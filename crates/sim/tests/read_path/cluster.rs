@@ -31,6 +31,7 @@ pub struct Cluster {
     pub world: World,
     /// As it was at the start.
     pub map: Map,
+    pub registry: registry::Memory,
     pub executor: Address,
     pub server: Peer,
     leader: Peer,
@@ -104,7 +105,17 @@ impl Cluster {
         world.run_for(Duration::from_secs(1));
         let (map, relay) = (registry.map(), relay.get().expect("the cache has subscribed"));
         let leader = Peer::At(map.leader(0).unwrap());
-        Cluster { world, map, executor, server, leader, reader: Reader::new(region), relay, writes: 0 }
+        Cluster {
+            world,
+            map,
+            registry,
+            executor,
+            server,
+            leader,
+            reader: Reader::new(region),
+            relay,
+            writes: 0,
+        }
     }
 
     /// Returns the time at which the record was saved.

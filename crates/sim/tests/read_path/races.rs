@@ -6,8 +6,10 @@ use std::time::Duration;
 use cache_server::CacheServer;
 use causal::{Stamp, View};
 use lattice::{Change, Count, Kind, Op, Origin, Selector, Value};
+use wire::loss::Loss;
 use wire::message::publish::Publish;
 use wire::message::read::Read;
+use wire::message::replicate::{Part, Stretch};
 use wire::message::watch::Watch;
 use wire::shards::Shard;
 use wire::{Machine, Message, Peer, Settings};
@@ -131,4 +133,30 @@ fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
     cluster.world.run_for(Duration::from_secs(1));
     cluster.world.received(cluster.executor);
     assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(2)))]));
+}
+
+/// Relays start again too, but can replay from the cache's frontier, which is past the hole.
+#[test]
+fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
+    let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
+    let post = key("posts", Kind::Register, "id");
+    let written = cluster.write(vec![(post.clone(), Op::Assign(Some("1".into())))]);
+    cluster.world.run_for(Duration::from_millis(200));
+    cluster.read(&[(&post, Selector::Whole)]).unwrap();
+    let is_cached = |cluster: &mut Cluster| {
+        cluster.world.run_for(Duration::from_secs(2));
+        cluster.reader.peek((post.tag(), post.family, &post.id), cluster.reader.frontier()).is_some()
+    };
+    assert!(is_cached(&mut cluster));
+
+    let mut map = cluster.registry.map();
+    let stretch = Stretch { after: written - Duration::from_millis(1), through: written };
+    map.ledgers[0].losses.push(Loss { part: Some(Part::Records), stretch, date: written });
+    map.version += 1;
+    let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    let mut client = cluster.registry.client();
+    client.submit(swap, wire::Moment(0));
+    assert!(matches!(client.next(client.due()), Some(registry::Response::Swap(_, Ok(true)))));
+    assert!(!is_cached(&mut cluster), "it has a write that the stores may have lost");
+    assert!(cluster.read(&[(&post, Selector::Whole)]).is_ok() && is_cached(&mut cluster));
 }
