@@ -34,6 +34,8 @@ const DETOURS_ENDED: Duration = Duration::from_secs(5);
 
 pub fn acknowledge(leader: Peer, batch: Batch, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
     let epoch = batch.epoch;
+    let new = batch.entries.iter().filter(|entry| entry.time() > replica.log.last);
+    replica.fan_outs.count(new.flat_map(|entry| &entry.record.writes), cx.now());
     replica.extend(batch, cx)?;
     let (last, reserved) = (replica.log.last, replica.marks().reserved);
     cx.reply(leader, Step::Synced { epoch, last, reserved, health: replica.health(cx.files) });

@@ -34,6 +34,7 @@ mod detector;
 mod detours;
 mod disk;
 mod expiry;
+mod fan_outs;
 mod fetches;
 mod leader;
 mod node;

@@ -60,7 +60,7 @@ impl Participant {
     pub fn report(&mut self, report: &mut Report, cx: &Context) -> Option<LedgerReport> {
         let ledger = cx.ledger;
         let mut closed = Time::ZERO;
-        let claim = self.leader().map_or(0, |leader| leader.fan_outs.claim(cx.now()));
+        let claim = self.replica.fan_outs.claim(cx.now());
         report.claims.extend((claim > 0).then_some((ledger, claim)));
         report.waiting_for.extend(self.forgotten_epoch(cx).map(|epoch| {
             format!(

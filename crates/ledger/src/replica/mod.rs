@@ -29,6 +29,7 @@ use wire::map::{End, Epoch};
 use wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
 
 use crate::context::Context;
+use crate::fan_outs::FanOuts;
 
 const TIDY: Duration = Duration::from_millis(250);
 
@@ -40,6 +41,7 @@ pub struct Replica {
     pub entered: Epoch,
     /// The disk may have been emptied of a later epoch than that. This stays on the disk too (rule 130).
     pub is_blank: bool,
+    pub fan_outs: FanOuts,
     /// The chore that writes the last piece that was copied here.
     last_copy: Ticket,
     next_tidy: Moment,

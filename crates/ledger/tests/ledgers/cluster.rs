@@ -76,7 +76,7 @@ impl Machine for Controller {
                     closed: *closed,
                     room: *room,
                     headroom: *headroom,
-                    claims: reports.values().flat_map(|report| report.claims.clone()).collect(),
+                    claims: Report::greatest_claims(reports.values()),
                     ..Pulse::default()
                 };
                 io.send(from, Control::Pulse(pulse).into());

@@ -1,5 +1,8 @@
 //! What a ledger that nothing is wrong with does for executors and followers.
 
+use std::time::Duration;
+
+use causal::LedgerId;
 use causal::{Time, View};
 use hence_ledger::Tuning;
 use lattice::{Op, Place, Span};
@@ -252,6 +255,64 @@ fn rule_133_ledgers_that_each_want_more_than_their_share_take_no_more_than_there
             });
             script.wait(millis(10));
         }
-        assert!(waiting.is_empty() && (1..=2).contains(&saved), "{saved} are saved, {apart:?} apart");
+        assert_eq!((saved, waiting.len()), (2, 2), "{apart:?} apart");
+        script.registry.borrow_mut().headroom = Some(50_000);
+        let verdicts = offer(&mut script, waiting, seconds(1));
+        assert!(matches!(verdicts[..], [Verdict::StorageFull, Verdict::StorageFull]), "{verdicts:?}");
     }
+}
+
+#[test]
+fn a_fan_out_that_only_others_claims_keep_out_is_not_told_that_storage_is_full() {
+    let mut script = Script::with_ledgers(3, 2, Tuning::default());
+    script.registry.borrow_mut().headroom = Some(250_000);
+    script.wait(seconds(1));
+    let attempts = [0, 1, 2].map(|key| fan_out(&mut script, key));
+    attempts[..2].iter().for_each(|attempt| _ = stamp_of(script.ask(attempt.clone())));
+    // The stores now count both, as the claim still does.
+    script.registry.borrow_mut().headroom = Some(150_000);
+    script.wait(millis(600));
+    let verdicts = offer(&mut script, vec![(1, attempts[2].clone())], seconds(5));
+    assert!(matches!(verdicts[..], [Verdict::Saved(_)]), "{verdicts:?}");
+}
+
+#[test]
+fn fan_outs_above_the_share_wait_together_and_not_one_after_another() {
+    let mut script = Script::with_ledgers(3, 8, Tuning::default());
+    script.registry.borrow_mut().headroom = Some(2_500_000);
+    script.wait(seconds(1));
+    let attempts = Vec::from_iter((0..20).map(|key| (0, fan_out(&mut script, key))));
+    let verdicts = offer(&mut script, attempts, seconds(3));
+    assert_eq!(verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Saved(_))).count(), 20);
+}
+
+#[test]
+fn a_new_leader_counts_the_fan_outs_that_the_last_one_took() {
+    let mut script = Script::new(4, Tuning::default());
+    script.registry.borrow_mut().headroom = Some(250_000);
+    script.wait(seconds(1));
+    let [first, second, third] = [0, 1, 2].map(|key| fan_out(&mut script, key));
+    [first, second].into_iter().for_each(|attempt| _ = stamp_of(script.ask(attempt)));
+    let leader = script.members()[0];
+    script.kill(leader);
+    script.await_next_epoch();
+    script.write(9);
+    let verdicts = offer(&mut script, vec![(0, third)], seconds(1));
+    assert!(!matches!(verdicts[..], [Verdict::Saved(_)]), "the stores have no room for it");
+}
+
+/// Sends each attempt to its ledger again and again, as an executor would, and returns the verdicts that come in time.
+fn offer(script: &mut Script, mut waiting: Vec<(LedgerId, Attempt)>, time: Duration) -> Vec<Verdict> {
+    let (end, mut verdicts) = (script.world.now() + time, Vec::new());
+    while script.world.now() < end && !waiting.is_empty() {
+        waiting.retain(|(ledger, attempt)| {
+            script.submit_to(*ledger, attempt.clone());
+            script.wait(millis(20));
+            let verdict = script.verdicts().pop().expect("it is answered within a round");
+            let is_waiting = matches!(verdict, Verdict::NotNow);
+            verdicts.extend((!is_waiting).then_some(verdict));
+            is_waiting
+        });
+    }
+    verdicts
 }

@@ -1,5 +1,6 @@
 //! Nodes report to every controller, and get the map from whichever has a newer one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,7 +111,7 @@ pub struct Report {
     pub is_slow: bool,
     /// Whether a ledger node has failed to put its map's [`Keeps`] on its disk.
     pub has_unsaved_keeps: bool,
-    /// The bytes of rows that the ledgers which it leads have lately saved in fan-outs, or are about to.
+    /// The bytes of rows that its ledgers have lately saved in fan-outs, or are about to.
     pub claims: Vec<(LedgerId, u64)>,
     /// What a store has ready for an import's record.
     pub prepared: Option<Prepared>,
@@ -124,6 +125,16 @@ pub struct Report {
 }
 
 impl Report {
+    /// The most that any member of each ledger has claimed.
+    pub fn greatest_claims<'a>(reports: impl Iterator<Item = &'a Report>) -> BTreeMap<LedgerId, u64> {
+        let mut greatest = BTreeMap::new();
+        for &(ledger, bytes) in reports.flat_map(|report| &report.claims) {
+            let claim = greatest.entry(ledger).or_default();
+            *claim = bytes.max(*claim);
+        }
+        greatest
+    }
+
     pub fn has_forked(&self) -> bool {
         matches!(&self.detail, Detail::Ledger(ledgers) if ledgers.iter().any(|ledger| ledger.has_forked))
     }
@@ -271,8 +282,8 @@ pub struct Pulse {
     pub room: Room,
     /// How many more bytes of rows they have room for, if that is known.
     pub headroom: Option<u64>,
-    /// How much of that each ledger's leader has claimed, if any.
-    pub claims: Vec<(LedgerId, u64)>,
+    /// How much of that each ledger has claimed, if any.
+    pub claims: BTreeMap<LedgerId, u64>,
     /// Every range has two replicas that are up, whole and synced up to here. Zero if one has not.
     pub synced_twice: Time,
     /// The same of one replica.
