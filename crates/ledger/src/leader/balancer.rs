@@ -152,7 +152,7 @@ impl Balancer {
         }
         (learner.goal, learner.told) = (standing.and(Some(told)), marks.saved);
         let saved = Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks };
-        cx.send(node, Step::CatchUp { saved, log_bytes: replica.log.bytes() });
+        cx.send(node, Step::CatchUp { saved, copy_bytes: replica.bytes() });
         None
     }
 }

@@ -192,6 +192,12 @@ impl Replica {
         self.append(&tail, cx)
     }
 
+    /// The size of its log and its tables.
+    pub fn bytes(&self) -> u64 {
+        let tables = self.receipts.tables().filter_map(|(end, name)| self.receipts.size_of(end, name));
+        self.log.bytes() + tables.sum::<u64>()
+    }
+
     pub fn has_all_receipts(&mut self) -> bool {
         self.receipts.gap(self.log.marks.horizon.forgotten).is_none()
     }

@@ -53,10 +53,10 @@ pub enum Step {
     Probe,
     /// To a node that the leader means to move to: copy what has been saved, and say how that is
     /// going with a `Standing`. The batch is empty, and follows the last saved entry.
-    /// A node that has no room for a log of `log_bytes` does not answer.
+    /// A node that has no room for a copy of `copy_bytes` does not answer.
     CatchUp {
         saved: Batch,
-        log_bytes: u64,
+        copy_bytes: u64,
     },
     /// That node is to be a joint member for the rest of this epoch, if it is still this process.
     Enlist {
