@@ -34,3 +34,6 @@ At first that held for any cluster, and those that checks make on one or two hos
 machines with several addresses. So the marks count once the map has storage on three machines, whether up or down. Before that no placement could outlast two, as in a local cluster, and `hence status` warns.
 
 A container with a network of its own is a machine, as a virtual machine is. From inside, it is the same as the namespaces in which the checks play machines.
+
+An independent check moved the address that stood for a machine to another machine. The nodes that it left kept the mark, so the two counted as one, and the loss of a third could have stopped writes.
+They now get a mark of their own (`an_address_that_floats_to_another_machine_does_not_make_one_of_the_two`). An address that every machine has, such as a bridge's, does no harm, as no node is at it.

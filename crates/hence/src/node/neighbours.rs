@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use wire::map::{Map, NodeId};
+use wire::map::{Map, Node, NodeId};
 
 /// The addresses of this machine's interfaces. Those of the loopback interface are left out, as each stands for a machine.
 pub fn own_addresses() -> BTreeSet<IpAddr> {
@@ -43,20 +43,32 @@ pub fn mark(map: &mut Map, id: NodeId, addresses: &BTreeSet<IpAddr>) -> bool {
     let is_here = |ip| ip == own || (is_local(own) && is_local(ip));
     // A mark that still holds is kept, so that a restart needs no registry.
     let machine = if is_here(marked) { marked } else { own };
-    let unmarked =
-        map.nodes.values_mut().filter(|other| is_here(other.ip()) && other.machine_ip() != machine);
-    unmarked.map(|other| other.machine = machine).count() > 0
+    // If that address has come from another machine, the nodes that it left there need a mark of their own.
+    let is_left = |other: &Node| !is_here(other.ip()) && other.machine_ip() == machine;
+    let former = map.nodes.values().find(|other| is_left(other)).and_then(Node::ip);
+    let mut has_changed = false;
+    for other in map.nodes.values_mut() {
+        if is_left(other) {
+            (other.machine, has_changed) = (former, true);
+        } else if is_here(other.ip()) && other.machine_ip() != machine {
+            (other.machine, has_changed) = (machine, true);
+        }
+    }
+    has_changed
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::map::{Node, Role};
+    use wire::map::Role;
 
     use super::*;
 
-    #[test]
-    fn a_mark_outlasts_a_restart_but_not_a_move() {
-        let ip = |last| IpAddr::from([10, 0, 0, last]);
+    fn ip(last: u8) -> IpAddr {
+        IpAddr::from([10, 0, 0, last])
+    }
+
+    /// Each is at the address that ends in its id.
+    fn stores(count: u8) -> Map {
         let store = |last| Node {
             name: format!("s{last}"),
             zone: "z".into(),
@@ -69,7 +81,21 @@ mod tests {
             machine: None,
             has_moved: false,
         };
-        let mut map = control::found([0; 32], Default::default(), 1, (1..=4).map(store).collect());
+        control::found([0; 32], Default::default(), 1, (1..=count).map(store).collect())
+    }
+
+    #[test]
+    fn an_address_that_floats_to_another_machine_does_not_make_one_of_the_two() {
+        let mut map = stores(6);
+        mark(&mut map, 1, &[ip(1), ip(2), ip(3)].into());
+        mark(&mut map, 1, &[ip(1), ip(4)].into());
+        assert_eq!([&[1, 4][..], &[2, 3], &[1, 2, 3, 4]].map(|nodes| map.machines(nodes)), [1, 1, 2]);
+        assert!(!mark(&mut map, 3, &[ip(2), ip(3)].into()));
+    }
+
+    #[test]
+    fn a_mark_outlasts_a_restart_but_not_a_move() {
+        let mut map = stores(4);
         let (shared, bridge) = ([ip(1), ip(2), ip(9)].into(), ip(9));
         assert!(mark(&mut map, 2, &shared));
         assert!(!mark(&mut map, 1, &shared) && !mark(&mut map, 3, &[ip(3), bridge].into()));
