@@ -25,9 +25,14 @@ impl News {
     pub fn after(self, old: &Map, new: &Map) -> News {
         // A version that was skipped may have reached some nodes, and been undone since.
         let skipped = new.version != old.version + 1;
+        // Rule 152. Grants name the last edit by `of_serving`, so gateways' maps must still have that.
+        let is_forgotten =
+            new.recent_edits.last_by(self.of_serving) != old.recent_edits.last_by(self.of_serving);
         if skipped || (old.apps != new.apps && Keeps::of(old) != Keeps::of(new)) {
             News::of(new)
-        } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
+        } else if is_forgotten
+            || (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council())
+        {
             News { of_keeps: self.of_keeps, ..News::of(new) }
         } else if old.nodes != new.nodes || old.lost_records().ne(new.lost_records()) {
             News { of_nodes: new.version, ..self }

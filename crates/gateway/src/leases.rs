@@ -89,7 +89,7 @@ impl Leases {
         // A grant may have been long on its way, and the controller's count began before it left.
         let start = if causal::rules::holds(16) { asked } else { now };
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
-        let has_its_map = map_version <= self.map_version && !self.edits.contradict(map_version, last_edit);
+        let has_its_map = map_version <= self.map_version && self.edits.last_by(map_version) == last_edit;
         if now < granted.until || has_its_map {
             granted.until = granted.until.max(start + self.length);
         }

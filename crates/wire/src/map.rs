@@ -261,12 +261,6 @@ impl RecentEdits {
     pub fn last_by(&self, version: u64) -> u64 {
         self.done.iter().rfind(|&&(_, made)| made <= version).map_or(0, |&(id, _)| id)
     }
-
-    /// Whether these show that another edit was the last by that version, as after a restore of the registry.
-    pub fn contradict(&self, version: u64, last_edit: u64) -> bool {
-        let own = self.last_by(version);
-        own != last_edit && (own != 0 || self.forgotten == 0)
-    }
 }
 
 /// Who keeps a ledger for a stretch of its life.

@@ -4,6 +4,8 @@ use causal::Time;
 use registry::{Backend, Memory};
 use wire::map::{AppKey, Map};
 use wire::message::admin::{Command, Declined, Edit};
+use wire::message::control::Control;
+use wire::{Message, Moment};
 
 use crate::cluster::{Cluster, deploy, ms};
 use crate::commands::ticket;
@@ -64,6 +66,24 @@ fn a_gateway_that_was_away_until_the_restored_map_had_overtaken_its_own_is_sent_
     cluster.world.resume(away);
     cluster.world.run_for(ms(2000));
     assert_eq!(cluster.gateway(1).uplink.map().unwrap().apps["app"].keys, []);
+}
+
+/// Or the gateway would take its map for a lost one, and its lease would never return.
+#[test]
+fn a_grant_names_an_edit_that_gateways_remember_however_many_did_not_concern_them() {
+    let (mut cluster, _) = cluster_with_a_snapshot(0);
+    for id in 300..370 {
+        edit(&mut cluster, id, Edit::Drain { node: 4, draining: id % 2 == 0 }).unwrap();
+    }
+    cluster.world.run_for(ms(2000));
+    let map = cluster.gateway(0).uplink.map().unwrap().clone();
+    let renew = Control::Renew { holder: 1, council: map.council(), asked: Moment(0), floor: Time::MAX };
+    let grant = cluster.exchange(cluster.controller(0), renew, ms(20));
+    let Some(Message::Control(Control::Grant { map_version, last_edit, .. })) = grant else {
+        panic!("{grant:?}")
+    };
+    assert!(map_version <= map.version);
+    assert_eq!(map.recent_edits.last_by(map_version), last_edit);
 }
 
 #[test]

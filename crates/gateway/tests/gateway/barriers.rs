@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use hence_gateway::Call;
 use wire::Peer;
+use wire::map::RecentEdits;
 use wire::message::control::Control;
 
 use crate::rig::{MILLISECOND, Rig, call};
@@ -125,8 +126,19 @@ fn a_call_that_has_waited_for_a_lease_is_judged_by_the_new_map_even_if_that_come
 
 #[test]
 fn a_lease_does_not_return_under_a_map_that_the_registry_has_lost() {
+    a_revoked_key_is_refused_after_the_loss_of(RecentEdits::default());
+}
+
+#[test]
+fn a_lease_does_not_return_under_a_lost_map_that_has_forgotten_its_early_edits() {
+    a_revoked_key_is_refused_after_the_loss_of(RecentEdits { done: vec![(5, 10)], forgotten: 9 });
+}
+
+fn a_revoked_key_is_refused_after_the_loss_of(edits: RecentEdits) {
     let mut rig = Rig::new(1, Duration::ZERO);
-    rig.set(&[0, 1, 2], |controller| controller.map.version = 10);
+    rig.set(&[0, 1, 2], |controller| {
+        (controller.map.version, controller.map.recent_edits) = (10, edits.clone())
+    });
     rig.run(1000);
     let host = rig.world.host_of(rig.gateway);
     rig.world.pause(host);
@@ -134,7 +146,7 @@ fn a_lease_does_not_return_under_a_map_that_the_registry_has_lost() {
     rig.set(&[0, 1, 2], |controller| {
         controller.map.apps.get_mut("app").unwrap().keys.clear();
         controller.map.version = 2;
-        controller.map.recent_edits.done.push((77, 2));
+        controller.map.recent_edits = RecentEdits { done: vec![(77, 2)], forgotten: 0 };
     });
     rig.world.resume(host);
     let revoked = rig.send(call("echo", None));
