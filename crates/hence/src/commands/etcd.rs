@@ -16,6 +16,7 @@
 //! Until it has caught up, a new member runs as a child of this process, which starts afresh if it exits or hangs.
 
 use std::collections::BTreeSet;
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -69,7 +70,7 @@ impl Etcd {
             format!("{} is not one of the hosts that `hence init --registry` named", self.address)
         })?;
         let identity = self.identity(cluster, etcd, &planned, own)?;
-        Err(self.command(cluster, own, &identity)?.exec()).context(NO_ETCD)
+        Err(self.command(cluster, own, &identity, own.port)?.exec()).context(NO_ETCD)
     }
 
     /// Returns the arguments that say which member etcd is, once its disk is not empty.
@@ -89,9 +90,10 @@ impl Etcd {
             let members = Members::new(&config)?;
             let identity = Newcomer { cluster, members, planned, own, founder_name }.enter()?;
             self.set_remains_aside()?;
-            let alone =
-                EtcdConfig { endpoints: vec![format!("{}:{}", own.host, own.port)], ..config.clone() };
-            match self.start_first(self.command(cluster, own, &identity)?, alone)? {
+            // Its restart would fail a client's request, so until then it listens for none but this process.
+            let port = TcpListener::bind((resolve(&own.host)?, 0))?.local_addr()?.port();
+            let alone = EtcdConfig { endpoints: vec![format!("{}:{port}", own.host)], ..config.clone() };
+            match self.start_first(self.command(cluster, own, &identity, port)?, alone)? {
                 FirstStart::CaughtUp => return Ok(identity),
                 FirstStart::Exited => exits += 1,
                 FirstStart::Hung => eprintln!("etcd has heard from no leader, so this member begins again"),
@@ -128,11 +130,17 @@ impl Etcd {
         files.any(|file| file.file_name() != "db")
     }
 
-    fn command(&self, cluster: &Cluster, own: &Planned, identity: &[String]) -> Result<Command> {
+    fn command(
+        &self,
+        cluster: &Cluster,
+        own: &Planned,
+        identity: &[String],
+        client_port: u16,
+    ) -> Result<Command> {
         let (Planned { host, port, scheme }, listen) = (own, resolve(&own.host)?);
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
-            format!("--listen-client-urls={scheme}://{listen}:{port}"),
+            format!("--listen-client-urls={scheme}://{listen}:{client_port}"),
             format!("--advertise-client-urls={scheme}://{host}:{port}"),
             format!("--listen-peer-urls={scheme}://{listen}:{}", port + 1),
             format!("--initial-advertise-peer-urls={}", own.peer_url()),

@@ -221,6 +221,17 @@ fn a_founding_that_most_members_drop_out_of_begins_again() {
     (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
 }
 
+/// A new member is restarted once, which would fail whatever a client had asked of it.
+#[test]
+fn a_new_member_takes_no_clients_before_its_restart() {
+    let fleet = Fleet::init("etcds", 1);
+    let _member = fleet.start_faulty_member(0, r#"echo "$@" >first-start && false"#);
+    drop(fleet.ask_etcd(0, "put key value"));
+    let usual = format!("--listen-client-urls=https://{}:{} ", host(0), fleet.etcd_port);
+    let first = std::fs::read_to_string(fleet.cluster.scratch.path().join("first-start")).unwrap();
+    assert!(!first.contains(&usual), "{first}");
+}
+
 #[test]
 fn a_replacement_whose_etcd_hangs_is_made_again() {
     let fleet = Fleet::init("etcds", 3);
