@@ -26,3 +26,7 @@ that comes to another address now counts only once [that is safe for barriers](b
 **Why a replaced folder is not simply let back in.** Its start looks the same whether an operator wants it back or a supervisor has restarted it. If it took the name, the replacement would
 stop, be restarted, and take it again, and each turn would discard a copy of every range. If it waited for the replacement to fall silent, it would discard the newer copy whenever that
 was merely late or cut off, which turns a fault that heals into a lost disk. Refusing loses nothing: the cluster is as it was before the old machine booted.
+
+**Still open.** A folder that is replaced at its own address while etcd is down can later take the name back from another address
+(`known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back`). That is as if one disk had rolled back, and the newer folder is refused but unharmed. Raising the tenure
+once etcd is back would only narrow it, and was not tried: until that write, the registry is the same as if the old folder had never been replaced. Waiting for etcd closes it, but nodes are to start without it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use causal::Time;
 use wire::keeps::Keeps;
 use wire::message::control::{Amendment, Control};
-use wire::{Io, Machine, Message, Moment, Peer};
+use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const SAVE_AGAIN: Duration = Duration::from_secs(2);
 
@@ -118,5 +118,9 @@ impl Io for Unsaved<'_> {
 
     fn halt(&mut self, reason: String) {
         self.0.halt(reason);
+    }
+
+    fn find_controllers(&mut self, newer_than: u64) -> Option<Vec<Address>> {
+        self.0.find_controllers(newer_than)
     }
 }

@@ -45,7 +45,7 @@ pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Tenant};
 pub use endpoint::Endpoint;
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit, reserve_descriptors};
-pub use membership::Membership;
+pub use membership::{Membership, Whereabouts};
 pub use pinning::{pin_busy_threads, use_short_slices};
 pub use poller::{Event, Poller};
 pub use refusals::bad_greeting;

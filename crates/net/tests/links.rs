@@ -119,7 +119,7 @@ fn another_cluster_is_not_heard_even_with_the_same_certificate() {
     for tls in [None, member(&Authority::generate().unwrap())] {
         let of = |name, founding| Membership {
             cluster: ClusterId { name, founding: NonZeroU64::new(founding) },
-            tls: tls.clone(),
+            ..tls.clone().into()
         };
         let (address, ..) = echo(of(1, 1));
         let refusal = |membership| {

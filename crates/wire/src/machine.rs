@@ -67,6 +67,12 @@ pub trait Io {
 
     /// Stops the whole node at the end of this turn, saying why. Nothing further is sent.
     fn halt(&mut self, reason: String);
+
+    /// Has the process look for the controllers in the registry, if it can. Returns where they were in the last map
+    /// that it read there, if that is above this version.
+    fn find_controllers(&mut self, _newer_than: u64) -> Option<Vec<Address>> {
+        None
+    }
 }
 
 /// A protocol. A turn is any number of `receive` and `lost` calls, then one `poll`.

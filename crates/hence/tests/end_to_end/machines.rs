@@ -228,23 +228,50 @@ fn spares_come_and_go_with_disk_use() {
     fleet.cluster.wait_until_whole();
 }
 
+impl Fleet {
+    /// Starts the controller `n`, with its log under `label`, and says whether it was let in.
+    fn start_n(&self, folder: &str, machine: usize, label: &str) -> (Foreground, bool) {
+        let (port, address) = (self.cluster.ports.first, host(machine));
+        let words = format!(
+            "join --name n --zone z --port {port} --roles controller --address {address} --data {folder}"
+        );
+        let log = self.cluster.scratch.path().join(format!("{label}.log"));
+        let node = Foreground::start(&mut self.cluster.command(&words), &log);
+        eventually("it joins or is refused", || {
+            ["is node", "has taken the place of n"]
+                .iter()
+                .any(|it| self.log(label).contains(it))
+                .then_some(())
+        });
+        (node, self.log(label).contains("is node"))
+    }
+}
+
+#[test]
+#[should_panic(expected = "it took the name back")]
+fn known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back() {
+    let fleet = Fleet::init("etcd", 1);
+    let etcd = fleet.start("etcd", 0);
+    let (old, _other) = (fleet.start_n("n", 0, "first"), fleet.join(2, "controller"));
+    eventually("the other has the map", || {
+        fleet.cluster.nodes("controller").iter().any(|node| node.id != "n" && node.up).then_some(())
+    });
+    drop(old);
+    eventually("the other answers", || {
+        fleet.cluster.command("status").output().ok().filter(|it| it.status.success())
+    });
+    drop(etcd);
+    succeeds(Command::new("mv").args(["n", "old"]).current_dir(&fleet.cluster.scratch));
+    let _new = fleet.start_n("n", 0, "replacement");
+    let _etcd = fleet.start("etcd", 0);
+    assert!(!fleet.start_n("old", 1, "elsewhere").1, "it took the name back");
+}
+
 #[test]
 fn a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_from_another() {
     let fleet = Fleet::init("etcd", 1);
     let _etcd = fleet.start("etcd", 0);
-    let log = |label: &str| fleet.cluster.scratch.path().join(format!("{label}.log"));
-    let said = |label: &str| std::fs::read_to_string(log(label)).unwrap();
-    let start = |folder: &str, machine: usize, label: &str| {
-        let (port, address) = (fleet.cluster.ports.first, host(machine));
-        let words = format!(
-            "join --name n --zone z --port {port} --roles controller --address {address} --data {folder}"
-        );
-        let node = Foreground::start(&mut fleet.cluster.command(&words), &log(label));
-        eventually("it joins or is refused", || {
-            ["is node", "has taken the place of n"].iter().any(|it| said(label).contains(it)).then_some(())
-        });
-        (node, said(label).contains("is node"))
-    };
+    let start = |folder, machine, label| fleet.start_n(folder, machine, label);
     assert!(start("old", 0, "first").1);
     assert!(start("new", 0, "replacement").1);
     assert!(!start("old", 1, "elsewhere").1);
@@ -269,6 +296,22 @@ fn a_controller_that_has_lost_its_disk_starts_while_etcd_is_down() {
 
     let _replacement = fleet.join(1, "controller");
     eventually("it starts", || fleet.log("join-1").contains("is node").then_some(()));
+}
+
+#[test]
+fn running_nodes_find_their_controllers_when_all_of_those_have_moved() {
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let first = fleet.start_n("n", 3, "first");
+    let _others = [0, 1, 2].map(|machine| fleet.join(machine, "storage,gateway,executor"));
+    fleet.wait_until_serving(4);
+    let mut client = fleet.client();
+    client.write(json!([["counter.add", "a", 1]]));
+
+    drop(first);
+    let _moved = fleet.start_n("n", 4, "moved");
+    fleet.wait_until_serving(4);
+    assert_eq!(client.write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([2]));
 }
 
 #[test]
