@@ -8,6 +8,9 @@ A hole may lie before them. The replay then succeeded, and the cache kept every 
 
 **Fix** (rule 177). A new loss is news to cache servers, and one that hears of it empties its cache.
 
+**Memos too.** A later seed (5400456 at 72d0a22) read a maximum through a memo as 45,579, and in the same request as 29,673. The higher write had been lost with the end of a log. The store, which never had it,
+said that the key was unchanged since before the memo was made. Rows that are cached after a loss now claim nothing from before it.
+
 **Test.** `rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up`.
 
 **Cost.** Each recovery that records a loss sends the map to every gateway, agent and cache server. Until a cache server has it, that machine may still show such a write.

@@ -141,10 +141,11 @@ fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
     let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
     let post = key("posts", Kind::Register, "id");
     let written = cluster.write(vec![(post.clone(), Op::Assign(Some("1".into())))]);
-    cluster.world.run_for(Duration::from_millis(200));
+    // The stores fold it meanwhile, so that the loss changes nothing in what they say.
+    cluster.world.run_for(cluster.map.settings.history);
     cluster.read(&[(&post, Selector::Whole)]).unwrap();
     let is_cached = |cluster: &mut Cluster| {
-        cluster.world.run_for(Duration::from_secs(2));
+        cluster.world.run_for(Duration::from_millis(50));
         cluster.reader.peek((post.tag(), post.family, &post.id), cluster.reader.frontier()).is_some()
     };
     assert!(is_cached(&mut cluster));
@@ -157,6 +158,9 @@ fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
     let mut client = cluster.registry.client();
     client.submit(swap, wire::Moment(0));
     assert!(matches!(client.next(client.due()), Some(registry::Response::Swap(_, Ok(true)))));
-    assert!(!is_cached(&mut cluster), "it has a write that the stores may have lost");
+    let before = (0..40).find_map(|_| Some(cluster.reader.frontier()).filter(|_| !is_cached(&mut cluster)));
+    let before = before.expect("it has a write that the stores may have lost");
     assert!(cluster.read(&[(&post, Selector::Whole)]).is_ok() && is_cached(&mut cluster));
+    let (name, now) = ((post.tag(), post.family, post.id.as_str()), cluster.reader.frontier());
+    assert!(cluster.reader.find_unchanged(name, before, now).is_none(), "a memo of that write would be used");
 }
