@@ -249,7 +249,7 @@ the experiment keeps the lowest. Moves in the middle of the test may fit better,
 | Test | Now |
 |---|---|
 | `read_errors_on_every_store_cost_nothing_once_they_have_passed` had 6 seeds, not 12 | **Restored.** All 12 pass, with no change to the system |
-| The simulation excused a halt after a read error, or after any damage | **Narrowed.** Damage excuses none. A read error excuses only a store that cannot open its disk while the errors still last. With no excuse, 2 of about 15,000 seeds failed, both in that way: such a store stops after `--repair-after-s` on purpose, so that it is replaced |
+| The simulation excused a halt after a read error, or after any damage | **Narrowed.** Damage excuses none. A read error excuses only a store that cannot open its disk while the errors still last. With no excuse, 3 of about 13,000 seeds failed, and the two that were traced did so in that way: such a store stops after `--repair-after-s` on purpose, so that it is replaced |
 | A simulated key cost 300 µs, not 600 | **Restored, but for the shortest request limit**, where the first form was wrong: see below |
 | With `--recover-after-s`, only one machine may lose both a log's end and its watermark | **Not restored: the first form was wrong.** See below |
 

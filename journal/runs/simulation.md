@@ -1,5 +1,26 @@
 # Long runs of the simulation
 
+## With real losses
+
+Each run of unused seeds also had a tenth as many with `--focus caches`, of which none failed. Those marked * were of work in progress on top of that commit.
+
+| Commit | Seeds | From | Failed |
+|---|--:|--:|---|
+| 53b0e3c | 5,000 | 5030000 | None |
+| 53b0e3c*, with every key at 600 µs | 4,000 | 5100000 | 2: [audits that no store could answer in time](changed-fault-tests.md#four-that-were-still-looser-than-at-first) |
+| Just before fd32f70* | 3,000 | 5200000 | None |
+| c2b5a63 | 1,800 | 5300000 | None |
+| fe8c3b2 | 2,700 | 5302000 | 2: [410s after a recovery that lost nothing](../bug-stalls-around-losses.md), and a store that rightly stopped |
+| Just before d62b9a6* | 1,800 | 5305000 | 2: stores that rightly stopped (d328145) |
+| fd32f70, and again 3fb9529 | 2,000 | 0 | None |
+
+The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
+[a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
+Its other failures were its own: it had not allowed for keys whose receipts were lost, for repeats of an import's record, or for a range that waits for a better replica.
+
+At 72d0a22, 2 of 1,500 of its seeds from 5400000 failed. One was the memo. **In 5400484 the model still seems to be wrong:** a salvaged key kept a write from between an import's record and its repeat,
+which the model takes for given up. So the series is not in `scripts/test`, but for its first six seeds.
+
 ## After the reviews of b050f8b
 
 The fixes for what those reviews found brought new failures, about one seed in 400 at first. These runs are far shorter than those below, and so
