@@ -12,9 +12,11 @@ and caches start afresh. The others keep their own rows meanwhile, so it can be 
 **Tried and undone before.** A controller settled the span again by itself. A value that had been read then vanished with nobody asked and no
 cache told, and stores that were 65% full never finished their copies. Both have tests.
 
-**What stays.** A store whose disk fills drops its disputed rows once every range has one whole replica. One of the two could wait for the other,
-but a store does not know which of a range's replicas are whole, and two that each waited would leave one copy for good. That was not built:
-`known_issue_full_stores_keep_no_older_rows_while_they_copy_after_a_loss`.
+**An independent check** fixed two things. Stores whose disks filled all dropped their disputed rows at once. Controllers now say which stores
+are settling, and those that share a range take turns by number (rule 144, `rule_144_full_stores_take_turns_to_drop_their_older_rows`). One that is
+down is not waited for, as the range would then never have a second current copy. This costs `Pulse::settling`, and a full store that waits for its turn has writes refused.
+And `hence ledger recover` exited with 0 though it had left ranges unreadable, or stores standing at the loss. It now fails then
+(`a_recovery_succeeds_while_stores_copy_but_not…`). Copies that are merely slow are no failure, as every key is served.
 
 **Tests.** `rule_140_a_range_outlasts_the_store_that_had_most_of_a_loss` and `older_rows_stay_until_those_that_were_chosen_have_been_copied`.
 

@@ -32,3 +32,5 @@ record wrote only to `a`, and one in which it wrote to `a` and `b`. In both, `a`
 `b`'s were down. A store is sent only its own ranges' part, so every disk that is left is the same in both runs. Nothing can supply `b`, or
 take `a` back. To prevent it, no store could fold until every range's stores had the record on disk, so one range that is down
 would stop all the others.
+An independent check agreed. Keeping each fold apart would let stores go back to a time that all have reached, but that gives up acknowledged
+writes which still have a copy, and most of those are whole requests.

@@ -20,24 +20,33 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    pub fn of(map: &Map) -> Lineage {
-        Lineage {
-            epochs: map.ledgers.iter().map(|epoch| (epoch.number, epoch.branches.clone())).collect(),
-            unproven: map.ledgers.iter().map(|epoch| epoch.unproven.clone()).collect(),
-        }
+    /// The map's epochs, or its own where they have come from those: the registry may have been restored, and
+    /// its ledger may yet go another way (rule 143).
+    pub fn following(&self, map: &Map) -> Lineage {
+        let mut known = self.epochs(Time::ZERO);
+        let later = |recorded: &Epoch| {
+            let is_later = |own: &Epoch| own.number > recorded.number && !own.has_diverged_from(recorded);
+            known.next().filter(is_later).unwrap_or_else(|| recorded.clone())
+        };
+        let epochs = map.ledgers.iter().map(later);
+        let (epochs, unproven) = epochs.map(|it| ((it.number, it.branches), it.unproven)).unzip();
+        Lineage { epochs, unproven }
     }
 
     /// Its epochs that are on other branches than the map's, as far as it knows them. They have stamped up to `base`.
     pub fn forks(&self, map: &Map, base: Time) -> Vec<(LedgerId, Epoch)> {
-        let own = self.epochs.iter().cloned().enumerate().map(|(ledger, (number, branches))| Epoch {
+        let pairs = (0..).zip(self.epochs(base).zip(&map.ledgers));
+        let forks = pairs.filter(|(_, (own, recorded))| own.has_diverged_from(recorded) && rules::holds(72));
+        forks.map(|(ledger, (own, _))| (ledger, own)).collect()
+    }
+
+    fn epochs(&self, start: Time) -> impl Iterator<Item = Epoch> {
+        self.epochs.iter().cloned().enumerate().map(move |(ledger, (number, branches))| Epoch {
             number,
             branches,
             unproven: self.unproven.get(ledger).cloned().unwrap_or_default(),
-            start: base,
+            start,
             ..Epoch::default()
-        });
-        let pairs = (0..).zip(own.zip(&map.ledgers));
-        let forks = pairs.filter(|(_, (own, recorded))| own.has_diverged_from(recorded) && rules::holds(72));
-        forks.map(|(ledger, (own, _))| (ledger, own)).collect()
+        })
     }
 }

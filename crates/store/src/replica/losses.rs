@@ -7,6 +7,7 @@
 use causal::{LedgerId, Time};
 use lattice::spans::Spans;
 use wire::loss::{Prefix, Remnant};
+use wire::map::NodeId;
 use wire::message::replicate::Stretch;
 
 use super::Replica;
@@ -121,6 +122,13 @@ impl Replica {
             kept.standing == Standing::Agreed && kept.base.is_some() && kept.newest.of(ledger) <= loss.after
         });
         Spans::from_iter(rows.flat_map(|kept| kept.spans.iter())).difference(self.rereader.unreadable())
+    }
+
+    /// Whether it may drop disputed rows to make room. Of the `settling` stores that share a range, the one with the
+    /// lowest number goes first, and the others keep theirs until it has its copies (rule 144).
+    pub(super) fn has_turn(&self, settling: &[NodeId]) -> bool {
+        let own = || self.map.ranges.iter().filter(|range| range.needs(self.node));
+        !settling.iter().any(|&other| other < self.node && own().any(|range| range.needs(other)))
     }
 
     /// What it has of each loss that the ledgers have not trimmed, where that can no longer change.

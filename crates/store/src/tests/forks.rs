@@ -1,6 +1,8 @@
 //! A ledger has forked, and a store has folded a write of the other branch (rule 72).
 
+use wire::loss::Loss;
 use wire::map::{Branch, Epoch};
+use wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
 use super::damage::{assert_whole, has_value, put_extra, recover, seconds, start_all};
@@ -74,4 +76,31 @@ fn replicas_that_all_knew_the_other_branch_are_alike_after_a_recovery() {
     assert!(cluster.problems().is_empty(), "the replicas differ");
     assert_eq!(has_value(&mut cluster, "doomed"), Some(false));
     assert_whole(&mut cluster);
+}
+
+/// Stores are at work under the restored map, and may restart, before its ledger begins the epoch that shows the fork.
+#[test]
+fn rule_143_a_store_does_not_forget_its_branch_under_a_map_from_before_it() {
+    for (restarted, has_loss) in [(0, false), (3, false), (3, true)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        let begin = |cluster: &mut Cluster, restarted, branches: &[Branch]| {
+            let number = branches.len() as u64;
+            change_epoch(cluster, restarted, |epoch| {
+                (epoch.number, epoch.branches) = (number, branches.into())
+            });
+            cluster.world.run_for(seconds(3));
+        };
+        begin(&mut cluster, 0, &[FOUNDING, Branch { first: 2, run: 2 }]);
+        (0..2).for_each(|_| begin(&mut cluster, restarted, &[FOUNDING]));
+        assert_eq!(cluster.ledger().objections, 0);
+        let closed = cluster.ledger().closed;
+        let stretch = Stretch { after: closed, through: closed + seconds(1) };
+        change_epoch(&mut cluster, 0, |epoch| {
+            epoch.number = 2;
+            epoch.branches.push(Branch { first: 2, run: 3 });
+            epoch.losses.extend(has_loss.then_some(Loss { part: None, stretch, date: closed }));
+        });
+        cluster.world.run_for(seconds(1));
+        assert_eq!(cluster.ledger().objections == 0, has_loss);
+    }
 }

@@ -129,27 +129,44 @@ fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
     assert_whole(&mut cluster);
 }
 
-/// Both others drop their older rows for room, though one could have waited for the other's copy.
+/// The store that had most of the loss loses its disk, earlier or later in the others' copies.
 #[test]
-#[should_panic(expected = "a key that two disks had is gone")]
-fn known_issue_full_stores_keep_no_older_rows_while_they_copy_after_a_loss() {
+fn rule_144_full_stores_take_turns_to_drop_their_older_rows() {
+    for tenths in [20, 50, 100, 150] {
+        let mut cluster = with_large_values(85);
+        cluster.limit_copies(200_000);
+        let mut cluster = after_a_loss(cluster);
+        let has_dropped = |(_, disk): &(_, MemoryDisk)| {
+            let version = open(&disk.fork()).version();
+            version.set_aside.iter().any(|it| it.standing.is_disputed() && it.base.is_none())
+        };
+        for _ in 0..tenths {
+            if !cluster.stores[1..].iter().all(has_dropped) {
+                cluster.world.run_for(Duration::from_millis(100));
+            }
+        }
+        restart(&mut cluster, 0, MemoryDisk::wipe);
+        cluster.world.run_for(seconds(8));
+        recover(&mut cluster);
+        cluster.world.run_for(seconds(4));
+        let family = lattice::Family::new("test", "large", Kind::Register);
+        let is_kept =
+            |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
+        assert!((0..100).all(is_kept), "a key that two disks had is gone after {tenths}");
+        cluster.limit_copies(0);
+        cluster.run(seconds(15));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_full_store_does_not_wait_for_the_turn_of_one_that_is_down() {
     let mut cluster = with_large_values(85);
     cluster.limit_copies(200_000);
     let mut cluster = after_a_loss(cluster);
-    let has_dropped = |(_, disk): &(_, MemoryDisk)| {
-        open(&disk.fork()).version().set_aside.iter().any(|it| it.standing.is_disputed() && it.base.is_none())
-    };
-    for _ in 0..100 {
-        if !cluster.stores[1..].iter().all(has_dropped) {
-            cluster.world.run_for(Duration::from_millis(100));
-        }
-    }
-    restart(&mut cluster, 0, MemoryDisk::wipe);
-    cluster.world.run_for(seconds(8));
-    recover(&mut cluster);
-    cluster.world.run_for(seconds(4));
-    let family = lattice::Family::new("test", "large", Kind::Register);
-    let is_kept =
-        |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
-    assert!((0..100).all(is_kept), "a key that two disks had is gone");
+    cluster.world.run_for(seconds(3));
+    cluster.world.kill(cluster.stores[1].0);
+    cluster.limit_copies(0);
+    cluster.run(seconds(15));
+    assert!(open(&cluster.stores[2].1.fork()).version().set_aside.is_empty());
 }

@@ -135,6 +135,11 @@ impl Report {
         greatest
     }
 
+    /// Whether a store [is settling](Missing::is_settling), or has yet to say.
+    pub fn is_settling(&self) -> bool {
+        self.missing.as_ref().is_none_or(|missing| missing.is_settling)
+    }
+
     pub fn has_forked(&self) -> bool {
         matches!(&self.detail, Detail::Ledger(ledgers) if ledgers.iter().any(|ledger| ledger.has_forked))
     }
@@ -288,6 +293,8 @@ pub struct Pulse {
     pub synced_twice: Time,
     /// The same of one replica.
     pub synced_once: Time,
+    /// The stores that are up and [are settling](Report::is_settling).
+    pub settling: Vec<NodeId>,
     /// The highest time that the controller, or any store that it has heard, knows some ledger to have closed.
     pub closed: Time,
     /// The ledgers that this controller remembers to have got further than its map says.
