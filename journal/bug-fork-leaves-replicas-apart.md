@@ -12,3 +12,6 @@ span. Those have least of the branch that was given up, and are sent most of the
 **Test.** `replicas_that_all_knew_the_other_branch_are_alike_after_a_recovery`.
 
 **Cost.** Such ranges are copied again, and cannot be read until one of the two commands has run to its end.
+
+**An independent check** forked two ledgers of a real cluster under load. The command took 9 s, `hence verify` passed, and every write that was
+acknowledged since was there. But the stores first had to [notice the fork](bug-store-forgets-its-branch.md).

@@ -17,6 +17,7 @@ are settling, and those that share a range take turns by number (rule 144, `rule
 down is not waited for, as the range would then never have a second current copy. This costs `Pulse::settling`, and a full store that waits for its turn has writes refused.
 And `hence ledger recover` exited with 0 though it had left ranges unreadable, or stores standing at the loss. It now fails then
 (`a_recovery_succeeds_while_stores_copy_but_not…`). Copies that are merely slow are no failure, as every key is served.
+Imports, trims and restarts during a salvage lost nothing (`a_salvage_loses_no_later_write_to_an_import_or_a_restart`). A store that misses the record needs the command run again.
 
 **Tests.** `rule_140_a_range_outlasts_the_store_that_had_most_of_a_loss` and `older_rows_stay_until_those_that_were_chosen_have_been_copied`.
 

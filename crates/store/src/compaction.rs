@@ -18,9 +18,13 @@
 //! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
 //!   are largely dead.
 //!
+//! A step cannot end within an id. One that has proved too large for the free space is **passed over** until there is more
+//! room or a sweep begins. Its merge stays under way, and all other places are merged and swept.
+//!
 //! A run is never merged while the history needs the rows from before it. Old snapshots can therefore
 //! be read from the current runs, and keep no replaced table on the disk.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,7 +126,12 @@ pub struct Collector {
     emptying: BTreeSet<u64>,
     /// Without it, files of blobs are emptied at full speed.
     pace: Option<Pace>,
+    oversized: Oversized,
 }
+
+/// The places that are passed over, each with the free bytes that were too few for it. That is in merges, or else in
+/// rewriting one run, whose id comes first.
+type Oversized = BTreeMap<(Option<u64>, Place), u64>;
 
 /// Spreads the emptying of the files of blobs that a sweep has left over the time that remains for it.
 struct Pace {
@@ -207,6 +216,13 @@ struct Step {
     max_tables: u64,
 }
 
+impl Step {
+    /// The id of its input, if it has only one.
+    fn run(&self) -> Option<u64> {
+        Some(self.merge.output).filter(|&output| self.merge.inputs == [output])
+    }
+}
+
 /// What merging a span of all runs would do.
 struct Audit {
     span: Span,
@@ -222,28 +238,24 @@ struct Audit {
     dead_in: BTreeSet<u64>,
 }
 
+impl Audit {
+    fn of_nothing(span: Span) -> Audit {
+        Audit { span, dead: 0, rewritten: 0, read: 0, has_deleted: false, dead_in: BTreeSet::new() }
+    }
+}
+
 /// Takes the most useful step, and returns whether there was one.
 pub fn step(engine: &Engine, limits: Limits, collector: &mut Collector) -> Result<bool> {
-    let version = engine.version();
-    let mut planner = Planner { engine, version: &version, limits, relocated: BTreeSet::new() };
-    let wasteful = planner.wasteful_blob_files();
-    if !wasteful.is_empty() {
-        collector.pace = None;
-        return engine.commit(|version| version.purge.blob_files.extend(wasteful)).map(|()| true);
+    if !collector.oversized.is_empty() {
+        let free = engine.free_bytes()?;
+        collector.oversized.retain(|_, too_few| free <= *too_few + engine.sizes.table);
     }
-    planner.relocated = planner.blob_files_to_empty();
-    let mut step = planner.wasteful_table();
-    if limits.garbage < MAX_GARBAGE && version.runs.len() < MAX_RUNS / 2 {
-        step = step.or_else(|| planner.table_with_relocated_blobs());
-    }
-    step = step
-        .or_else(|| planner.smallest_merge())
-        .or_else(|| planner.table_with_relocated_blobs().filter(|_| planner.are_blobs_due(collector)));
-    match step {
-        Some(step) => planner.take(step, |_, _| {}).map(|_| true),
-        // No merge is under way, so any span of all runs may be merged.
-        None => Ok(planner.collect(collector)? || planner.sweep(collector)?),
-    }
+    let (version, known) = (engine.version(), collector.oversized.len());
+    let oversized = std::mem::take(&mut collector.oversized).into();
+    let mut planner = Planner { engine, version: &version, limits, relocated: BTreeSet::new(), oversized };
+    let outcome = planner.step(collector);
+    collector.oversized = planner.oversized.into_inner();
+    if collector.oversized.len() > known { Ok(true) } else { outcome }
 }
 
 struct Planner<'a> {
@@ -252,9 +264,38 @@ struct Planner<'a> {
     limits: Limits,
     /// The files of blobs that are being emptied.
     relocated: BTreeSet<u64>,
+    oversized: RefCell<Oversized>,
 }
 
 impl Planner<'_> {
+    fn step(&mut self, collector: &mut Collector) -> Result<bool> {
+        let wasteful = self.wasteful_blob_files();
+        if !wasteful.is_empty() {
+            collector.pace = None;
+            return self.engine.commit(|version| version.purge.blob_files.extend(wasteful)).map(|()| true);
+        }
+        self.relocated = self.blob_files_to_empty();
+        let mut step = self.wasteful_table();
+        if self.limits.garbage < MAX_GARBAGE && self.version.runs.len() < MAX_RUNS / 2 {
+            step = step.or_else(|| self.table_with_relocated_blobs());
+        }
+        step = step
+            .or_else(|| self.smallest_merge())
+            .or_else(|| self.table_with_relocated_blobs().filter(|_| self.are_blobs_due(collector)));
+        match step {
+            Some(step) => self.take(step, |_, _| {}).map(|_| true),
+            // No merge can go on, so any span of all runs may be merged.
+            None => Ok(self.collect(collector)? || self.sweep(collector)?),
+        }
+    }
+
+    /// The first part of `span` in which no place is passed over, by a merge or by the rewriting of one `run`.
+    fn first_part(&self, span: Span, run: Option<u64>) -> Option<Span> {
+        let oversized = self.oversized.borrow();
+        let passed = oversized.keys().filter(|it| it.0 == run).map(|&(_, it)| Span { first: it, last: it });
+        Spans::from_iter(passed).complement().within(span).next()
+    }
+
     fn is_input(&self, run: &Run) -> bool {
         self.version.merges.iter().any(|merge| merge.inputs.contains(&run.id))
     }
@@ -268,10 +309,13 @@ impl Planner<'_> {
     /// A step that rewrites, where it is, the first table that is wanted.
     fn rewrite(&self, is_wanted: impl Fn(&Run, &Slice) -> bool) -> Option<Step> {
         self.version.runs.iter().find_map(|run| {
-            let first = run.slices.iter().find(|slice| is_wanted(run, slice))?;
-            let last = run.slices.iter().rfind(|slice| Arc::ptr_eq(&slice.table, &first.table))?;
-            let merge = Merge { inputs: vec![run.id], output: run.id };
-            Some(Step { merge, span: Span { first: first.span.first, last: last.span.last }, max_tables: 1 })
+            run.slices.iter().filter(|slice| is_wanted(run, slice)).find_map(|first| {
+                let last = run.slices.iter().rfind(|slice| Arc::ptr_eq(&slice.table, &first.table))?;
+                let span =
+                    Span { first: self.first_part(first.span, Some(run.id))?.first, last: last.span.last };
+                let merge = Merge { inputs: vec![run.id], output: run.id };
+                Some(Step { merge, span: self.first_part(span, Some(run.id))?, max_tables: 1 })
+            })
         })
     }
 
@@ -291,8 +335,7 @@ impl Planner<'_> {
     }
 
     fn table_with_relocated_blobs(&self) -> Option<Step> {
-        let &first = self.relocated.first()?;
-        self.rewrite(|_, slice| slice.table.blob_file(first).is_some())
+        self.relocated.iter().find_map(|&file| self.rewrite(|_, slice| slice.table.blob_file(file).is_some()))
     }
 
     /// Whether the emptying of files of blobs is behind its pace, or has none.
@@ -374,7 +417,7 @@ impl Planner<'_> {
         let left = |merge: &Merge| {
             merge.inputs.iter().filter_map(|&id| self.version.run(id)).map(|run| run.row_bytes()).sum::<f64>()
         };
-        merges.min_by_key(|merge| left(merge) as u64).and_then(|merge| self.next_step(merge))
+        merges.filter_map(|merge| self.next_step(merge)).min_by_key(|step| left(&step.merge) as u64)
     }
 
     /// Groups adjacent runs. The oldest tier ends with the newest run that is nearly the largest.
@@ -416,13 +459,13 @@ impl Planner<'_> {
     }
 
     fn next_step(&self, merge: Merge) -> Option<Step> {
-        let inputs = merge.inputs.iter().filter_map(|&id| self.version.run(id)?.slices.first());
-        let first = inputs.map(|slice| slice.span.first).min()?;
+        let start = |run: &Arc<Run>| run.slices.iter().find_map(|slice| self.first_part(slice.span, None));
+        let first = merge.inputs.iter().filter_map(|&id| start(self.version.run(id)?)).min()?.first;
         // A span that was copied in behind the merge is a step of its own.
         let output = self.version.run(merge.output).into_iter().flat_map(|run| &run.slices);
         let next = output.map(|slice| slice.span.first).find(|&place| place > first);
         let last = Place(next.map_or(u64::MAX, |place| place.0 - 1));
-        Some(Step { merge, span: Span { first, last }, max_tables: 1 })
+        Some(Step { merge, span: self.first_part(Span { first, last }, None)?, max_tables: 1 })
     }
 
     /// All the runs that the history allows to be merged.
@@ -502,7 +545,9 @@ impl Planner<'_> {
             bytes += slice.row_bytes();
             bytes >= sizes.table as f64 / 2.0
         });
-        let mut span = Span { first, last: end.map_or(Place(u64::MAX), |slice| slice.span.last) };
+        let span = Span { first, last: end.map_or(Place(u64::MAX), |slice| slice.span.last) };
+        let alone = if let [run] = self.old_runs() { Some(run.id) } else { None };
+        let Some(mut span) = self.first_part(span, alone) else { return Ok(Audit::of_nothing(span)) };
         let inputs = Vec::from_iter(self.old_runs().iter().map(|run| run.within(&span.into())));
         let (mut merger, mut pacer) = (Merger::new(inputs, true)?, Pacer::default());
         let (mut kept, mut rewritten, mut blobs_kept) = (0, 0, BTreeMap::new());
@@ -555,7 +600,17 @@ impl Planner<'_> {
         let Some(mut first) = sweep.next else {
             let cut = self.version.cut_tables();
             let step = self.rewrite(|_, slice| cut.contains(&slice.table.file.number()));
-            return step.map_or(Ok(false), |step| self.take(step, |_, _| {}).map(|_| true));
+            return match step {
+                Some(step) => self.take(step, |_, _| {}).map(|_| true),
+                // What is left of those tables is passed over, so another sweep must follow.
+                None => self
+                    .engine
+                    .commit(|version| {
+                        version.end_sweep();
+                        version.purge.oldest_change.get_or_insert(now);
+                    })
+                    .map(|()| true),
+            };
         };
         // Half of `purge_after` is left for the sweep and for the blobs, which share it by their bytes.
         let rows = self.version.runs.iter().map(|run| run.row_bytes()).sum::<f64>();
@@ -566,8 +621,11 @@ impl Planner<'_> {
             return Ok(false);
         }
         let after = |last: Place| last.0.checked_add(1).map(Place);
-        let pass =
-            |version: &mut Version, last| version.purge.sweep = Some(Sweep { next: after(last), ..sweep });
+        let is_partial = !self.oversized.borrow().is_empty();
+        let pass = |version: &mut Version, last| {
+            version.purge.sweep = Some(Sweep { next: after(last), ..sweep });
+            version.purge.oldest_change = version.purge.oldest_change.or(is_partial.then_some(now));
+        };
         for audits in 1.. {
             let Audit { span, has_deleted, dead_in, .. } = self.audit(first)?;
             if has_deleted {
@@ -591,6 +649,7 @@ impl Planner<'_> {
         let start = self.version.purge.oldest_change.map(|time| self.limits.next_sweep(time));
         let Some(start) = start.filter(|&start| start <= now) else { return Ok(false) };
         tracing::info!("the store begins a sweep of its rows, to remove deleted data");
+        self.oversized.borrow_mut().clear();
         self.engine.commit(|version| {
             let fold = version.runs.iter().map(|run| run.fold).max().unwrap_or(0);
             version.purge.sweep = Some(Sweep { start, fold, next: Some(Place(0)) });
@@ -602,12 +661,35 @@ impl Planner<'_> {
     /// Takes a step, and returns the last place that it came to. Unless the step turns out to be in vain,
     /// `note` is given that place and the version that is about to be committed.
     fn take(&self, step: Step, note: impl FnOnce(&mut Version, Place)) -> Result<Place> {
+        let (free, mut current, mut largest) = (self.engine.free_bytes()?, (0, Place(0)), (0, Place(0)));
+        let mut count = |place, bytes| {
+            current = (bytes + if place == current.1 { current.0 } else { 0 }, place);
+            largest = largest.max(current);
+        };
+        let run = step.run();
+        let outcome = self.write(step, free, &mut count, note);
+        if let (Err(Fault::Full(_)), (bytes, place)) = (&outcome, largest)
+            && bytes > self.engine.sizes.table.max(free / 2)
+        {
+            tracing::warn!(free, "the rows of one id do not fit in the free space, so they are not merged");
+            self.oversized.borrow_mut().insert((run, place), free);
+        }
+        outcome
+    }
+
+    /// The work of [`Planner::take`]. It tells `count` the place and the size of each row that it writes.
+    fn write(
+        &self,
+        step: Step,
+        free: u64,
+        count: &mut dyn FnMut(Place, u64),
+        note: impl FnOnce(&mut Version, Place),
+    ) -> Result<Place> {
         let (Planner { engine, version, .. }, Step { merge, mut span, max_tables }) = (self, step);
         let inputs = Vec::from_iter(merge.inputs.iter().filter_map(|&id| version.run(id)));
         // To fill the disk in vain would hold up folds, and the ledgers that share it.
         let all = Vec::from_iter(inputs.iter().flat_map(|run| run.within(&span.into())));
         let rows = all.iter().map(Slice::row_bytes);
-        let free = engine.free_bytes()?;
         if free < engine.sizes.table.min(rows.sum::<f64>() as u64) {
             return Err(Fault::Full("there is no room for a step of compaction".into()));
         }
@@ -624,7 +706,15 @@ impl Planner<'_> {
                 span.last = Place(next.0 - 1);
                 break;
             }
-            if !merger.step(&mut |key, cell| writer.push(key, cell))? {
+            let mut push = |key: RowKey, cell: Cell| {
+                let is_moved = matches!(cell, Cell::Blob(it) if writer.relocated.contains(&it.file.number()));
+                count(
+                    key.place,
+                    key.stored_bytes() + if is_moved { cell.length() } else { cell.stored_bytes() },
+                );
+                writer.push(key, cell)
+            };
+            if !merger.step(&mut push)? {
                 break;
             }
             pacer.tick();

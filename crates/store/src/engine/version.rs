@@ -383,6 +383,13 @@ impl Version {
         usage
     }
 
+    /// Has the files of blobs emptied that hold a dead value. That is known exactly where no table is cut.
+    pub fn end_sweep(&mut self) {
+        let with_dead_values = self.blob_usage().into_iter().filter(|(_, (length, used))| used < length);
+        self.purge.blob_files.extend(with_dead_values.map(|(number, _)| number));
+        self.purge.sweep = None;
+    }
+
     /// Forgets the merges that are done, and whatever else has become empty.
     pub(super) fn tidy(&mut self) {
         let empty: BTreeSet<u64> =
@@ -394,11 +401,8 @@ impl Version {
 
         let blobs = self.blob_usage();
         self.purge.blob_files.retain(|number| blobs.contains_key(number));
-        // Once no table is cut, the use of each file of blobs is known exactly.
         if self.purge.sweep.is_some_and(|sweep| sweep.next.is_none()) && self.cut_tables().is_empty() {
-            let with_dead_values = blobs.iter().filter(|(_, (length, used))| used < length);
-            self.purge.blob_files.extend(with_dead_values.map(|(number, _)| number));
-            self.purge.sweep = None;
+            self.end_sweep();
         }
         let tables = self.tables().into_values().map(|(table, _)| table.file.handle.length());
         let staged = self.staged_slices().flat_map(|it| {

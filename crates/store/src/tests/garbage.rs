@@ -7,7 +7,7 @@ use lattice::{Kind, Op, Place, Span};
 use wire::Space;
 use world::Random;
 
-use super::rows::{NEVER, get, open, put, write};
+use super::rows::{NEVER, get, hashes, open, put, write};
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Engine, MemoryDisk, RealDisk};
 
@@ -301,8 +301,7 @@ fn a_store_may_have_more_files_than_it_may_open() {
 
 /// One set is larger than the room that is left, and lies in enough runs to be due a merge.
 #[test]
-#[should_panic(expected = "a deleted value stays")]
-fn known_issue_a_key_that_is_too_large_to_merge_stops_the_purging_of_others() {
+fn a_key_that_is_too_large_to_merge_does_not_stop_the_purging_of_others() {
     let volume = medium::Volume::default();
     let disk = MemoryDisk::on(volume.clone());
     let mut engine = open(&disk);
@@ -313,6 +312,62 @@ fn known_issue_a_key_that_is_too_large_to_merge_stops_the_purging_of_others() {
         write(&engine, Kind::Set, (0..500).map(insert));
     }
     write(&engine, Kind::Register, (0..20).map(delete));
+    volume.resize(volume.used() * 5 / 4);
+    let (limits, mut collector) =
+        (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
+    for _ in 0..DAY {
+        write(&engine, Kind::Register, []);
+        while compaction::step(&engine, limits, &mut collector).is_ok_and(|has_worked| has_worked) {}
+    }
+    assert!(!disk.holds(b"secret"), "a deleted value stays on the disk");
+}
+
+/// Others are written, overwritten and deleted round it, and it loses members of its own. In the end there is room.
+#[test]
+fn a_key_that_was_passed_over_is_whole_and_is_purged_once_there_is_room() {
+    let volume = medium::Volume::default();
+    let disk = MemoryDisk::on(volume.clone());
+    let mut engine = open(&disk);
+    engine.sizes.table = 16 << 10;
+    let member = |run: u32, member: u32| format!("{run}/{member:0100}");
+    for run in 0..8 {
+        let members = (0..500).map(|it| ("large".into(), Op::Insert(member(run, it).into())));
+        let neighbours = (0..20).map(|id| (format!("small {id}"), Op::Insert("secret".into())));
+        write(&engine, Kind::Set, members.chain(neighbours));
+        write(&engine, Kind::Register, (0..20).map(|id| put(id, "secret", 100)));
+    }
+    write(&engine, Kind::Set, [("large".into(), Op::Remove(member(3, 7).into()))]);
+    write(&engine, Kind::Set, (0..20).map(|id| (format!("small {id}"), Op::Remove("secret".into()))));
+    volume.resize(volume.used() * 5 / 4);
+    let (limits, mut collector) =
+        (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
+    let mut pass_a_day = |day: u64| {
+        for second in 0..DAY {
+            write(&engine, Kind::Register, [put(second % 20, &format!("day {day}."), 100)]);
+            let before = hashes(&engine);
+            while compaction::step(&engine, limits, &mut collector).is_ok_and(|has_worked| has_worked) {}
+            assert!(hashes(&engine) == before);
+            assert!(engine.version().runs.len() < 36, "runs pile up at {second} of day {day}");
+        }
+    };
+    (0..3).for_each(&mut pass_a_day);
+    assert!(!disk.holds(b"secret") && !disk.holds(b"day 0."));
+    volume.resize(volume.used() * 4);
+    pass_a_day(3);
+    assert!(engine.version().merges.is_empty() && !disk.holds(member(3, 7).as_bytes()));
+}
+
+/// A file is freed only as a whole, and this one has all of the set.
+#[test]
+#[should_panic(expected = "a deleted value stays")]
+fn known_issue_a_key_that_is_too_large_to_rewrite_keeps_deleted_data_in_its_file() {
+    let volume = medium::Volume::default();
+    let disk = MemoryDisk::on(volume.clone());
+    let mut engine = open(&disk);
+    engine.sizes.table = 16 << 10;
+    let members = (0..4000).map(|member| ("large".into(), Op::Insert(format!("{member:<100}").into())));
+    write(&engine, Kind::Set, members.chain([("large".into(), Op::Insert("secret".into()))]));
+    write(&engine, Kind::Set, [("large".into(), Op::Remove("secret".into()))]);
     volume.resize(volume.used() * 5 / 4);
     let (limits, mut collector) =
         (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());

@@ -10,7 +10,9 @@ use wire::map::{MAX_KEPT_SPANS, Map};
 use wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, corrupt, has_value, put_extra, recover, restart, seconds, start_all};
+use super::damage::{
+    assert_whole, corrupt, has_value, prepare_deletion, put_extra, recover, restart, seconds, start_all,
+};
 use super::rows::open;
 use crate::{Lost, MemoryDisk};
 
@@ -416,6 +418,42 @@ fn older_rows_stay_until_those_that_were_chosen_have_been_copied() {
         cluster.run(seconds(8));
         assert_whole(&mut cluster);
     }
+}
+
+/// An import that deletes a register takes effect before the salvage or just after it, while stores restart. With nothing
+/// whole, one that restarts follows from the present, and so may miss either record.
+#[test]
+fn a_salvage_loses_no_later_write_to_an_import_or_a_restart() {
+    for seed in super::faults::seeds(12) {
+        println!("seed {seed}");
+        let mut cluster = with_the_store_ahead_lost();
+        let (mut random, id) = (world::Random::new(seed), cluster.ledger().closed);
+        (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+        put_unread(&mut cluster, &["deleted", "since"]);
+        cluster.world.run_for(seconds(2));
+        let mut steps = [0, 1, 2, 2, 2, 2];
+        steps.sort_by_cached_key(|_| random.below(100));
+        for step in steps {
+            match step {
+                0 => cluster.with_ledger(|ledger| ledger.extra_writes.insert(0, Write::import(id))),
+                1 => _ = recover_if_all_are_heard(&mut cluster),
+                _ => restart(&mut cluster, random.below(3), |_| {}),
+            }
+            cluster.world.run_for(random.millis(10..60));
+        }
+        for _ in 0..3 {
+            cluster.world.run_for(seconds(4));
+            assert!(!recover_if_all_are_heard(&mut cluster), "no flag is needed");
+        }
+        let kept = ["old", "deleted", "since"].map(|id| has_value(&mut cluster, id));
+        assert_eq!(kept, [true, false, true].map(Some));
+        assert_eq!(cluster.problems(), [""; 0]);
+    }
+}
+
+fn recover_if_all_are_heard(cluster: &mut Cluster) -> bool {
+    assert!((0..200).any(|_| Lost::of(&cluster.status()).unheard.is_empty()), "a store is never heard");
+    recover(cluster)
 }
 
 /// Caches and sessions may have seen the value. Nor may the older rows be erased without the flag.
