@@ -12,14 +12,15 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | c2b5a63 | 1,800 | 5300000 | None |
 | fe8c3b2 | 2,700 | 5302000 | 2: [410s after a recovery that lost nothing](../bug-stalls-around-losses.md), and a store that rightly stopped |
 | Just before d62b9a6* | 1,800 | 5305000 | 2: stores that rightly stopped (d328145) |
+| 72d0a22, with no seeds for caches | 1,500 | 5400000 | None |
 | fd32f70, and again 3fb9529 | 2,000 | 0 | None |
 
 The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
 [a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
 Its other failures were its own: it had not allowed for keys whose receipts were lost, for repeats of an import's record, or for a range that waits for a better replica.
 
-At 72d0a22, 2 of 1,500 of its seeds from 5400000 failed. One was the memo. **In 5400484 the model still seems to be wrong:** a salvaged key kept a write from between an import's record and its repeat,
-which the model takes for given up. So the series is not in `scripts/test`, but for its first six seeds.
+At 72d0a22, 2 of 1,500 of its seeds from 5400000 failed. One was the memo. In the other the model was wrong: a salvaged key rightly kept a write from between an import's record and its repeat.
+The series is young, so only its first six seeds are in `scripts/test`.
 
 ## After the reviews of b050f8b
 

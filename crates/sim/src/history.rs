@@ -271,7 +271,9 @@ impl History {
         };
         let earlier = self.records.extract_if(.., |_, other| *other == run).next();
         let stamp = Stamp::new(time, (Stamp::MAX_LEDGERS - 1) as LedgerId);
-        self.records.insert(earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp)), run);
+        let first = earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp));
+        self.losses.first_of_last_import = first.time();
+        self.records.insert(first, run);
     }
 
     fn mark(&self, record: &Record) -> Option<RunId> {

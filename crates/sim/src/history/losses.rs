@@ -22,6 +22,8 @@ pub struct Losses {
     salvages: Vec<Salvage>,
     /// The time of the last record of any import, a repeat included. Keys that are given up keep nothing older.
     pub(super) last_import: Time,
+    /// A store whose rows are salvaged can tell a repeat from this.
+    pub(super) first_of_last_import: Time,
     /// No snapshot from here on has any of that.
     pub settled: Time,
 }
@@ -96,7 +98,8 @@ impl Losses {
 
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
         for salvage in salvages {
-            let discard_through = salvage.discard_through.map(|through| through.max(self.last_import));
+            let discard_through =
+                salvage.discard_through.map(|through| through.max(self.first_of_last_import));
             let salvage = Salvage { discard_through, ..salvage.clone() };
             if !self.salvages.contains(&salvage) {
                 self.salvages.push(salvage);
