@@ -27,8 +27,8 @@ struct Connection {
     heard: Moment,
     /// When it was asked to show that it is alive, if it has said nothing since.
     probed: Option<Moment>,
-    /// The last patrol, if it left something unsent.
-    unsent_at: Option<Moment>,
+    /// The last patrol, and how many bytes it left unsent, if any.
+    unsent: Option<(Moment, usize)>,
 }
 
 pub struct CacheLink {
@@ -131,9 +131,10 @@ impl CacheLink {
     /// Asks a server that owes an answer, and has been quiet, to show that it is alive.
     pub fn patrol(&mut self, has_reads: bool, io: &mut dyn Io) {
         let (Some(connection), now) = (&mut self.connection, io.now()) else { return };
-        // Nothing leaves during a long step, so that is no time in which the server failed to answer.
-        if let (Some(probed), Some(unsent_at)) = (&mut connection.probed, connection.unsent_at) {
-            *probed = *probed + now.since(unsent_at).saturating_sub(self.settings.tick);
+        // A probe may be behind a large read. A server that is taking that is alive, and nothing leaves during a long step.
+        if let (Some(probed), Some((then, bytes))) = (&mut connection.probed, connection.unsent) {
+            let excused = now.since(then).saturating_sub(self.settings.tick);
+            *probed = if io.backlog(self.server) < bytes { now } else { *probed + excused };
         }
         if !has_reads && connection.is_ready && connection.awaited.is_none() {
             connection.heard = now;
@@ -141,7 +142,7 @@ impl CacheLink {
             connection.probed = Some(now);
             io.send(self.server, Miss::Await(Time::ZERO).into());
         }
-        connection.unsent_at = (io.backlog(self.server) > 0).then_some(now);
+        connection.unsent = Some((now, io.backlog(self.server))).filter(|&(_, bytes)| bytes > 0);
     }
 
     /// Whether the server seems to be frozen.

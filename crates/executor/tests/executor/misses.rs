@@ -284,21 +284,23 @@ fn known_issue_a_call_that_still_misses_memos_after_its_reruns_is_billed_for_tha
 }
 
 #[test]
-fn a_cache_server_is_not_given_up_on_for_a_probe_that_long_steps_have_held_back() {
+fn a_cache_server_is_not_given_up_on_for_a_probe_that_has_yet_to_leave() {
     let io = &mut Outbox::default();
-    io.backlog = 1;
+    io.backlog = 1000;
     let mut executor = start(APP, Limits::default(), io);
     request(&mut executor, 0, "few", io);
     connect_cache(&mut executor, io);
-    let mut is_refused_after = |turns, length| {
+    let mut is_refused_after = |turns, length, taken| {
         for _ in 0..turns {
             io.now = io.now + length;
+            io.backlog -= taken;
             executor.poll(io);
         }
         !io.sent.is_empty()
     };
-    assert!(!is_refused_after(5, Duration::from_secs(1)));
-    assert!(is_refused_after(40, Duration::from_millis(5)), "a frozen one was waited for");
+    assert!(!is_refused_after(5, Duration::from_secs(1), 0));
+    assert!(!is_refused_after(100, Duration::from_millis(5), 1), "one that was reading was given up on");
+    assert!(is_refused_after(40, Duration::from_millis(5), 0), "a frozen one was waited for");
 }
 
 /// When they hit, each is freed at once.
