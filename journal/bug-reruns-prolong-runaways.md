@@ -6,9 +6,10 @@ Four that did not await their reads got 503 after 6 s, where they had got their 
 **The causes.** Reruns were bounded only in number. And the slow lane took its cache server for frozen: a large read leaves a socket's worth between one long step and the next, and the probe was behind it.
 
 **The fix.** A breach stands once a call's runs have used four times its limit of CPU time, or 5 s have passed. That replaces the count of runs that got no further. A run that is dropped for its misses is not also
-run again alone. While something is unsent, a long step does not count towards the server's silence, and a server that takes some of it is alive.
+run again alone. While something is unsent, a long step does not count towards the server's silence, and a server that takes some of it is alive. That was not enough, as a read of 350,000 keys took the server 80 ms to decode, and the kernel
+held megabytes more. So what a dropped run missed is asked for 16,384 keys at a time.
 
-**Tests.** `one_that_gets_further_in_each_run…` and `a_cache_server_is_not_given_up_on…`, in `executor/tests/executor/misses.rs`.
+**Tests.** `one_that_gets_further_in_each_run…`, `what_a_dropped_run_missed…` and `a_cache_server_is_not_given_up_on…`, in `executor/tests/executor/misses.rs`.
 
 **Cost.** An endless reader still takes several times as long as before rule 162: 8 s in a debug build, against 0.7, and 11 s against 5 if it awaits batches of keys.
 Of four of those at once, three ran into the request's 30 s, where one had before. On a crowded executor, a call that needs several reruns may not get them.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::Moment;
+use wire::{Moment, Table};
 
 use crate::Executor;
 use crate::job::{Call, CallId, JobId, Wake};
@@ -64,6 +64,11 @@ impl Reruns {
     pub fn forget_run(&mut self) {
         (self.next, self.has_missed) = (Rerun::None, false);
     }
+}
+
+/// Whether none of these calls has a run under way, which could say again what it lacks.
+pub fn all_await_reruns(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
+    ids.iter().all(|id| calls.get(id).is_some_and(|call| call.reruns.next == Rerun::Awaiting))
 }
 
 impl Executor {

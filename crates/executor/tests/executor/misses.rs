@@ -239,6 +239,22 @@ fn a_function_that_misses_without_end_breaks_its_limit() {
     assert!(cold("endless", 4).contains("used more than 4 MiB"));
 }
 
+#[test]
+fn what_a_dropped_run_missed_is_asked_for_a_little_at_a_time() {
+    let io = &mut Outbox::default();
+    let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 16 << 20, ..Limits::default() };
+    let mut executor = start(APP, limits, io);
+    request(&mut executor, 0, "endless", io);
+    connect_cache(&mut executor, io);
+    for _ in 0..2 {
+        let (server, id, wants) = next_read(io).unwrap();
+        assert_eq!(wants.len(), 1 << 14);
+        let (values, timing) = (Ok(vec![None; wants.len()]), Default::default());
+        executor.receive(server, Miss::Filled { id, values, timing }.into(), io);
+        executor.poll(io);
+    }
+}
+
 /// Each run reads one more key than the last, and then computes for ever.
 #[test]
 fn one_that_gets_further_in_each_run_ends_within_four_times_its_cpu_time_or_soon_after_five_seconds() {
