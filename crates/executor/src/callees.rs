@@ -4,7 +4,6 @@
 //! the callee is *suspect*: it gets only pings until it speaks. An executor that waits for a core can take
 //! hundreds of milliseconds to answer a ping, so the timeout follows the round trips.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use wire::flow::Hop;
@@ -15,10 +14,6 @@ use wire::{Address, Io, Moment, Peer, Table, TableSet};
 const PING_AFTER: Duration = Duration::from_millis(30);
 /// However quick the round trips have been, a healthy callee may be in a long step, or briefly without a core.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
-/// A callee that is leaving refuses at once. One that takes this long has waited in vain for its machine's cache.
-const SLOW_REFUSAL: Duration = Duration::from_millis(500);
-/// That machine then gets no calls for this long, or each of a request's calls would wait there in turn.
-const PASS_OVER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Callee {
@@ -48,13 +43,11 @@ pub struct Callees {
     hop: Hop,
     /// Those that owe an answer or a pong, and those that were lost.
     known: Table<Address, Callee>,
-    /// The machines that are passed over, and until when.
-    unable: Table<IpAddr, Moment>,
 }
 
 impl Callees {
     pub fn new() -> Callees {
-        Callees { hop: Hop::new(MIN_TIMEOUT), known: Table::default(), unable: Table::default() }
+        Callees { hop: Hop::new(MIN_TIMEOUT), known: Table::default() }
     }
 
     /// Notes that an answer is expected from this executor.
@@ -80,14 +73,6 @@ impl Callees {
         }
     }
 
-    /// Notes that it has said that it is unavailable, of a call that was `sent` then.
-    pub fn refused(&mut self, address: Address, sent: Moment, now: Moment) {
-        if now.since(sent) >= SLOW_REFUSAL {
-            self.unable.retain(|_, until| now < *until);
-            self.unable.insert(address.ip(), now + PASS_OVER);
-        }
-    }
-
     /// Returns when its ping became overdue, if it has.
     pub fn overdue_since(&self, address: Address, now: Moment) -> Option<Moment> {
         Some(self.known.get(&address)?.pinged? + self.hop.timeout()).filter(|&due| now >= due)
@@ -97,13 +82,13 @@ impl Callees {
         self.known.get(&address).is_some_and(|it| it.is_lost) || self.overdue_since(address, now).is_some()
     }
 
-    /// Whether it may be sent a call. A suspect is pinged.
+    /// Whether it may be sent a call. If not, it is pinged.
     pub fn check_usable(&mut self, address: Address, io: &mut dyn Io) -> bool {
         let is_suspect = self.is_suspect(address, io.now());
         if is_suspect {
             self.ping(address, io);
         }
-        !is_suspect && self.unable.get(&address.ip()).is_none_or(|&until| io.now() >= until)
+        !is_suspect
     }
 
     /// Whether it has spoken at that moment or later.

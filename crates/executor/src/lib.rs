@@ -19,6 +19,7 @@ mod call_count;
 mod callees;
 mod claim;
 mod commit;
+mod cut_off;
 mod decoded;
 mod executor;
 mod host;

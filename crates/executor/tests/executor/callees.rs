@@ -1,5 +1,6 @@
 //! What a caller does about callees that are silent, lost or unable.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use lattice::{Family, Op, Write};
 use wire::flow::{Overloaded, Resource};
 use wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Scope, Stats};
 use wire::message::miss::Miss;
+use wire::message::read::Unable;
 use wire::{Machine, Peer};
 
 use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, call, connect_cache, start};
@@ -32,6 +34,8 @@ struct Middle {
     /// Each number of descendants that it has reported.
     reports: Vec<u32>,
     returns: Vec<Result<Returned, Refusal>>,
+    /// Whom it has told that a machine is cut off.
+    warned: Vec<Peer>,
 }
 
 impl Middle {
@@ -57,6 +61,7 @@ impl Middle {
             roster_requests: 0,
             reports,
             returns,
+            warned: Vec::new(),
         };
         middle.call(1);
         connect_cache(&mut middle.executor, &mut middle.io);
@@ -96,6 +101,7 @@ impl Middle {
                     Invoke::Cancel(id) => self.cancels.push((to, id)),
                     Invoke::Progress { descendants, .. } => self.reports.push(descendants),
                     Invoke::Return { returned, .. } => self.returns.push(returned),
+                    Invoke::CutOff { .. } => self.warned.push(to),
                     Invoke::AskRoster { .. } => self.roster_requests += 1,
                     Invoke::Ping if self.silent.contains(&to) => self.pings += 1,
                     Invoke::Ping => self.receive(to, Invoke::Pong),
@@ -142,6 +148,10 @@ impl Middle {
 
 fn roster(version: u64, ports: std::ops::Range<u16>) -> Arc<Roster> {
     Arc::new(Roster { app: "app".into(), version, slots: ports.map(|port| Some(address(port))).collect() })
+}
+
+fn cut_off(machine: IpAddr) -> Invoke {
+    Invoke::CutOff { machine, time_left: Duration::from_secs(10) }
 }
 
 /// An answer with one write, of this id.
@@ -351,9 +361,10 @@ fn what_no_executor_can_read_is_not_tried_again_at_each_level_of_a_chain() {
 }
 
 #[test]
-fn a_machine_that_took_long_to_say_that_it_is_unavailable_is_passed_over_for_a_while() {
+fn a_machine_that_is_cut_off_from_storage_is_passed_over_for_a_while() {
     let mut middle = Middle::new();
     middle.run(1000);
+    middle.receive(middle.choices[0], cut_off(address(3).ip()));
     middle.answer(0, Err(Refusal::Unavailable));
     middle.run(10);
     middle.call(1);
@@ -364,6 +375,42 @@ fn a_machine_that_took_long_to_say_that_it_is_unavailable_is_passed_over_for_a_w
     connect_cache(&mut middle.executor, &mut middle.io);
     middle.run(10);
     assert_eq!(middle.callees(), [middle.choices[0]; 2]);
+}
+
+#[test]
+fn news_of_a_machine_that_is_cut_off_goes_up_and_down_a_chain() {
+    let mut middle = Middle::new();
+    middle.receive(CALLER, cut_off([10, 9, 9, 9].into()));
+    middle.answer(0, Ok(wrote(0)));
+    middle.run(10);
+    middle.call(1);
+    middle.run(10);
+    assert_eq!(middle.warned, [CALLER, middle.choices[0]]);
+}
+
+#[test]
+fn a_callee_that_waits_in_vain_for_storage_says_so_and_gives_back_its_other_calls() {
+    let app = "import { mutation, register } from 'hence';
+        const things = register('things');
+        export const leaf = mutation((ctx) => things.get(ctx, 'a'));";
+    for is_ready in [false, true] {
+        let io = &mut Outbox::default();
+        let mut executor = start(app, runtime::Limits::default(), io);
+        call(&mut executor, 1, "leaf", io);
+        io.now = io.now + Duration::from_millis(600);
+        call(&mut executor, 2, "leaf", io);
+        if is_ready {
+            connect_cache(&mut executor, io);
+            let Some((server, Miss::Read { id, .. })) = io.misses.pop() else { panic!("no read") };
+            let filled = Miss::Filled { id, values: Err(Unable::Behind), timing: Default::default() };
+            executor.receive(server, filled.into(), io);
+        } else {
+            io.now = io.now + Duration::from_millis(600);
+            executor.poll(io);
+        }
+        assert!(matches!(io.sent[0], (CALLER, Invoke::CutOff { .. })), "it sent {:?}", io.sent);
+        assert!(executor.is_idle());
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Running functions: a gateway sends a request to an executor, which may send calls to others.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +52,12 @@ pub enum Invoke {
     /// Each app's, from a gateway's guide with every pulse. A gateway that has missed a change, or has
     /// taken a late one from its last guide, would otherwise keep a wrong roster until the next.
     RosterVersions(Vec<(Text, u64)>),
+
+    /// Between executors: a call has waited in vain for storage on that machine, which is to get none for so long.
+    CutOff {
+        machine: IpAddr,
+        time_left: Duration,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
