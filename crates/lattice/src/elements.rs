@@ -121,6 +121,11 @@ impl<T> Elements<T> {
         })
     }
 
+    /// The end of the known stretch that follows `after`, if there is one and it ends.
+    pub(crate) fn first_unknown(&self, after: Option<&str>) -> Option<&Text> {
+        self.stretch_at(&after.map_or_else(Text::default, successor))?.end.as_ref()
+    }
+
     fn stretch_at(&self, name: &str) -> Option<&Stretch> {
         let known = self.known.as_ref()?;
         let begun = &known[..known.partition_point(|stretch| stretch.start.as_str() <= name)];

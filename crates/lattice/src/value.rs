@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
@@ -22,14 +23,15 @@ pub enum Selector {
 impl Selector {
     /// What must be known of a value so that it still answers this after `ops` are applied to it.
     pub fn before<'a>(&self, ops: impl Iterator<Item = &'a Op>) -> Vec<Selector> {
-        let touched = ops.filter_map(Op::element);
         match self {
-            Selector::Size => touched.cloned().map(Selector::Element).chain([Selector::Size]).collect(),
+            Selector::Size => {
+                ops.filter_map(Op::element).cloned().map(Selector::Element).chain([Selector::Size]).collect()
+            }
             Selector::Page { after, limit } => {
-                vec![Selector::Page {
-                    after: after.clone(),
-                    limit: limit.saturating_add(touched.count() as u32),
-                }]
+                let removes = ops.filter(|op| !matches!(op, Op::Insert(_) | Op::AssignField(_, Some(_))));
+                let removed = removes.filter_map(Op::element).filter(|&name| Some(name) > after.as_ref());
+                let limit = limit.saturating_add(BTreeSet::from_iter(removed).len() as u32);
+                vec![Selector::Page { after: after.clone(), limit }]
             }
             _ => vec![self.clone()],
         }
@@ -126,6 +128,22 @@ impl Value {
             (Value::Map(map), _) => elements(map, selector),
             (Value::Feed(feed), Selector::Newest(limit)) => feed.knows_newest(*limit),
             _ => true,
+        }
+    }
+
+    /// What to read next, if it does not answer `selector`. A page goes on from the end of what is known.
+    pub fn rest_of(&self, selector: &Selector) -> Selector {
+        let Selector::Page { after, limit } = selector else { return selector.clone() };
+        let end = match self {
+            Value::Set(set) => set.first_unknown(after.as_deref()),
+            Value::Map(map) => map.first_unknown(after.as_deref()),
+            _ => None,
+        };
+        match end.map(|end| (end, end.strip_suffix('\0'))) {
+            Some((_, Some(last))) => Selector::Page { after: Some(last.into()), limit: *limit },
+            // No page begins at this name, as none comes just before it.
+            Some((end, None)) => Selector::Element(end.clone()),
+            None => selector.clone(),
         }
     }
 

@@ -13,9 +13,9 @@ use wire::message::read::{Unable, Want};
 use wire::message::watch::Directory;
 use wire::{Machine, Peer, Settings, codec};
 
-use crate::rig::{CALLER, Outbox, address, connect_cache, query, request, start, start_among};
+use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start, start_among};
 
-const APP: &str = "import { feed, memo, query, register, set } from 'hence';
+const APP: &str = "import { feed, map, memo, mutation, query, register, set } from 'hence';
     const sets = set('sets');
     const count = async (ctx, length) => {
       const all = Array.from({ length }, (_, n) => sets.has(ctx, `${n % 2}`, `${n}`));
@@ -45,6 +45,13 @@ const APP: &str = "import { feed, memo, query, register, set } from 'hence';
     const slow = memo(() => console.log());
     export const someMemos = query(async (ctx) => (await slow.getMany(ctx, ids(30))).length);
     export const manyMemos = query(async (ctx) => (await slow.getMany(ctx, ids(3000))).length);
+    const fields = map('fields');
+    const pageAfter = (write) => mutation(async (ctx) => {
+      for (let n = 100; n < 200; n++) write(ctx, `${n}`);
+      throw (await fields.entries(ctx, 'a', { limit: 2 })).map(([name]) => name).join();
+    });
+    export const pageAfterPuts = pageAfter((ctx, name) => fields.put(ctx, 'a', name, 1));
+    export const pageAfterDeletes = pageAfter((ctx, name) => name != '150' && fields.delete(ctx, 'a', name));
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -369,4 +376,31 @@ fn a_page_is_not_too_large_for_its_sessions_recent_writes() {
     }
     let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
     assert_eq!(answer.outcome, Outcome::Returned("[]".into()));
+}
+
+#[test]
+fn a_page_is_not_too_large_for_its_requests_own_writes() {
+    for (function, expected, max_reads) in
+        [("pageAfterPuts", "100,101", 1), ("pageAfterDeletes", "150,200", 52)]
+    {
+        let (io, mut reads) = (&mut Outbox::default(), 0);
+        let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+        call(&mut executor, 0, function, io);
+        connect_cache(&mut executor, io);
+        while let Some((server, id, wants)) = next_read(io) {
+            let Selector::Page { after, limit } = &wants[0].selector else {
+                panic!("it asked for {wants:?}")
+            };
+            let first = after.as_ref().map_or(100, |name| name.parse::<u32>().unwrap() + 1);
+            let fields = (first..first + limit).map(|name| (name.to_string().into(), "0".into())).collect();
+            let page = Value::Map(Arc::new(Elements::stretch(after.as_deref(), fields, false)));
+            let values = if *limit > 10 { Err(Unable::TooLarge) } else { Ok(vec![Some(page)]) };
+            executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+            executor.poll(io);
+            reads += 1;
+        }
+        let Some((_, Invoke::Return { returned: Ok(it), .. })) = io.sent.pop() else { panic!("no answer") };
+        assert!(format!("{:?}", it.outcome).contains(expected), "{:?}", it.outcome);
+        assert!(reads <= max_reads, "{function} made {reads} reads");
+    }
 }
