@@ -17,3 +17,6 @@ one, so an address earns a connection with each call that a gateway answers, and
 **What no configuration can do.** HAProxy must take or refuse a connection before its first byte, and cannot close an older one to make room. At that moment a user's
 and a stranger's from one address look the same. So while a stranger fills HAProxy, users at its own address keep the connections that they have, but may be refused new ones.
 `known_issue_a_stranger_keeps_out_the_users_of_its_own_address` shows it.
+
+**An independent check** opened all of one address's connections before the first call. 6,000 of them were served with a `maxconn` of 9,000, and each applied once. But with 400, 18 of 395 were reset
+unapplied: until it speaks, such a client is the silent stranger. The file now says how much to allow.

@@ -117,9 +117,8 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
     }
 }
 
-#[test]
-fn a_large_attempt_waits_for_room_on_the_link_and_leaves_it_to_small_ones() {
-    let io = &mut Outbox::default();
+/// An executor that has a large mutation and a small one, and has just learnt of their ledger.
+fn with_a_large_and_a_small_attempt(io: &mut Outbox) -> Executor {
     let app = "import { mutation } from 'hence';
         export const large = mutation(() => 'x'.repeat(4e6));
         export const small = mutation(() => 1);";
@@ -131,6 +130,30 @@ fn a_large_attempt_waits_for_room_on_the_link_and_leaves_it_to_small_ones() {
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    executor
+}
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn known_issue_a_large_attempt_that_finds_no_room_is_refused_as_unavailable() {
+    let io = &mut Outbox::default();
+    io.backlog = 40 << 20;
+    let mut executor = with_a_large_and_a_small_attempt(io);
+    for _ in 0..50 {
+        executor.poll(io);
+        io.now = io.now + Duration::from_millis(100);
+    }
+    let reply = io.sent.iter().find(|(_, message)| matches!(message, Invoke::Reply { id: 1, .. }));
+    assert!(
+        matches!(reply, Some((_, Invoke::Reply { reply: Err(Refusal::Overloaded(_)), .. }))),
+        "{reply:?}"
+    );
+}
+
+#[test]
+fn a_large_attempt_waits_for_room_on_the_link_and_leaves_it_to_small_ones() {
+    let io = &mut Outbox::default();
+    let mut executor = with_a_large_and_a_small_attempt(io);
     for (backlog, attempts) in [(40 << 20, 1), (0, 2)] {
         io.backlog = backlog;
         for _ in 0..5 {
