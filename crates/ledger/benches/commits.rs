@@ -349,21 +349,7 @@ fn main() -> io::Result<()> {
     let describe = |id: u32, role, listener: &net::Listener| {
         let (name, zone, roles) =
             (format!("node{id}"), format!("zone{}", id % 3), [(role, listener.address())].into());
-        (
-            id,
-            Node {
-                name,
-                zone,
-                dir: String::new(),
-                roles,
-                url: None,
-                draining: false,
-                spare: false,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
-            },
-        )
+        (id, Node { name, zone, roles, ..Node::default() })
     };
     let controller = listen()?;
     let mut nodes = BTreeMap::from([describe(NODES, Role::Controller, &controller)]);

@@ -184,21 +184,7 @@ mod tests {
         let node = |(id, &(zone, machine)): (NodeId, &(&str, u8))| {
             let roles = [(Role::Ledger, ([127, 0, 0, machine], id as u16).into())].into();
             let (name, zone) = (id.to_string(), zone.to_owned());
-            (
-                id,
-                Node {
-                    name,
-                    zone,
-                    dir: String::new(),
-                    roles,
-                    url: None,
-                    draining: false,
-                    spare: false,
-                    tenure: 0,
-                    machine: None,
-                    has_moved: false,
-                },
-            )
+            (id, Node { name, zone, roles, ..Node::default() })
         };
         Map {
             version: 1,

@@ -314,11 +314,7 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
             dir: "/var/lib/hence".into(),
             roles: roles.into_iter().zip(7700..).map(|(role, port)| (role, (host, port).into())).collect(),
             url: Some(format!("https://{host}:7700")),
-            draining: false,
-            spare: false,
-            tenure: 0,
-            machine: None,
-            has_moved: false,
+            ..Node::default()
         };
         (id, node)
     };

@@ -85,18 +85,7 @@ impl Fleet {
             let (name, zone) = (format!("{:?}{}", roles[0], hosts.len()), format!("zone{}", hosts.len() % 3));
             let host = world.add_host(&name);
             let roles = roles.iter().map(|&role| (role, address(host, role))).collect();
-            nodes.push(Node {
-                name,
-                zone,
-                dir: String::new(),
-                roles,
-                url: None,
-                draining: false,
-                spare: false,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
-            });
+            nodes.push(Node { name, zone, roles, ..Node::default() });
             hosts.push(host);
         }
         let settings = Settings { tick: Duration::from_millis(50), ..Settings::default() };

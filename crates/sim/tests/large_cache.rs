@@ -71,18 +71,7 @@ impl Cluster {
             let (name, zone) = (format!("{:?}{number}", roles[0]), format!("zone{number}"));
             let host = world.add_host(&name);
             let roles = roles.iter().map(|&role| (role, host.address(1 + role as u16))).collect();
-            nodes.push(Node {
-                name,
-                zone,
-                dir: String::new(),
-                roles,
-                url: None,
-                draining: false,
-                spare: false,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
-            });
+            nodes.push(Node { name, zone, roles, ..Node::default() });
             hosts.push(host);
         }
         let settings = Settings { tick: TICK, cache_bytes: Some(16 << 20), ..Settings::default() };

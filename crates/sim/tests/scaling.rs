@@ -229,18 +229,7 @@ impl Fleet {
                 (format!("{}{}", TIERS[tier].name, hosts.len()), format!("zone{}", hosts.len() % 3));
             let host = world.add_host(&name);
             let roles = TIERS[tier].roles.iter().map(|&role| (role, host.address(1 + role as u16))).collect();
-            nodes.push(Node {
-                name,
-                zone,
-                dir: String::new(),
-                roles,
-                url: None,
-                draining: false,
-                spare: false,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
-            });
+            nodes.push(Node { name, zone, roles, ..Node::default() });
             tiers.insert(host.address(0).ip(), tier);
             hosts.push(host);
         }

@@ -211,7 +211,7 @@ pub enum Role {
 }
 
 /// A process. Each of its roles is a machine with a port of its own.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Node {
     pub name: String,
     /// Its failure domain.

@@ -69,21 +69,7 @@ impl Model {
     fn add(&mut self, id: NodeId, zone: u32, spare: bool) {
         let roles = [(Role::Store, on_machine(id, id))].into();
         let (name, zone) = (id.to_string(), zone.to_string());
-        self.map.nodes.insert(
-            id,
-            Node {
-                name,
-                zone,
-                dir: String::new(),
-                roles,
-                url: None,
-                draining: spare,
-                spare,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
-            },
-        );
+        self.map.nodes.insert(id, Node { name, zone, roles, draining: spare, spare, ..Node::default() });
     }
 
     fn put(&mut self, node: NodeId, machine: u32) {

@@ -24,14 +24,8 @@ pub fn map(controllers: &[Address]) -> Map {
     let node = |&address| Node {
         name: String::new(),
         zone: String::new(),
-        dir: String::new(),
         roles: [(Role::Controller, address)].into(),
-        url: None,
-        draining: false,
-        spare: false,
-        tenure: 0,
-        machine: None,
-        has_moved: false,
+        ..Node::default()
     };
     let function = |name: &str| (name.into(), Function { mutation: name != "echo", ..Function::default() });
     let app = |name: &str| App {

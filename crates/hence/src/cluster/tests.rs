@@ -18,14 +18,8 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
     let node = Node {
         name: "node".into(),
         zone: "zone".into(),
-        dir: String::new(),
         roles: roles.map(|role| (role, Address::from(([127, 0, 0, 1], 1)))).into(),
-        url: None,
-        draining: false,
-        spare: false,
-        tenure: 0,
-        machine: None,
-        has_moved: false,
+        ..Node::default()
     };
     let (mut map, span) = (control::found([0; 32], Settings::default(), 1, vec![node]), Span::ALL);
     map.ranges = vec![Range::new(span, vec![1])];

@@ -72,14 +72,8 @@ mod tests {
         let store = |last| Node {
             name: format!("s{last}"),
             zone: "z".into(),
-            dir: String::new(),
             roles: [(Role::Store, (ip(last), 1).into())].into(),
-            url: None,
-            draining: false,
-            spare: false,
-            tenure: 0,
-            machine: None,
-            has_moved: false,
+            ..Node::default()
         };
         control::found([0; 32], Default::default(), 1, (1..=count).map(store).collect())
     }

@@ -271,13 +271,7 @@ fn node(name: &str, zone: u32, role: Role, host: Host) -> Node {
     Node {
         name: name.into(),
         zone: format!("zone{zone}"),
-        dir: String::new(),
         roles: [(role, host.address(1))].into(),
-        url: None,
-        draining: false,
-        spare: false,
-        tenure: 0,
-        machine: None,
-        has_moved: false,
+        ..Node::default()
     }
 }

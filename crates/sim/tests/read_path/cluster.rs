@@ -50,18 +50,7 @@ impl Cluster {
             let (name, zone) = (format!("{role:?}{number}"), format!("zone{}", number % 3));
             let host = world.add_host(&name);
             let (roles, dir) = ([(role, host.address(1))].into(), String::new());
-            nodes.push(Node {
-                name,
-                zone,
-                dir,
-                roles,
-                url: None,
-                draining: false,
-                spare: false,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
-            });
+            nodes.push(Node { name, zone, dir, roles, ..Node::default() });
             hosts.push(host);
         }
         let settings = Settings { shards, cache_bytes: Some(16 << 20), ..Settings::default() };

@@ -93,18 +93,7 @@ impl Rig {
         let at = Address::from(([127, 0, 0, 1], 1));
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
-        let node = Node {
-            name,
-            zone,
-            dir,
-            roles,
-            url: None,
-            draining: false,
-            spare: false,
-            tenure: 0,
-            machine: None,
-            has_moved: false,
-        };
+        let node = Node { name, zone, dir, roles, ..Node::default() };
         let settings = Settings { store_memory_bytes: Some(memory as u64), ..Settings::default() };
         let mut map = control::found([0; 32], settings, 1, vec![node]);
         map.ledgers[0] =

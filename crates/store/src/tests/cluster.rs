@@ -172,14 +172,9 @@ impl Cluster {
             Node {
                 name: format!("node{}", index + 1),
                 zone: (index % 3).to_string(),
-                dir: String::new(),
                 roles: [(role, host.address(1))].into(),
-                url: None,
                 draining: (serving..stores).contains(&index),
-                spare: false,
-                tenure: 0,
-                machine: None,
-                has_moved: false,
+                ..Node::default()
             }
         };
         let settings = Settings {

@@ -58,14 +58,8 @@ fn map_with(controller: Address) -> Map {
     let node = Node {
         name: "controller".into(),
         zone: "a".into(),
-        dir: String::new(),
         roles: [(Role::Controller, controller)].into(),
-        url: None,
-        draining: false,
-        spare: false,
-        tenure: 0,
-        machine: None,
-        has_moved: false,
+        ..Node::default()
     };
     control::found([0; 32], Settings::default(), 1, vec![node])
 }

@@ -78,18 +78,7 @@ impl Rig {
         let at = Address::from(([127, 0, 0, 1], 1));
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
-        let node = Node {
-            name,
-            zone,
-            dir,
-            roles,
-            url: None,
-            draining: false,
-            spare: false,
-            tenure: 0,
-            machine: None,
-            has_moved: false,
-        };
+        let node = Node { name, zone, dir, roles, ..Node::default() };
         let mut map = control::found([0; 32], Settings::default(), 1, vec![node]);
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
