@@ -114,6 +114,29 @@ fn machines_join_in_any_order_and_outlive_the_loss_of_two() {
     eventually("it is back", || (fleet.cluster.nodes("gateway").len() == 4).then_some(()));
 }
 
+/// etcd can take seconds over a SIGTERM, and until it has gone the next one cannot have its port.
+#[test]
+fn a_machines_script_ends_only_after_its_processes() {
+    let folder = tempfile::tempdir().unwrap();
+    let slow = r#"#!/bin/sh
+trap '' TERM; echo $$ >"$1.pid"; exec sleep 100"#;
+    succeeds(
+        Command::new("sh").args(["-c", r#"echo "$0" >hence; chmod +x hence"#, slow]).current_dir(&folder),
+    );
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/machine"));
+    script.args(["cluster", "data", "z", "host", "etcd,storage"]).current_dir(&folder);
+    script.env("PATH", format!("{}:{}", folder.path().display(), std::env::var("PATH").unwrap()));
+    let mut machine = Foreground::start(&mut script, &folder.path().join("log"));
+    let pids = ["etcd.pid", "join.pid"].map(|file| {
+        eventually("it starts", || {
+            std::fs::read_to_string(folder.path().join(file)).ok()?.trim().parse::<u32>().ok()
+        })
+    });
+    succeeds(Command::new("sh").args(["-c", &format!("kill {}", machine.0.id())]));
+    machine.0.wait().unwrap();
+    assert!(pids.iter().all(|pid| !Path::new(&format!("/proc/{pid}")).exists()));
+}
+
 #[test]
 fn roles_that_share_threads_serve_as_on_a_small_machine() {
     let fleet = Fleet::init("etcds", 1);
