@@ -25,3 +25,6 @@ the order of their addresses (`registry::of_two_members_that_were_added_at_once_
 
 The two could still meet if the first was held up for longer than that, and the first's etcd could still end with "member count is unequal" if the second addition came late.
 Either now only makes the member [begin again](bug-cut-short-founding-is-stuck.md) (rule 153), as `registry::a_replacement_whose_etcd_hangs_is_made_again` shows. One that exits five times gives up.
+
+An independent check started only one of two members that had lost their disks. It said that it waited for most members, though most were up: the refused connection to the other had hidden
+etcd's own reason, and so the remedy. That reason is now kept (`a_member_that_is_down_does_not_hide_why_the_others_add_none`).

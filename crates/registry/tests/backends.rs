@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use causal::Time;
-use hence_registry::{Backend, EtcdConfig, Location, Tls, document, open};
+use hence_registry::{Backend, EtcdConfig, Location, Members, Tls, document, open};
 use lattice::{Place, Span};
 use wire::loss::{Kept, Prefix, Settlement};
 use wire::map::{
@@ -406,4 +406,21 @@ fn the_largest_map_has_room_to_settle_the_loss_of_every_ledger() {
     let bytes = document::encode_compressed(&map).len();
     println!("{bytes}");
     assert!(bytes < 1536 << 10, "etcd would refuse {bytes} bytes");
+}
+
+#[test]
+fn a_member_that_is_down_does_not_hide_why_the_others_add_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = Etcd::start(3, folder.path(), None);
+    etcd.members[0].kill().and_then(|()| etcd.members[0].wait()).unwrap();
+    etcd.await_quorum();
+    // It is asked last in one of these orders.
+    for _ in 0..3 {
+        etcd.config.endpoints.rotate_left(1);
+        let (members, began) = (Members::new(&etcd.config).unwrap(), Instant::now());
+        while !members.replace("http://127.0.0.1:1", "").is_err_and(|error| Members::lacks_some(&error)) {
+            assert!(began.elapsed() < Duration::from_secs(60), "it never says that a member is missing");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
 }

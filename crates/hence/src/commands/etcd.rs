@@ -284,9 +284,9 @@ impl Newcomer<'_> {
                 // The others have founded it since they were asked.
                 Ok(members) if self.founds(&members) => return self.as_founder(members),
                 Ok(members) => return self.as_replacement(self.settled(members)),
-                Err(error) => error.to_string(),
+                Err(error) => error,
             };
-            let waiting = if error.contains("unhealthy cluster") {
+            let waiting = if Members::lacks_some(&error) {
                 "etcd adds no member until all that it lists have been up for five seconds: start any other that is \
                  down, on an empty disk if need be, or take it out with `etcdctl member remove`"
                     .into()

@@ -4,7 +4,7 @@ use std::io;
 
 use serde_json::{Value, json};
 
-use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE};
+use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE, UNHEALTHY};
 
 /// A member of etcd, as another lists it.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +23,11 @@ pub struct Members(Etcd);
 impl Members {
     pub fn new(config: &EtcdConfig) -> io::Result<Members> {
         Etcd::new(config).map(Members)
+    }
+
+    /// Whether an error says that etcd changes no member now, as it has not heard all of them for the last five seconds.
+    pub fn lacks_some(error: &io::Error) -> bool {
+        error.to_string().contains(UNHEALTHY)
     }
 
     /// Returns the list as one member has it. Its port for peers answers even before there is a quorum.

@@ -33,6 +33,7 @@ const CODE_PATIENCE: Duration = Duration::from_secs(4);
 /// How long a write that must not come late has, from just before it is sent.
 const EDIT_LEASE_SECONDS: u64 = 3;
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
+const UNHEALTHY: &str = "unhealthy cluster";
 const COMPACTED: &str = "required revision has been compacted";
 const NO_SPACE: &str = "database space exceeded";
 /// What etcd says of a request that is over its limit, and of one that is far over it.
@@ -137,7 +138,11 @@ impl Etcd {
                     ));
                 }
                 Ok((member, Err(error))) => {
-                    (awaited, problem) = (awaited - 1, format!("{}: {error}", self.urls[member]));
+                    awaited -= 1;
+                    // Another member may see otherwise, but if none does, this is the reason.
+                    if !problem.contains(UNHEALTHY) {
+                        problem = format!("{}: {error}", self.urls[member]);
+                    }
                     // During an election all of them wait, and then fail. Asking afresh beats waiting for the rest.
                     if members.peek().is_none() && error.to_string().contains(LEADER_CHANGED) {
                         break;
