@@ -22,4 +22,6 @@ and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_aga
 `rule_132_…` and `an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk`.
 
 **Cost.** A founding waits a second for a node that has joined and does not answer. A controller writes a small file at each new epoch, on a thread of its own. `Pulse` has a new field.
+An independent check emptied two of five controllers before storage joined: the ledgers waited, and `hence status` gave the command. To let the other three outvote them would
+found the ledgers again after a restore, if those three are new since the snapshot, so it was not done.
 A new cluster needs one command from an operator if a controller loses its disk before the ledgers are founded.

@@ -10,9 +10,15 @@ A key that its client had dated ahead, past the recovery, was still applied agai
 later than the ledger could have taken. So a client whose clock is fast is refused for up to half a receipt's life, but only where a lost record was kept. The test is `rule_134_…`.
 
 **What stays.** Such a retry is applied again if it comes once its date has. Take two runs that lose the same disks: in one the key was applied early, and in the other another key was, with the same writes.
-The stores and the map are alike in both, and in the second the key is a new one from a right clock. Only a note of the key outside the ledger could tell them apart. A note of the
-dates alone would refuse every client for as long as the fastest clock is ahead. A note of each key, in the map or beside the rows, would put the registry or a second read in the way of such writes, and was not built.
+The stores and the map are alike in both, and in the second the key is a new one from a right clock. Only a note of the key outside the ledger could tell them apart.
 `known_issue_a_key_dated_after_a_recovery_is_applied_again_if_its_receipt_was_lost` shows it.
+
+**An attempt that failed.** A second check had leaders send the dates of early keys to the controllers, as eight stretches, and refused those dates after a loss. In the ledger's scripted
+tests that stopped the retry of a lone key at no cost. But with one busy client a minute fast, right clocks got 410 for 53 s after the recovery, and with twenty that were up to ten minutes fast, for 616 s.
+A key that was taken within a heartbeat of the loss was still applied again, as any would be after the controllers restart. That is worse than the bug, and was not kept.
+
+A note of each key would be exact, and was not built. In the map it has no bound, and puts the registry in the way of writes. As a row it lies in one range, which may keep less of
+the lost records than the ranges that the request wrote to. So it must be in the record itself, and in the files of every store that takes any part of it.
 
 **An independent check** found two bugs that this caused. With one member away and nothing lost, every call that had waited out the outage
 got 410. Now (rule 111) such a key waits until the stores have settled the loss, and is taken if they keep none of it. That settlement is one

@@ -45,3 +45,5 @@ To record the delay in the horizon would be exact, but changes a ledger's files.
 
 - Bytes that a partition keeps in a client's own socket, or a proxy's, reach the gateway as a new call. Nothing in them tells their age, so no fix is possible; the promise counts from
   when a call reaches a gateway's machine. After a receipt's life such a key counts as new, so this breaks no promise. A UUIDv7 key is safe there too.
+
+**A third check** froze and killed members six times under 5,000 calls with undated keys, with a life of 10 s. None got 504, and each was applied once.

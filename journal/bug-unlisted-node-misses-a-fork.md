@@ -13,4 +13,8 @@ if one member was frozen and two went back; those are still found for 16 branche
 
 **Test.** `rule_131_a_fork_is_found_by_a_node_that_the_map_has_lacked_for_many_branches`.
 
+**What stays.** An independent check made such a fork, with every node of the map back from an image. It is found after 14 more restarts, and missed after 20
+(`known_issue_a_fork_that_raised_no_doubt_is_missed_after_16_branches`). To the nodes that run, that restart is like any other, so only a map that kept every branch could be sure to have it,
+and a map has a bound. Nor can a node that is older than every kept branch be taken for a fork: one that was merely removed long ago would stop the cluster.
+
 **Cost.** A new field in `Epoch` and in the appendix of a store's manifest. The map grows by 45 bytes a ledger, before compression, with each such restart.

@@ -690,6 +690,38 @@ fn rule_131_a_fork_is_found_by_a_node_that_the_map_has_lacked_for_many_branches(
     assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
 }
 
+/// Every node of the map returns from an image of one moment, so none is silent or harmed. The ledger had since
+/// moved to others, which join again after so many restarts.
+fn expect_to_find_a_fork_that_raised_no_doubt(restarts: usize) {
+    let mut script = Script::new(6, Tuning::default());
+    let (mut snapshot, first) = (script.map(), script.members());
+    snapshot.nodes.retain(|node, _| first.contains(node) || *node == NodeId::MAX);
+    let images = first.map(|node| script.disk(node).image());
+    drain(&mut script, &first);
+    script.write(0);
+    let (all, knowing) = (script.map().nodes, script.members());
+    restore(&mut script, snapshot);
+    first.into_iter().zip(images).for_each(|(node, image)| script.disk(node).restore(image));
+    start(&mut script, &first);
+    script.wait(seconds(2));
+    (0..restarts).for_each(|_| restart_every_node_that_is_up(&mut script));
+    script.edit(|map| map.nodes.extend(all.into_iter().filter(|(node, _)| knowing.contains(node))));
+    start(&mut script, &knowing);
+    script.wait(seconds(5));
+    assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
+}
+
+#[test]
+fn a_fork_that_raised_no_doubt_is_found_for_16_branches() {
+    expect_to_find_a_fork_that_raised_no_doubt(14);
+}
+
+#[test]
+#[should_panic(expected = "the fork is not found")]
+fn known_issue_a_fork_that_raised_no_doubt_is_missed_after_16_branches() {
+    expect_to_find_a_fork_that_raised_no_doubt(20);
+}
+
 /// These three disks, and the registry, are just as a loss of power would have left them when the third member died.
 #[test]
 #[should_panic(expected = "an acknowledged write is missing")]
