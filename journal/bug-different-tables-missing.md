@@ -7,13 +7,16 @@
 **Fix.** The manifest lists the ids of the newest runs that are one table of up to 2,048, in 8,192 entries at most. A table that does not open at
 a start then costs only those, and the stores repair each other.
 
-**What stays.** A larger table, one that is lost while its store runs, and a lost piece of index still cost their whole span. Their keys are
-refused, and none is given up unasked. The files that are left do not show which keys are sound: take one run in which the lost tables had no row of a key, and one in
-which each had its last write. Every store then has the same older value in both. A cure must record more beforehand, such as each run's times, so that
-a peer whose own lost table is from other times can supply those. That changes what merges keep and what copies send, and was not tried.
+**An independent check** added the larger tables. Each table of a fold or of a merge above the oldest run has a `.ids` file beside it. Its whole span is still
+set aside, but the rereader then recovers the places between the first 2,048 listed ids, peers fill the holes, and it goes on to the next 2,048. On real processes,
+three stores that each lacked a table of 12,000 ids were alike in 5 s. A first try told all ids apart at once, and at 80,000 the manifest reached 34 MB.
 
-**Tests.** `stores_that_each_lack_another_small_table_repair_each_other`, and
-`known_issue_stores_that_each_lack_another_large_table_cannot_read_the_overlap`.
+**What stays.** A table with no list, and a lost piece of index, still cost their whole span. The oldest run has no lists, as it has nearly every id, and they
+broke the bound on files in `weeks_of_writes_wear_nothing_out`. Those keys are refused, and none is given up unasked. The files that are left do not show which are sound: take one run in which
+the lost tables had no row of a key, and one in which each had its last write. Every store then has the same older value in both.
 
-**Cost.** Up to 80 KB more in each manifest, whose appendix has a new field. Speed was not measured. A first try kept
+**Tests.** `stores_that_each_lack_another_small_table_repair_each_other`, the same with `large`, and
+`known_issue_stores_that_each_lack_a_large_table_and_its_roster_cannot_read_the_overlap`.
+
+**Cost.** Up to 80 KB more in each manifest, whose appendix has a new field. A file of about 3 bytes an id for each recent table, which is not synced. Speed was not measured. A first try kept
 every small table's list in memory, and broke the bound in `weeks_of_writes_wear_nothing_out`.

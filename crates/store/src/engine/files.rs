@@ -63,6 +63,12 @@ pub trait Folder: Send + Sync {
 }
 
 impl dyn Folder {
+    /// Removes the data file with this number, and its roster if it has one.
+    pub fn remove_data(&self, number: u64) {
+        self.remove(&file_name(number));
+        self.remove(&roster_name(number));
+    }
+
     /// Gives a file new contents atomically, and makes them and all names durable. If it returns
     /// [`Fault::Full`], the file is as it was.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
@@ -172,7 +178,7 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         if !*self.is_listed.get_mut() {
-            self.folder.remove(&file_name(self.number));
+            self.folder.remove_data(self.number);
         }
     }
 }
@@ -182,7 +188,12 @@ pub fn file_name(number: u64) -> String {
     format!("{number:08}.data")
 }
 
-/// The number of the data file with this name.
+/// The name of the file that lists the ids of the table with this number.
+pub fn roster_name(number: u64) -> String {
+    format!("{number:08}.ids")
+}
+
+/// The number of the data file or the roster with this name.
 pub fn file_number(name: &str) -> Option<u64> {
-    name.strip_suffix(".data")?.parse().ok()
+    name.strip_suffix(".data").or_else(|| name.strip_suffix(".ids"))?.parse().ok()
 }

@@ -168,7 +168,7 @@ pub fn claims(version: &Version) -> BTreeMap<u64, &Arc<Claim>> {
 /// opened is set aside, and the places at which it may have had rows are no longer whole.
 pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     let folder = &shared.folder;
-    let numbers = Vec::from_iter(folder.list()?.iter().filter_map(|name| file_number(name)));
+    let numbers = BTreeSet::from_iter(folder.list()?.iter().filter_map(|name| file_number(name)));
     let Some(file) = folder.open(NAME)? else {
         if !numbers.is_empty() {
             return Err(Fault::Unreadable("its manifest is missing".into()));
@@ -233,9 +233,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     version.runs = manifest.runs.into_iter().map(|run| run.open(&tables, &mut lost)).collect();
     version.staging = manifest.staging.map(|staging| staging.open(&tables));
 
-    let listed =
-        BTreeMap::from_iter(appendix.rosters.iter().map(|(&number, roster)| (number, roster.places())));
     let all = Spans::from(Span::ALL);
+    let listed = BTreeMap::from_iter(appendix.rosters.iter().map(|(&number, it)| (number, it.places(&all))));
     let with_rows = |&(number, span): &(u64, Span)| {
         listed.get(&number).unwrap_or(&all).within(span).map(move |span| (number, span))
     };
@@ -265,7 +264,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     numbers
         .iter()
         .filter(|number| !needed.contains_key(number))
-        .for_each(|&number| folder.remove(&file_name(number)));
+        .for_each(|&number| folder.remove_data(number));
     Ok((version, damage))
 }
 
@@ -277,11 +276,19 @@ fn take_appendices(bytes: Bytes) -> Option<(Appendix, SecondAppendix)> {
     take_either::<(Format, Manifest, _)>(bytes).map(|((.., appendix), _)| (appendix, Default::default()))
 }
 
-/// Opens the runs that were set aside, and returns them with the tables that do not open.
-pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Vec<MissingFile>)> {
+/// The tables that do not open, of some rows that were set aside.
+#[derive(Default)]
+pub struct Unopened {
+    pub files: Vec<MissingFile>,
+    /// Where they may have had rows.
+    pub places: Spans,
+}
+
+/// Opens the runs that were set aside, and returns them with what is missing from them.
+pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Unopened)> {
     let claims = kept.files.iter().map(|claim| (claim.number, claim.clone())).collect();
     let mut opener = Opener { shared, rosters: &BTreeMap::new(), claims, blob_files: BTreeMap::new() };
-    let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), BTreeMap::<u64, Vec<Span>>::new());
     for closed in &kept.runs {
         let mut slices = Vec::new();
         for &(address, span) in closed {
@@ -291,12 +298,19 @@ pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Vec<Missing
             };
             match table {
                 Some(table) => slices.push(Slice { table: table.clone(), span, share: 1.0, table_width: 0 }),
-                None => lost.push(MissingFile { name: file_name(address.number), span }),
+                None => lost.entry(address.number).or_default().push(span),
             }
         }
         runs.push(Run::new(0, slices));
     }
-    Ok((runs, lost))
+    let mut unopened = Unopened::default();
+    for (number, spans) in lost {
+        unopened.files.extend(spans.iter().map(|&span| MissingFile { name: file_name(number), span }));
+        let spans = kept.spans.intersection(&spans.into_iter().collect());
+        let listed = Roster::load(&*shared.folder, number).map(|roster| roster.places(&spans));
+        unopened.places = unopened.places.union(&listed.unwrap_or(spans));
+    }
+    Ok((runs, unopened))
 }
 
 impl ListedRun {

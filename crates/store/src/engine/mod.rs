@@ -270,7 +270,7 @@ impl Engine {
 
     /// Opens afresh the runs of rows that were set aside, newest first. It also returns the tables that do
     /// not open.
-    pub fn reopen(&self, kept: &SetAside) -> Result<(Vec<Run>, Vec<MissingFile>)> {
+    pub fn reopen(&self, kept: &SetAside) -> Result<(Vec<Run>, manifest::Unopened)> {
         manifest::reopen(kept, &self.shared)
     }
 

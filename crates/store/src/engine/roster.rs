@@ -1,36 +1,86 @@
-//! Which ids a small table has, kept apart from it.
+//! Which ids a table has, kept apart from it.
 //!
 //! A recent table has few ids, but they are spread over all places. If only the table knew them, its loss would cost
-//! every key. So the manifest has them too.
+//! every key. So a file beside it has them too, and so does the manifest for the newest small tables.
 
 use lattice::spans::Spans;
 use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 
-/// The most ids that a roster lists. Each becomes a span of its own if the table is lost.
-const MAX_IDS: usize = 2048;
+use super::Result;
+use super::files::{Folder, roster_name};
+use super::pack::{begin_frame, end_frame, take_frame};
+
+/// The most ids of a lost table that are told apart at a time, as each becomes a span of its own.
+pub const MAX_IDS: usize = 2048;
 
 /// The upper half of the place of each id, in order.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roster(Vec<u32>);
 
 impl Roster {
-    /// Adds the next row's place, unless that would make it too long.
-    pub fn with(mut self, place: Place) -> Option<Roster> {
+    /// Adds the next row's place.
+    pub fn push(&mut self, place: Place) {
         let upper = (place.0 >> 32) as u32;
         if self.0.last() != Some(&upper) {
             self.0.push(upper);
         }
-        (self.0.len() <= MAX_IDS).then_some(self)
     }
 
     pub fn ids(&self) -> usize {
         self.0.len()
     }
 
-    /// All the places at which its table may have rows.
-    pub fn places(&self) -> Spans {
+    /// The part of `spans` in which its table may have rows. That includes all beyond the first [`MAX_IDS`] ids there,
+    /// which is told apart once those have been repaired.
+    pub fn places(&self, spans: &Spans) -> Spans {
         let firsts = self.0.iter().map(|&upper| u64::from(upper) << 32);
-        firsts.map(|first| Span { first: Place(first), last: Place(first | u64::from(u32::MAX)) }).collect()
+        let all = firsts.map(|first| Span { first: Place(first), last: Place(first | u64::from(u32::MAX)) });
+        let mut own = all.filter(|&span| spans.overlaps(span));
+        let mut listed = Vec::from_iter(own.by_ref().take(MAX_IDS));
+        listed.extend(own.next().map(|next| Span { first: next.first, ..Span::ALL }));
+        spans.intersection(&listed.into_iter().collect())
+    }
+
+    /// Writes it beside the table with this number. It is not synced, as it is only of use if that is lost too.
+    pub fn save(&self, folder: &dyn Folder, table: u64) -> Result<()> {
+        let gaps = self.0.iter().scan(0, |last, &upper| Some(upper - std::mem::replace(last, upper)));
+        let mut bytes = Vec::new();
+        let start = begin_frame(&mut bytes);
+        postcard::to_io(&Vec::from_iter(gaps), &mut bytes).expect("a Vec takes every write");
+        end_frame(&mut bytes, start, table);
+        folder.create(&roster_name(table))?.append(&bytes)
+    }
+
+    /// `None` unless its file can be read, and is sound.
+    pub fn load(folder: &dyn Folder, table: u64) -> Option<Roster> {
+        let file = folder.open(&roster_name(table)).ok()??;
+        let body = take_frame(&mut file.read(0..file.length()).ok()?, table)?;
+        let mut roster: Vec<u32> = postcard::from_bytes(&body).ok()?;
+        (1..roster.len()).for_each(|index| roster[index] += roster[index - 1]);
+        Some(Roster(roster))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::{Disk, MemoryDisk};
+
+    #[test]
+    fn a_saved_roster_covers_every_id_of_its_table_in_a_bounded_number_of_spans() {
+        let mut places = Vec::from_iter((0..3 * MAX_IDS).map(|id| Place::of(&id.to_string())));
+        places.sort_unstable();
+        let (mut roster, (folder, _)) = (Roster::default(), MemoryDisk::default().open().unwrap());
+        places.iter().for_each(|&place| roster.push(place));
+        roster.save(&*folder, 1).unwrap();
+        for repaired in [0, MAX_IDS, 2 * MAX_IDS] {
+            let rest = Span { first: places[repaired], ..Span::ALL };
+            let unknown = Roster::load(&*folder, 1).unwrap().places(&rest.into());
+            assert!(places[repaired..].iter().all(|&place| unknown.contains(place)));
+            assert!(unknown.iter().count() <= MAX_IDS + 1);
+        }
+        folder.rename(&roster_name(1), &roster_name(2)).unwrap();
+        assert!(Roster::load(&*folder, 2).is_none(), "it passes for another table's");
     }
 }

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
 use super::index::SegmentBuilder;
 use super::pack::{begin_frame, end_frame, padding, put_twice};
-use super::roster::Roster;
+use super::roster::{MAX_IDS, Roster};
 use super::row::{Blob, BlockEncoder, Cell, RowKey};
 use super::table::{Footer, SegmentHandle, Table};
 use super::version::{Slice, width};
@@ -26,16 +26,17 @@ pub struct RunWriter {
     sizes: Sizes,
     /// Blobs in these files are copied to a new one. Others stay where they are.
     pub relocated: BTreeSet<u64>,
+    /// Whether each table's roster is saved beside it. That is of no use in the oldest run, which has nearly every id.
+    pub saves_rosters: bool,
     encoder: BlockEncoder,
     current: Option<TableWriter>,
     tables: Vec<Arc<Table>>,
-    /// Its ids, until they are too many or have filled a table.
-    roster: Option<Roster>,
 }
 
 struct TableWriter {
     file: Appender,
     footer: Footer,
+    roster: Roster,
     segment: SegmentBuilder,
     /// Where the current block begins in the buffer, and how large it may grow within one id.
     block: Option<(usize, usize)>,
@@ -86,16 +87,7 @@ impl Appender {
 impl RunWriter {
     pub(super) fn new(shared: Arc<Shared>, folder: Arc<dyn Folder>, sizes: Sizes) -> RunWriter {
         let (relocated, encoder, current, tables) = Default::default();
-        RunWriter {
-            shared,
-            folder,
-            sizes,
-            relocated,
-            encoder,
-            current,
-            tables,
-            roster: Some(Roster::default()),
-        }
+        RunWriter { shared, folder, sizes, relocated, saves_rosters: false, encoder, current, tables }
     }
 
     /// Whether a row at a new place would begin another table.
@@ -138,7 +130,7 @@ impl RunWriter {
         }
         table.block.get_or_insert_with(|| (begin_frame(&mut table.file.buffer), limit));
         table.segment.note(key.place);
-        self.roster = self.roster.take().and_then(|roster| roster.with(key.place));
+        table.roster.push(key.place);
         table.footer.has_resets |= key.resets;
 
         let moved;
@@ -173,7 +165,7 @@ impl RunWriter {
     }
 
     fn end_table(&mut self) -> Result<()> {
-        let roster = self.roster.take().filter(|_| !self.is_full());
+        let is_alone = self.tables.is_empty() && !self.is_full();
         let Some(mut table) = self.current.take() else { return Ok(()) };
         table.end_block(&mut self.encoder)?;
         table.end_segment(None, self.sizes.sector);
@@ -185,6 +177,10 @@ impl RunWriter {
         let offset = table.file.end();
         put_twice(&mut table.file.buffer, &table.footer, offset, self.sizes.sector);
         let blob_files = table.referred.into_values().map(|(file, _)| file).collect();
+        if self.saves_rosters {
+            table.roster.save(&*self.folder, table.file.file.number())?;
+        }
+        let roster = Some(table.roster).filter(|roster| is_alone && roster.ids() <= MAX_IDS);
         let table =
             Table::new(table.file.finish()?, table.footer, blob_files, roster, self.shared.cache.clone());
         self.tables.push(Arc::new(table));
@@ -210,8 +206,8 @@ impl RunWriter {
 
 impl TableWriter {
     fn new(file: Appender) -> TableWriter {
-        let (footer, segment, block, blobs, referred) = Default::default();
-        TableWriter { file, footer, segment, block, blobs, referred }
+        let (footer, roster, segment, block, blobs, referred) = Default::default();
+        TableWriter { file, footer, roster, segment, block, blobs, referred }
     }
 
     fn end_block(&mut self, encoder: &mut BlockEncoder) -> Result<()> {
