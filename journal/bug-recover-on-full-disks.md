@@ -7,9 +7,10 @@
 **Fix.** A discard now writes only the manifest, for which the ballast keeps room, and the frontier goes on. The command waits until a
 replica has synced each range past the record, and says that this needs room.
 
-**What stays.** An import's record still needs a fold, as its rows must lie over all earlier records. If every replica's disk fills between the
-vote and the record, reads wait until there is room: `known_issue_an_import_that_commits_on_full_disks_stops_reads`. A cure needs a history whose
-older part is in memory and whose newer part is on the disk. That was not tried.
+**An import's record** did the same, as its rows must lie over a fold of all earlier records. An independent check fixed that (rule 145): if the fold does not
+fit, the store makes it in memory too, and serves reads from that until there is room. Reads pause for about a second first, and again while the store then catches up. Like any
+store that cannot fold, it stops once the records fill its memory, and it stops at the next bulk record. Tests: `an_import_that_commits_on_full_disks_leaves_keys_readable`
+and `rule_145_…`. It was not run on real disks.
 
 **Test.** `a_discard_on_full_disks_leaves_other_keys_readable`.
 

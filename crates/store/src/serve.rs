@@ -174,7 +174,7 @@ impl Server {
         for _ in 0..self.held.len() {
             let Some(mut get) = self.held.pop_front() else { break };
             let Query { flow, snapshot, ref wants } = get.query;
-            let coming = replica.history().is_some_and(|history| {
+            let coming = replica.latest().is_some_and(|history| {
                 let frontier = history.frontier();
                 let here = |want: &Want| history.newest.whole.contains(Place::of(&want.key.id));
                 frontier < snapshot && snapshot < frontier + HOPELESS && wants.iter().any(here)
@@ -205,7 +205,7 @@ impl Server {
         io: &mut dyn Io,
     ) -> Result<()> {
         let engine = replica.engine().clone();
-        let Some((history, load)) = replica.serving() else {
+        let Some((history, load)) = replica.serving(get.query.snapshot) else {
             get.refuse(Unable::NotHere, io);
             return Ok(());
         };

@@ -435,6 +435,13 @@ impl Rows {
         Rows { runs, fold: None, imports: imports.clone() }
     }
 
+    /// These with some more runs on top, oldest first, which no version lists. The last is of an import, with this id and time.
+    pub fn under(&self, runs: &[Vec<Slice>], import: (Time, Time)) -> Rows {
+        let mut above = Rows::uncommitted(runs, &self.imports);
+        above.imports.extend([import]);
+        Rows { runs: above.runs.iter().chain(&*self.runs).cloned().collect(), ..above }
+    }
+
     /// The table that each run has for a place, newest first.
     #[inline]
     pub(super) fn tables_at(&self, place: Place) -> impl Iterator<Item = &Arc<Table>> {
