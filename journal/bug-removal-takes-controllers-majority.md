@@ -9,3 +9,6 @@
 **Test.** `no_removal_leaves_most_controllers_down`.
 
 **What it cost.** Nothing.
+
+An independent check removed the only serving node, which succeeded. A local cluster then served nothing for good, as it cannot be given another. The last gateway, relay or agent that is up
+is now kept, and in a local cluster the last gateway or agent even if it is down. The tests are `the_last_agent_or_gateway_that_is_up_is_not_removed` and `a_local_cluster_keeps_its_last_serving_node_even_if_that_is_down`.

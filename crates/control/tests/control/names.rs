@@ -230,6 +230,23 @@ fn a_local_cluster_stays_one_while_a_node_has_lost_its_address_to_another() {
 }
 
 #[test]
+fn the_last_agent_or_gateway_that_is_up_is_not_removed() {
+    let mut cluster = Cluster::start();
+    for host in [cluster.agents[0], cluster.agents[1], cluster.world.host_of(cluster.gateways[0])] {
+        cluster.world.kill(host);
+    }
+    cluster.world.run_for(ms(2000));
+    for node in [6, 9] {
+        assert!(matches!(cluster.edit(0, Edit::Remove { node }), Err(Declined::Invalid(_))));
+    }
+    cluster.world.kill(cluster.agents[2]);
+    cluster.world.run_for(ms(2000));
+    for node in [4, 5, 6, 8] {
+        cluster.edit(0, Edit::Remove { node }).unwrap();
+    }
+}
+
+#[test]
 fn no_removal_leaves_most_controllers_down() {
     let mut cluster = Cluster::start();
     cluster.world.kill(cluster.controllers[2]);

@@ -34,6 +34,14 @@ fn a_drain_that_is_refused_half_way_says_what_it_has_begun() {
 }
 
 #[test]
+fn a_local_cluster_keeps_its_last_serving_node_even_if_that_is_down() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    let last = &cluster.nodes("agent")[0];
+    last.kill();
+    assert!(cluster.refuses(&format!("node remove {}", last.id)).contains("hence node start"));
+}
+
+#[test]
 fn logs_that_lack_a_machines_lines_do_not_succeed() {
     let (cluster, _) = Cluster::serving_with("--storage 3 --serving 2");
     let down = &cluster.nodes("agent")[0];
