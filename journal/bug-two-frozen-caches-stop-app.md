@@ -9,3 +9,6 @@
 **Test.** `an_only_executor_leaves_a_second_frozen_cache_server` in `crates/sim/src/overload/mod.rs`.
 
 **Cost.** None seen.
+
+**An independent check** found by reading that one frozen server and one that was only slow still counted as too many, so neither was ejected. The silent ones now go by themselves.
+The test is `a_silent_machine_is_out_though_another_is_slow` (control).

@@ -4,7 +4,7 @@
 //! them. But each of their misses waits for the server, and a request with many never ends.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wire::Moment;
@@ -27,15 +27,16 @@ pub struct Ejections {
 impl Ejections {
     /// Takes the machines that could run executors, and those that are `slow` now.
     pub fn revise(&mut self, machines: &[NodeId], slow: &SlowCaches, now: Moment) {
-        let allowed = machines.len().div_ceil(ONE_IN).max(slow.silent.min(MIN_SILENT));
+        let allowed = machines.len().div_ceil(ONE_IN).max(slow.silent.len().min(MIN_SILENT));
         let allowed = allowed.min(machines.len().saturating_sub(1));
-        let slow = Vec::from_iter(machines.iter().copied().filter(|node| slow.nodes.contains(node)));
         let before = std::mem::take(&mut self.last_slow);
         let mut candidates = before.clone();
         candidates.retain(|node, &mut at| now < at + EJECTION && machines.contains(node));
-        if slow.len() <= allowed {
-            candidates.extend(slow.into_iter().map(|node| (node, now)));
-        }
+        // If too many are slow, the silent ones may still be few enough.
+        let among =
+            |nodes: &BTreeSet<NodeId>| Vec::from_iter(machines.iter().filter(|it| nodes.contains(it)));
+        let worst = [&slow.nodes, &slow.silent].map(among).into_iter().find(|nodes| nodes.len() <= allowed);
+        candidates.extend(worst.into_iter().flatten().map(|&node| (node, now)));
         let mut candidates = Vec::from_iter(candidates);
         candidates.sort_by_key(|&(_, at)| Reverse(at));
         self.last_slow.extend(candidates.into_iter().take(allowed));
@@ -61,7 +62,7 @@ mod tests {
     fn ejected(machines: NodeId, rounds: &[(u64, &[NodeId])]) -> Vec<NodeId> {
         let (mut ejections, machines) = (Ejections::default(), Vec::from_iter(0..machines));
         for &(second, slow) in rounds {
-            let slow = SlowCaches { nodes: slow.iter().copied().collect(), silent: 0 };
+            let slow = SlowCaches { nodes: slow.iter().copied().collect(), silent: Default::default() };
             ejections.revise(&machines, &slow, Moment(second * 1_000_000));
         }
         ejections.last_slow.into_keys().collect()
@@ -72,6 +73,13 @@ mod tests {
         assert_eq!(ejected(3, &[(0, &[1]), (29, &[])]), [1]);
         assert_eq!(ejected(3, &[(0, &[1]), (5, &[2])]), [2]);
         assert!(ejected(3, &[(0, &[1]), (30, &[])]).is_empty());
+    }
+
+    #[test]
+    fn a_silent_machine_is_out_though_another_is_slow() {
+        let mut ejections = Ejections::default();
+        ejections.revise(&[0, 1, 2], &SlowCaches { nodes: [0, 2].into(), silent: [2].into() }, Moment(0));
+        assert!(ejections.contains(2));
     }
 
     #[test]
