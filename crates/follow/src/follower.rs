@@ -2,19 +2,24 @@
 //!
 //! Streams arrive in any order and may be restarted at any point. The frontier is the lowest time
 //! that all ledgers have closed, so what lies below it is complete and will never change.
+//!
+//! A follower whose leader does not answer takes a **detour**: it opens a second stream by way of a backup, and
+//! uses that until the first works again (rule 190).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{LedgerId, Time};
 use lattice::{Deltas, Record, Span};
-use wire::map::Map;
+use wire::map::{Map, Role};
 use wire::message::publish::{Publish, WINDOW_BYTES};
 use wire::message::replicate::Stretch;
 use wire::{Address, Io, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
 const SILENCE: Duration = Duration::from_secs(1);
+/// How long a leader has to answer before a detour is tried.
+const DETOUR_AFTER: Duration = Duration::from_millis(500);
 const ACKNOWLEDGE: Duration = Duration::from_millis(200);
 
 /// Every wanted record in `after < time <= frontier`, in the order to fold them.
@@ -34,14 +39,56 @@ impl Advance {
 
 #[derive(Default)]
 struct Stream {
-    /// The leader being followed, its epoch and the stream's id.
-    open: Option<(Address, u64, u64)>,
+    direct: Option<Way>,
+    detour: Option<Way>,
+    /// When to try a detour, or the next one. `None` while the leader answers.
+    detour_due: Option<Moment>,
+    detours_tried: usize,
     /// `None` until the first answer, for a follower that starts from now.
     closed: Option<Time>,
     /// When to ask, or ask again.
     due: Moment,
     /// The lost records that it has come to.
     loss: Option<Stretch>,
+}
+
+/// One way to a ledger's records.
+#[derive(Clone, Copy)]
+struct Way {
+    member: Address,
+    epoch: u64,
+    id: u64,
+    /// How far it has come.
+    at: Option<Time>,
+}
+
+impl Stream {
+    /// Gives up the direct way, or else the detour.
+    fn close(&mut self, is_direct: bool, now: Moment) {
+        if is_direct {
+            (self.direct, self.due) = (None, now + RETRY);
+        } else {
+            self.detour = None;
+        }
+    }
+
+    /// Opens a detour through each backup in turn, for as long as nothing comes either way.
+    fn seek_detour(&mut self, ledger: LedgerId, spans: &[Span], map: &Map, io: &mut dyn Io) {
+        if self.detour_due.is_none_or(|due| io.now() < due) || !causal::rules::holds(190) {
+            return;
+        }
+        self.detour_due = Some(io.now() + SILENCE);
+        self.detours_tried += 1;
+        let epoch = &map.ledgers[usize::from(ledger)];
+        let backup = epoch.members.get(1 + self.detours_tried % 2);
+        let Some(member) = backup.and_then(|backup| map.address(backup.node, Role::Ledger)) else { return };
+        let (epoch, id, after) = (epoch.number, io.random(), self.closed);
+        io.send(
+            Peer::At(member),
+            Publish::Detour { ledger, epoch, stream: id, after, spans: spans.into() }.into(),
+        );
+        self.detour = Some(Way { member, epoch, id, at: after });
+    }
 }
 
 pub struct Follower {
@@ -116,7 +163,7 @@ impl Follower {
     /// Ends the streams of a replay.
     pub fn stop(self, io: &mut dyn Io) {
         for (ledger, stream) in (0..).zip(self.streams) {
-            if let Some((leader, _, stream)) = stream.open {
+            if let Some(Way { member: leader, id: stream, .. }) = stream.direct {
                 let end = Publish::Replay { ledger, stream, after: self.taken, spans: Vec::new() };
                 io.send(Peer::At(leader), end.into());
             }
@@ -139,17 +186,11 @@ impl Follower {
     }
 
     pub fn receive(&mut self, message: Publish, io: &mut dyn Io) {
-        let (Publish::Records { ledger, stream: id, .. }
-        | Publish::NotLeader { ledger, stream: id }
-        | Publish::Trimmed { ledger, stream: id }
-        | Publish::Lost { ledger, stream: id, .. }) = message
-        else {
-            return;
-        };
+        let (ledger, id) = message.stream();
         let Some(stream) = self.streams.get_mut(usize::from(ledger)) else { return };
-        if stream.open.is_none_or(|(.., open)| open != id) {
-            return;
-        }
+        let is_direct = stream.direct.is_some_and(|way| way.id == id);
+        let way = if is_direct { &mut stream.direct } else { &mut stream.detour };
+        let Some(way) = way.as_mut().filter(|way| way.id == id) else { return };
         match message {
             Publish::Records { after, through, records, .. }
                 if stream.closed.is_none_or(|at| after <= at) =>
@@ -164,24 +205,31 @@ impl Follower {
                     self.waiting.take_through(self.taken);
                 }
                 stream.closed = stream.closed.max(Some(through));
-                stream.due = io.now() + SILENCE;
+                way.at = Some(through);
                 records.iter().for_each(|record| self.waiting.merge(record.clone()));
             }
-            Publish::Lost { loss, .. } if self.stops_at_losses => {
-                stream.loss = Some(loss);
-                stream.due = io.now() + SILENCE;
+            // The other way may have gone past what this one lacks.
+            Publish::Trimmed { .. } if way.at != stream.closed => return stream.close(is_direct, io.now()),
+            Publish::Lost { loss, .. } if self.stops_at_losses => stream.loss = Some(loss),
+            Publish::Trimmed { .. } | Publish::Lost { .. } => self.trimmed = true,
+            _ => {
+                stream.detour_due.take_if(|_| is_direct);
+                return stream.close(is_direct, io.now());
             }
-            Publish::Trimmed { .. } | Publish::Lost { .. } => {
-                (self.trimmed, stream.due) = (true, io.now() + SILENCE)
-            }
-            _ => (stream.open, stream.due) = (None, io.now() + RETRY),
         }
+        if is_direct {
+            stream.due = io.now() + SILENCE;
+            stream.detour = None;
+        }
+        stream.detour_due = (!is_direct).then(|| io.now() + SILENCE);
     }
 
     pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         for stream in &mut self.streams {
-            if stream.open.is_some_and(|(leader, ..)| Peer::At(leader) == peer) {
-                (stream.open, stream.due) = (None, io.now() + RETRY);
+            for (is_direct, way) in [(true, stream.direct), (false, stream.detour)] {
+                if way.is_some_and(|way| Peer::At(way.member) == peer) {
+                    stream.close(is_direct, io.now());
+                }
             }
         }
     }
@@ -230,7 +278,14 @@ impl Follower {
 
         let mut next = self.next_acknowledgement;
         for ((ledger, stream), epoch) in (0..).zip(&mut self.streams).zip(&map.ledgers) {
-            if now >= stream.due || stream.open.is_some_and(|(_, number, _)| number != epoch.number) {
+            stream.detour.take_if(|way| way.epoch != epoch.number);
+            let is_due = now >= stream.due || stream.direct.is_some_and(|way| way.epoch != epoch.number);
+            let in_use = [stream.direct.filter(|_| !is_due), stream.detour];
+            for way in in_use.into_iter().flatten().filter(|_| acknowledge) {
+                let taken = Publish::Taken { ledger, stream: way.id, through: self.taken, clock };
+                io.send(Peer::At(way.member), taken.into());
+            }
+            if is_due {
                 let Some(leader) = map.leader(ledger) else { continue };
                 let id = io.random();
                 let spans = self.spans.clone();
@@ -239,13 +294,11 @@ impl Follower {
                     after => Publish::Follow { ledger, stream: id, after, spans },
                 };
                 io.send(Peer::At(leader), follow.into());
-                (stream.open, stream.due) = (Some((leader, epoch.number, id)), now + SILENCE);
-            } else if let (true, Some((leader, _, id))) = (acknowledge, stream.open) {
-                io.send(
-                    Peer::At(leader),
-                    Publish::Taken { ledger, stream: id, through: self.taken, clock }.into(),
-                );
+                stream.direct = Some(Way { member: leader, epoch: epoch.number, id, at: stream.closed });
+                stream.due = now + SILENCE;
+                stream.detour_due.get_or_insert(now + DETOUR_AFTER);
             }
+            stream.seek_detour(ledger, &self.spans, map, io);
             next = next.min(stream.due);
         }
         next

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Time, rules};
 use wire::map::NodeId;
 use wire::message::replicate::{Batch, Step};
 use wire::{Moment, Peer};
@@ -31,6 +31,8 @@ const NO_VERDICT: Duration = Duration::from_millis(2500);
 const NO_VERDICT_BATCHES: u32 = 5;
 /// An executor tries each member in turn, a second apart. After a longer pause it has been served, or has given up.
 const DETOURS_ENDED: Duration = Duration::from_secs(5);
+/// Controllers that stop or start are missed or heard by all members within this time of one another.
+const CUT_OFF_ALONE: Duration = Duration::from_secs(3);
 
 pub fn acknowledge(leader: Peer, batch: Batch, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
     let epoch = batch.epoch;
@@ -38,7 +40,7 @@ pub fn acknowledge(leader: Peer, batch: Batch, replica: &mut Replica, cx: &mut C
     replica.fan_outs.count(new.flat_map(|entry| &entry.record.writes), cx.now());
     replica.extend(batch, cx)?;
     let (last, reserved) = (replica.log.last, replica.marks().reserved);
-    cx.reply(leader, Step::Synced { epoch, last, reserved, health: replica.health(cx.files) });
+    cx.reply(leader, Step::Synced { epoch, last, reserved, health: replica.health(cx) });
     Ok(())
 }
 
@@ -55,11 +57,21 @@ pub struct Backup {
     unanswered: Option<(Moment, Moment)>,
     /// How many batches it has synced since that last one.
     batches: u32,
+    /// Since when the controllers have answered this node, which could lead, and not the leader.
+    cut_off_since: Option<Moment>,
 }
 
 impl Backup {
     pub fn new(now: Moment) -> Backup {
-        Backup { leader: None, heard: now, timeout: None, losses: 0, unanswered: None, batches: 0 }
+        Backup {
+            leader: None,
+            heard: now,
+            timeout: None,
+            losses: 0,
+            unanswered: None,
+            batches: 0,
+            cut_off_since: None,
+        }
     }
 
     pub fn sync(
@@ -117,6 +129,15 @@ impl Backup {
             && self.batches >= NO_VERDICT_BATCHES
     }
 
+    pub fn note_cut_off(&mut self, is_leader_alone: bool, now: Moment) {
+        self.cut_off_since = is_leader_alone.then(|| self.cut_off_since.unwrap_or(now));
+    }
+
+    /// Rule 191. A leader that hears no controller learns of no trim, room or date, and can make no move.
+    pub fn leader_is_cut_off(&self, now: Moment) -> bool {
+        self.cut_off_since.is_some_and(|since| now.since(since) >= CUT_OFF_ALONE) && rules::holds(191)
+    }
+
     pub fn leader_is_gone(&self) -> bool {
         self.losses >= LOSSES
     }
@@ -124,7 +145,7 @@ impl Backup {
     /// When to give up on the leader. `default` holds until the leader has named a timeout.
     pub fn deadline(&self, default: Duration, cx: &Context) -> Moment {
         let silence = match self.timeout {
-            _ if self.leader_is_gone() => self.heard,
+            _ if self.leader_is_gone() || self.leader_is_cut_off(self.heard) => self.heard,
             Some(timeout) if self.losses == 0 => self.heard + timeout,
             // A heartbeat may have been lost with the connection.
             timeout => self.heard + batch_interval(cx) + timeout.unwrap_or(default),

@@ -191,6 +191,7 @@ impl LedgerNode {
     }
 
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
+        let Some(message) = self.detours.forward(from, message, io) else { return };
         match message {
             Publish::Follow { ledger, stream, after, spans } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
@@ -209,10 +210,22 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
+            Publish::Detour { ledger, epoch, stream, after, ref spans } => {
+                self.clock.hear(io.now(), after.unwrap_or_default());
+                let leader = self.with_participant(ledger, io, |participant, cx| {
+                    if let Some(leader) = participant.leader() {
+                        leader.publisher.detour(from, stream, after, spans.clone(), cx.now());
+                    }
+                    Ok(participant.backed_leader(epoch, cx))
+                });
+                if let Some(leader) = leader.flatten() {
+                    self.detours.open_stream(from, message, leader, io);
+                }
+            }
             Publish::Taken { ledger, stream, through, clock } => {
                 self.clock.hear(io.now(), clock);
-                self.with_participant(ledger, io, |participant, _| {
-                    Ok(participant.leader().map(|it| it.publisher.taken(from, stream, through)))
+                self.with_participant(ledger, io, |participant, cx| {
+                    Ok(participant.leader().map(|it| it.publisher.taken(from, stream, through, cx.now())))
                 });
             }
             Publish::Records { .. }

@@ -76,6 +76,10 @@ impl Balancer {
         let mut trio = self.look(epoch, health, detector, replica, cx)?;
         // Only a whole member can lead at once.
         trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
+        // It would only be replaced again (rule 191).
+        if health.get(&trio[0]).is_some_and(|health| health.is_cut_off) {
+            return None;
+        }
         let process = |node| epoch.members.iter().copied().chain(learner).find(|it| it.node == node);
         trio.into_iter().map(process).collect()
     }

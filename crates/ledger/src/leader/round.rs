@@ -77,7 +77,7 @@ impl Round {
             if let Some(&member) = self.joint_members.iter().find(|member| member.node == node) {
                 cx.send(node, Step::Enlist { epoch: epoch.number, member });
             }
-            cx.send(node, Step::Heartbeat { epoch: epoch.number, timeout, all_whole });
+            cx.send(node, super::heartbeat(epoch, timeout, all_whole, cx));
             cx.send(node, Step::Batch(self.batch.clone()));
         }
     }

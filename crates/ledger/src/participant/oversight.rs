@@ -128,6 +128,6 @@ impl Participant {
     }
 
     fn is_whole(&mut self, cx: &Context) -> bool {
-        self.is_at_work() && self.replica.health(cx.files).whole
+        self.is_at_work() && self.replica.health(cx).whole
     }
 }

@@ -237,13 +237,15 @@ impl Replica {
         !files.is_done(self.last_copy)
     }
 
-    pub fn health(&mut self, files: &Files) -> Health {
+    pub fn health(&mut self, cx: &Context) -> Health {
+        let files = &*cx.files;
         Health {
             whole: self.gap().is_none() && !self.is_writing_a_copy(files),
             sync: files.syncs.quickest(),
             sync_timeout: files.sync_estimate.timeout(),
             stalls: files.slowest.best(),
             room: files.room,
+            is_cut_off: cx.uplink.is_cut_off(),
         }
     }
 

@@ -7,6 +7,7 @@ mod clocks;
 mod cluster;
 mod detector;
 mod failures;
+mod islands;
 mod losses;
 mod malformed;
 mod moves;

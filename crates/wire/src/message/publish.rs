@@ -1,5 +1,7 @@
 //! A ledger's leader streams its saved records to followers, and closes time behind them.
 
+use std::time::Duration;
+
 use causal::{LedgerId, Time};
 use lattice::Span;
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,8 @@ pub use super::shipment::Shipment;
 
 /// A leader stops sending records while this much (by `Record::weight`) is sent and not taken.
 pub const WINDOW_BYTES: usize = 8 << 20;
+/// A detour ends once its follower has sent no `Taken` for this long.
+pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
@@ -18,6 +22,9 @@ pub enum Publish {
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
     Replay { ledger: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
+    /// The same for a stream that goes by way of a backup of `epoch`, which passes on all that is said of it. It
+    /// replaces no other, and no commit waits for it.
+    Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span> },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved.
     Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
@@ -30,4 +37,19 @@ pub enum Publish {
     Trimmed { ledger: LedgerId, stream: u64 },
     /// The stream has come to records that an operator has given up, and ends. Another may begin after them.
     Lost { ledger: LedgerId, stream: u64, loss: Stretch },
+}
+
+impl Publish {
+    /// The ledger, and the id of the stream, that this is about.
+    pub fn stream(&self) -> (LedgerId, u64) {
+        let (Publish::Follow { ledger, stream, .. }
+        | Publish::Replay { ledger, stream, .. }
+        | Publish::Detour { ledger, stream, .. }
+        | Publish::Records { ledger, stream, .. }
+        | Publish::Taken { ledger, stream, .. }
+        | Publish::NotLeader { ledger, stream }
+        | Publish::Trimmed { ledger, stream }
+        | Publish::Lost { ledger, stream, .. }) = *self;
+        (ledger, stream)
+    }
 }

@@ -38,6 +38,8 @@ pub enum Step {
         timeout: Duration,
         /// All three members are whole.
         all_whole: bool,
+        /// No controller answers the leader.
+        is_cut_off: bool,
     },
     /// From the leader, one at a time. An empty one renews the reservation, and tests the disks. It may come twice.
     Batch(Batch),
@@ -237,6 +239,8 @@ pub struct Health {
     pub stalls: Stalls,
     /// Which mutations its disk has room for.
     pub room: crate::Room,
+    /// No controller answers it.
+    pub is_cut_off: bool,
 }
 
 /// How long a disk's slower syncs have lately taken. Zero if that is not known.
