@@ -4,12 +4,15 @@
 //! First the newcomer serves as a **learner**: it copies the
 //! history, and so shows that it can be reached and can sync. There are three copies throughout, unless a
 //! member is short of room.
+//!
+//! A leader that lacks receipts can judge nothing until it has copied them all. So it hands over to any node that
+//! has them, such as a former member that is back (rule 192).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::Time;
-use wire::map::{Epoch, Member, NodeId};
+use causal::{Time, rules};
+use wire::map::{Epoch, Member, NodeId, Role};
 use wire::message::replicate::{Batch, Health, Standing, Step};
 use wire::{Moment, Room};
 
@@ -35,6 +38,8 @@ pub struct Balancer {
     next_look: Moment,
     learner: Option<Learner>,
     shunned: BTreeMap<NodeId, Moment>,
+    /// Of the other nodes that have said since the last look that they have a whole copy, the one with the newest.
+    holder: Option<Standing>,
 }
 
 struct Learner {
@@ -50,12 +55,20 @@ struct Learner {
 
 impl Balancer {
     pub fn new(cx: &Context) -> Balancer {
-        Balancer { next_look: cx.now() + cx.tuning.calm, learner: None, shunned: BTreeMap::new() }
+        Balancer {
+            next_look: cx.now() + cx.tuning.calm,
+            learner: None,
+            shunned: BTreeMap::new(),
+            holder: None,
+        }
     }
 
     pub fn answered(&mut self, node: NodeId, standing: Standing, now: Moment) {
         if let Some(learner) = self.learner.as_mut().filter(|it| it.node == node) {
             (learner.standing, learner.heard) = (Some(standing), now);
+        } else if standing.health.could_lead() && standing.last > self.holder.map_or(Time::ZERO, |it| it.last)
+        {
+            self.holder = Some(standing);
         }
     }
 
@@ -65,7 +78,7 @@ impl Balancer {
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
         detector: &Detector,
-        replica: &Replica,
+        replica: &mut Replica,
         cx: &mut Context,
     ) -> Option<Vec<Member>> {
         if cx.now() < self.next_look {
@@ -89,7 +102,7 @@ impl Balancer {
         epoch: &Epoch,
         health: &BTreeMap<NodeId, Health>,
         detector: &Detector,
-        replica: &Replica,
+        replica: &mut Replica,
         cx: &mut Context,
     ) -> Option<Trio> {
         let (now, marks) = (cx.now(), replica.marks());
@@ -108,15 +121,20 @@ impl Balancer {
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let for_balance = idle || detector.is_settled(SETTLING * cx.tuning.calm, now);
 
+        self.shunned.retain(|_, until| now < *until);
+        let holder = self.holder.take();
+        let lacks_receipts = !replica.has_all_receipts() && rules::holds(192);
+        if lacks_receipts {
+            if let Some(place) = (1..3).find(|&place| health[&members[place]].could_lead()) {
+                return Some(std::array::from_fn(|turn| members[(place + turn) % 3]));
+            }
+            self.seek_holder(holder, epoch, marks.saved, cx);
+        }
         if self.learner.is_none() && may_act {
-            self.shunned.retain(|_, until| now < *until);
             let usable = |node| is_usable(&self.shunned, node, cx);
             let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
             let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
-            cx.send(node, Step::Epoch(epoch.clone()));
-            let history = marks.saved;
-            self.learner =
-                Some(Learner { node, history, goal: None, told: history, heard: now, standing: None });
+            self.learner = Some(Learner::invite(node, epoch, marks.saved, cx));
         }
 
         let learner = self.learner.as_mut()?;
@@ -147,6 +165,11 @@ impl Balancer {
         // A learner that copies from a slow member may never keep up with new writes.
         let goal = if urgent { Some(history) } else { goal };
         let caught_up = |it: Standing| it.health.whole && goal.is_some_and(|goal| it.last >= goal);
+        if lacks_receipts && standing.is_some_and(caught_up) {
+            self.learner = None;
+            let nodes = [&members[..], &[node]].concat();
+            return placement::choose(cx.map, cx.ledger, &nodes, |other| other != node, |_| true);
+        }
         // A full member refuses writes, where a slow one only delays them.
         let is_full = health.values().any(|health| health.room != Room::Ample);
         if may_act && standing.is_some_and(|it| is_full || caught_up(it)) {
@@ -158,6 +181,28 @@ impl Balancer {
         let saved = Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks };
         cx.send(node, Step::CatchUp { saved, copy_bytes: replica.bytes() });
         None
+    }
+
+    /// Makes a learner of a node that has a whole copy, or else asks the other nodes whether they have one.
+    fn seek_holder(&mut self, holder: Option<Standing>, epoch: &Epoch, saved: Time, cx: &mut Context) {
+        if self.learner.is_some() {
+            return;
+        }
+        let is_member = |node| epoch.members.iter().any(|member| member.node == node);
+        let nodes = cx.map.with_role(Role::Ledger).map(|(node, _)| node);
+        let others =
+            Vec::from_iter(nodes.filter(|&node| !is_member(node) && is_usable(&self.shunned, node, cx)));
+        match holder.map(|it| it.member.node).filter(|node| others.contains(node)) {
+            Some(node) => self.learner = Some(Learner::invite(node, epoch, saved, cx)),
+            None => others.into_iter().for_each(|node| cx.send(node, Step::Probe)),
+        }
+    }
+}
+
+impl Learner {
+    fn invite(node: NodeId, epoch: &Epoch, history: Time, cx: &mut Context) -> Learner {
+        cx.send(node, Step::Epoch(epoch.clone()));
+        Learner { node, history, goal: None, told: history, heard: cx.now(), standing: None }
     }
 }
 

@@ -243,6 +243,13 @@ pub struct Health {
     pub is_cut_off: bool,
 }
 
+impl Health {
+    /// Whether it could lead at once, and go on doing so.
+    pub fn could_lead(self) -> bool {
+        self.whole && !self.is_cut_off
+    }
+}
+
 /// How long a disk's slower syncs have lately taken. Zero if that is not known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stalls {
