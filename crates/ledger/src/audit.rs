@@ -1,8 +1,9 @@
 //! Comparing a ledger's members, for `hence verify`.
 //!
-//! Members cut their files in different places, so files cannot be compared. Instead each one reads
-//! back a stretch that all have saved, and adds up the hashes of what it finds there. Some of that
-//! comes from memory, so each then scrubs its files, and gives no sum if they needed mending.
+//! Members cut their files in different places, so files cannot be compared. Instead each one adds up
+//! the hashes of what it holds of a stretch that all have saved. A whole table of receipts has its sum
+//! ready (rule 193). Much of that comes from memory, so each then scrubs its files, which reads every
+//! byte from the disk, and gives no sum if they needed mending.
 //!
 //! Records are trimmed and receipts forgotten all the while, oldest first. So the sum is made in that
 //! order, and before the scrub: it then has only to outrun them.
@@ -12,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
+use causal::{LedgerId, Time, rules};
 use serde::Serialize;
 use wire::map::{Epoch, Map, NodeId, Role};
 use wire::message::oversee::{Description, Oversee};
@@ -27,6 +28,8 @@ const RETRY: Duration = Duration::from_millis(250);
 /// A ledger that is changing epoch, or trims what is being read, gets this many tries.
 const TRIES: u32 = 12;
 const DISK_PAUSE: Duration = Duration::from_millis(1);
+/// Someone waits for this scrub, and each handful costs a few turns.
+const HANDFUL_BYTES: u64 = 8 << 20;
 const DIGEST_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A member's side: a sum that is worked out a piece at a time.
@@ -60,32 +63,51 @@ impl Digest {
         let (ledger, horizon, through) = (cx.ledger, self.horizon, self.through);
         let answer = |digest| Ok(Some(Oversee::Digested { ledger, horizon, through, digest }));
         let Some((part, left)) = self.left.iter_mut().find(|(_, left)| !left.is_empty()) else {
-            let scrub = self.scrub.get_or_insert_with(|| Scrub::new(replica));
+            let scrub = self.scrub.get_or_insert_with(|| Scrub::new(replica, HANDFUL_BYTES));
             return match scrub.advance(replica, cx)? {
-                Progress::Finished => answer((!scrub.found_damage).then_some(self.sum)),
+                Progress::Finished => {
+                    answer((!scrub.found_damage && replica.gap().is_none()).then_some(self.sum))
+                }
                 Progress::Began(_) | Progress::Reading => Ok(None),
             };
         };
-        let piece = replica.oldest_piece(*part, *left, cx)?;
         // A node that was down may have what the others have given up.
-        let losses = || replica.entered.losses.iter().filter(|loss| loss.lacks(*part));
-        let counts = |time| !losses().any(|loss| loss.stretch.contains(time));
-        (left.after, self.sum) = match piece {
+        let losses = replica.entered.losses.iter().filter(|loss| loss.lacks(*part));
+        let lost = Vec::from_iter(losses.map(|loss| loss.stretch));
+        if *part == Part::Receipts && rules::holds(193) {
+            for table in replica.receipts.after(left.after) {
+                let held = table.summary.stretch;
+                let is_next = held.after == left.after && held.through <= left.through;
+                let counts = lost.iter().all(|lost| lost.within(held).is_empty());
+                let Some(sums) = table.sums.filter(|_| is_next && counts) else { break };
+                (left.after, self.sum) = (held.through, self.sum.wrapping_add(sums.receipts));
+            }
+            if left.is_empty() {
+                return Ok(None);
+            }
+        }
+        let counts = |time| !lost.iter().any(|lost| lost.contains(time));
+        let (read, sum) = match replica.oldest_piece(*part, *left, cx)? {
             Some(Piece::Records(read, entries)) => {
-                (read.through, add_hashes(self.sum, entries.iter().filter(|entry| counts(entry.time()))))
+                (read, sum_of_hashes(entries.iter().filter(|entry| counts(entry.time()))))
             }
             Some(Piece::Receipts(read, receipts)) => {
-                (read.through, add_hashes(self.sum, receipts.iter().filter(|receipt| counts(receipt.time))))
+                (read, sum_of_hashes(receipts.iter().filter(|receipt| counts(receipt.time))))
             }
             Some(Piece::Table(_)) | None => return answer(None),
         };
+        (left.after, self.sum) = (read.through, self.sum.wrapping_add(sum));
         Ok(None)
     }
 }
 
-fn add_hashes(sum: u64, items: impl Iterator<Item = impl Serialize>) -> u64 {
-    let hashes = items.map(|item| xxh3_64(&postcard::to_stdvec(&item).expect("entries serialize")));
-    hashes.fold(sum, u64::wrapping_add)
+pub fn sum_of_hashes(items: impl IntoIterator<Item = impl Serialize>) -> u64 {
+    let mut bytes = Vec::new();
+    let hashes = items.into_iter().map(|item| {
+        bytes.clear();
+        xxh3_64(postcard::to_io(&item, &mut bytes).expect("entries serialize"))
+    });
+    hashes.fold(0, u64::wrapping_add)
 }
 
 /// Checks that every ledger has three whole members, and that they hold the same.

@@ -14,6 +14,7 @@ use crate::replica::{Progress, Replica, Scrub};
 
 /// Commits share the disk.
 const BYTES_A_SECOND: f64 = (4 << 20) as f64;
+const HANDFUL_BYTES: u64 = 1 << 20;
 /// How soon to look again at a chore that is under way.
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -33,7 +34,11 @@ impl Scrubber {
     }
 
     pub fn advance(&mut self, replica: &mut Replica, cx: &mut Context) -> io::Result<()> {
-        let pause = match self.scrub.get_or_insert_with(|| Scrub::new(replica)).advance(replica, cx)? {
+        let pause = match self
+            .scrub
+            .get_or_insert_with(|| Scrub::new(replica, HANDFUL_BYTES))
+            .advance(replica, cx)?
+        {
             Progress::Began(bytes) => Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND),
             Progress::Reading => LOOK_AGAIN,
             Progress::Finished if usize::from(self.ledger) + 1 < cx.map.ledgers.len() => {

@@ -18,8 +18,6 @@ use super::table::Table;
 use crate::context::Context;
 use crate::disk::Inspection;
 
-/// No more files are added to a handful this large: other chores wait behind it.
-const HANDFUL_BYTES: u64 = 1 << 20;
 /// What it costs to open a file, as so many bytes of it.
 const OPENING_BYTES: u64 = 16 << 10;
 
@@ -27,6 +25,8 @@ const OPENING_BYTES: u64 = 16 << 10;
 pub struct Scrub {
     left: VecDeque<Subject>,
     handful: Vec<(Subject, Arc<OnceLock<Finding>>)>,
+    /// No more files are added to a handful this large: other chores wait behind it.
+    handful_bytes: u64,
     ticket: Ticket,
     /// As they were when the handful was begun.
     label_writes: u64,
@@ -60,12 +60,13 @@ pub enum Progress {
 }
 
 impl Scrub {
-    pub fn new(replica: &Replica) -> Scrub {
+    pub fn new(replica: &Replica, handful_bytes: u64) -> Scrub {
         let batches = replica.log.lengths().keys().map(|&name| Subject::Batches(name));
         let tables = replica.receipts.tables().map(|(end, name)| Subject::Table(end, name));
         Scrub {
             left: batches.chain(tables).chain([Subject::Label, Subject::Epoch]).collect(),
             handful: Vec::new(),
+            handful_bytes,
             ticket: Ticket::default(),
             label_writes: 0,
             saved: Time::ZERO,
@@ -92,7 +93,7 @@ impl Scrub {
 
     fn begin_handful(&mut self, replica: &Replica, cx: &mut Context) -> Progress {
         let (mut inspections, mut bytes) = (Vec::new(), 0);
-        while bytes < HANDFUL_BYTES
+        while bytes < self.handful_bytes
             && let Some(subject) = self.left.pop_front()
         {
             let finding = Arc::new(OnceLock::new());

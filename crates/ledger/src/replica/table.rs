@@ -1,7 +1,7 @@
 //! The receipts of one stretch, in a file that never changes.
 //!
-//! It is a hash table of small blocks, then its keys' fingerprints, which go into the replica's
-//! [index](super::index), and then a summary. Only the summary stays in memory.
+//! It is a hash table of small blocks, then their sums, then its keys' fingerprints, which go into the replica's
+//! [index](super::index), and then a summary. Only the sums and the summary stay in memory.
 
 use std::io;
 
@@ -10,11 +10,12 @@ use serde_bytes::{ByteBuf, Bytes};
 use wire::message::append::Issued;
 use wire::message::replicate::{Receipt, Stretch};
 use wire::{Dates, Moment};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::files::Files;
 use super::frames::{FRAME_HEADER, Kind, Name, decode};
 use super::index::FINGERPRINT_BITS;
+use crate::audit::sum_of_hashes;
 use crate::context::Context;
 use crate::expiry;
 
@@ -28,6 +29,17 @@ pub struct Table {
     /// Whether a client's key in it may have no date. Its file does not say.
     pub may_hold_undated: bool,
     pub summary: Summary,
+    /// Tables of earlier releases have none.
+    pub sums: Option<Sums>,
+}
+
+/// What lets an audit judge a table without decoding it. They go with it from node to node.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sums {
+    /// Of the receipts' hashes, so that it does not depend on where tables are cut.
+    pub receipts: u64,
+    /// Of the blocks that were made of those receipts. Unlike a frame's checksum, it is not made anew by a copy.
+    blocks: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +103,8 @@ impl Table {
             name.framing().append(block, &mut bytes);
             offsets.push(bytes.len() as u64);
         }
+        let sums = Sums { receipts: sum_of_hashes(receipts), blocks: sum_of_blocks(&bytes, &offsets) };
+        name.framing().append(&sums, &mut bytes);
         let dates = receipts.iter().filter_map(|receipt| match receipt.claim.issued {
             Issued::Dated(date) => Some(Dates::point(date)),
             Issued::Unknown | Issued::After(_) | Issued::Undated { .. } => None,
@@ -103,7 +117,7 @@ impl Table {
         name.framing().append(&(), &mut bytes);
         cx.files.put(name, bytes);
         let may_hold_undated = receipts.iter().any(|it| matches!(it.claim.issued, Issued::Undated { .. }));
-        (Table { name, held_since: cx.now(), may_hold_undated, summary }, fingerprints)
+        (Table { name, held_since: cx.now(), may_hold_undated, summary, sums: Some(sums) }, fingerprints)
     }
 
     /// Its file, for another node to make a [copy](Table::copy) of. `None` if any of it is damaged.
@@ -135,7 +149,7 @@ impl Table {
 
     pub(super) fn decode(name: Name, bytes: &[u8], now: Moment) -> Option<(Table, Vec<u64>)> {
         let frames: Vec<&[u8]> = name.framing().frames(bytes).map(|(_, body)| body).collect();
-        let [.., fingerprints, summary, []] = frames[..] else { return None };
+        let [ref before @ .., fingerprints, summary, []] = frames[..] else { return None };
         let packed: &Bytes = postcard::from_bytes(fingerprints).ok()?;
         let fingerprints = packed.as_chunks::<FINGERPRINT_BYTES>().0.iter().map(|bytes| {
             bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte)) % (1 << FINGERPRINT_BITS)
@@ -144,14 +158,19 @@ impl Table {
         let in_file = matches!(summary.offsets[..], [0, .., end] if end <= bytes.len() as u64);
         let sound = in_file && summary.offsets.is_sorted() && summary.guards.is_sorted();
         sound.then(|| {
-            (Table { name, held_since: now, may_hold_undated: true, summary }, fingerprints.collect())
+            let sums = before.get(summary.offsets.len() - 1).and_then(|sums| decode(sums));
+            (Table { name, held_since: now, may_hold_undated: true, summary, sums }, fingerprints.collect())
         })
     }
 
     /// Tells whether a file would load, and every receipt in it could then be read.
     pub fn is_readable(name: Name, bytes: &[u8]) -> bool {
         let Some((table, _)) = Table::decode(name, bytes, Moment(0)) else { return false };
-        table.blocks(&bytes[..table.size() as usize]).count() == table.summary.offsets.len() - 1
+        let offsets = &table.summary.offsets;
+        match table.sums {
+            Some(sums) => sums.blocks == sum_of_blocks(bytes, offsets),
+            None => table.blocks(&bytes[..table.size() as usize]).count() == offsets.len() - 1,
+        }
     }
 
     /// That of its blocks.
@@ -196,4 +215,10 @@ impl Table {
         let belongs = |block: &Vec<Receipt>| block.iter().all(|it| self.summary.stretch.contains(it.time));
         self.name.framing().frames(bytes).map_while(move |(_, body)| decode(body).filter(belongs))
     }
+}
+
+/// Leaves out the frames' headers, which differ from file to file.
+fn sum_of_blocks(bytes: &[u8], offsets: &[u64]) -> u64 {
+    let bodies = offsets.windows(2).map(|ends| bytes.get(ends[0] as usize + FRAME_HEADER..ends[1] as usize));
+    bodies.fold(0, |sum, body| xxh3_64_with_seed(body.unwrap_or_default(), sum))
 }

@@ -30,6 +30,22 @@ fn an_audit_outruns_the_expiry_of_receipts() {
 }
 
 #[test]
+fn an_audit_takes_no_turn_for_each_table_of_receipts() {
+    let mut script = Script::new(3, Tuning { table_bytes: 64, ..Tuning::default() });
+    for key in 0..1000 {
+        script.write(key);
+        script.wait(millis(100));
+    }
+    for node in 0..3 {
+        let address = script.address(node);
+        script.world.set_turn_time(address, millis(5)..millis(6));
+    }
+    let began = script.world.now();
+    assert_eq!(script.audit(), [""; 0]);
+    assert!(script.world.now() < began + seconds(1), "it took {:?}", script.world.now() - began);
+}
+
+#[test]
 fn a_former_members_late_sum_does_not_stand_in_for_its_successors() {
     let mut script = Script::new(4, Tuning::default());
     let (mut map, [first, second, former]) = (script.map(), script.members());

@@ -1,0 +1,14 @@
+# `hence verify` took up to 16 s once ledgers held many receipts
+
+**How it showed.** Late in a whole run of `hence-check`, with 400 MB of receipts in each copy, one `verify` took 9 to 16 s, and copies are promised to agree within 10 s.
+
+**Cause.** Each member decoded and encoded every receipt on the ledgers' thread, a megabyte in a turn. Its scrub then decoded them all again, a megabyte at a time, with turns and pauses between.
+
+**Fix.** A table is written with the sum of its receipts' hashes, and a hash of its blocks (rule 193). An audit adds up those sums, and decodes only the tables at the ends of its stretch. The scrub still reads
+every byte from the disk, and checks it against that hash, which goes with the table from node to node. An audit's scrub takes 8 MB at a time.
+
+**What is left.** It cannot be made independent of the size: a disk with one rotten bit differs from a sound one only in what is read. Tables of earlier releases have no sums, and are decoded until they expire.
+
+**Test.** `an_audit_takes_no_turn_for_each_table_of_receipts`.
+
+**Cost.** A table has one more frame, which earlier releases pass over. Each receipt is encoded once more as its table is written; not measured. During a `verify`, other chores may wait for 8 MB to be read.
