@@ -11,7 +11,7 @@ use wire::message::append::{Append, Verdict};
 use wire::message::control::{Control, Detail, Report};
 use wire::message::oversee::Oversee;
 use wire::message::publish::Publish;
-use wire::message::replicate::Replicate;
+use wire::message::replicate::{Replicate, Step};
 use wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::audit::Digest;
@@ -146,6 +146,19 @@ impl LedgerNode {
         self.scrubber = Scrubber::first_due(io.now() + map.settings.scrub_rest);
         self.state = State::Running { run, files: Box::new(files), participants };
         Ok(())
+    }
+
+    /// Whether a copy of a ledger fits beside those that are being made of others (rule 194).
+    fn has_room_for_copy(&mut self, ledger: LedgerId, copy_bytes: u64) -> bool {
+        let (State::Running { files, participants, .. }, Some(map)) = (&mut self.state, self.uplink.map())
+        else {
+            return false;
+        };
+        let needs = (0..).zip(participants).map(|(own, participant): (LedgerId, _)| match own == ledger {
+            true => copy_bytes.saturating_sub(participant.replica.bytes()),
+            false => participant.bytes_to_copy(),
+        });
+        files.has_room_for(needs.fold(0, u64::saturating_add), map.settings.disk_reserve_bytes)
     }
 
     fn append(&mut self, from: Peer, message: Append, io: &mut dyn Io) {
@@ -343,6 +356,10 @@ impl Machine for LedgerNode {
                 }
             }
             Message::Replicate(Replicate { ledger, from: node, step }) => {
+                if matches!(step, Step::CatchUp { copy_bytes, .. } if !self.has_room_for_copy(ledger, copy_bytes))
+                {
+                    return;
+                }
                 self.with_participant(ledger, io, |participant, cx| {
                     participant.receive(from, node, step, cx)
                 });
