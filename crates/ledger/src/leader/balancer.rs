@@ -51,6 +51,8 @@ struct Learner {
     told: Time,
     heard: Moment,
     standing: Option<Standing>,
+    /// It was chosen for the copy that it already has.
+    is_holder: bool,
 }
 
 impl Balancer {
@@ -138,7 +140,7 @@ impl Balancer {
         }
 
         let learner = self.learner.as_mut()?;
-        let Learner { node, history, goal, told, heard, standing } = *learner;
+        let Learner { node, history, goal, told, heard, standing, .. } = *learner;
         // A newcomer's speed always counts, or a ledger could go back to the disk that it has just left.
         let measured = health.iter().map(|(&node, &health)| (node, health));
         let is_slow = |it: Standing| unfit(measured.chain([(node, it.health)])).contains(&node);
@@ -168,7 +170,8 @@ impl Balancer {
         if lacks_receipts && standing.is_some_and(caught_up) {
             self.learner = None;
             let nodes = [&members[..], &[node]].concat();
-            return placement::choose(cx.map, cx.ledger, &nodes, |other| other != node, |_| true);
+            let trio = placement::choose(cx.map, cx.ledger, &nodes, |other| other != node, |_| true);
+            return trio.filter(|trio| trio[0] == node);
         }
         // A full member refuses writes, where a slow one only delays them.
         let is_full = health.values().any(|health| health.room != Room::Ample);
@@ -183,9 +186,9 @@ impl Balancer {
         None
     }
 
-    /// Makes a learner of a node that has a whole copy, or else asks the other nodes whether they have one.
+    /// Makes a learner of a node that has a whole copy, in place of any other, or else asks the other nodes whether they have one.
     fn seek_holder(&mut self, holder: Option<Standing>, epoch: &Epoch, saved: Time, cx: &mut Context) {
-        if self.learner.is_some() {
+        if self.learner.as_ref().is_some_and(|learner| learner.is_holder) {
             return;
         }
         let is_member = |node| epoch.members.iter().any(|member| member.node == node);
@@ -193,7 +196,9 @@ impl Balancer {
         let others =
             Vec::from_iter(nodes.filter(|&node| !is_member(node) && is_usable(&self.shunned, node, cx)));
         match holder.map(|it| it.member.node).filter(|node| others.contains(node)) {
-            Some(node) => self.learner = Some(Learner::invite(node, epoch, saved, cx)),
+            Some(node) => {
+                self.learner = Some(Learner { is_holder: true, ..Learner::invite(node, epoch, saved, cx) })
+            }
             None => others.into_iter().for_each(|node| cx.send(node, Step::Probe)),
         }
     }
@@ -202,7 +207,15 @@ impl Balancer {
 impl Learner {
     fn invite(node: NodeId, epoch: &Epoch, history: Time, cx: &mut Context) -> Learner {
         cx.send(node, Step::Epoch(epoch.clone()));
-        Learner { node, history, goal: None, told: history, heard: cx.now(), standing: None }
+        Learner {
+            node,
+            history,
+            goal: None,
+            told: history,
+            heard: cx.now(),
+            standing: None,
+            is_holder: false,
+        }
     }
 }
 
