@@ -6,9 +6,10 @@
 
 **Fix.** A table is written with the sum of its receipts' hashes, and a hash of its blocks (rule 193). An audit adds up those sums, and decodes only the tables at the ends of its stretch. The scrub still reads
 every byte from the disk, and checks it against that hash, which goes with the table from node to node. An audit's scrub takes 8 MB at a time.
+A `verify` that began while a store was down also read every ledger before it failed, which doubled the wait for one that passed. It now leaves them out, and says so.
 
 **What is left.** It cannot be made independent of the size: a disk with one rotten bit differs from a sound one only in what is read. Tables of earlier releases have no sums, and are decoded until they expire.
 
-**Test.** `an_audit_takes_no_turn_for_each_table_of_receipts`.
+**Tests.** `an_audit_takes_no_turn_for_each_table_of_receipts` and `no_audit_is_waited_for_while_a_store_is_down`.
 
 **Cost.** A table has one more frame, which earlier releases pass over. Each receipt is encoded once more as its table is written; not measured. During a `verify`, other chores may wait for 8 MB to be read.

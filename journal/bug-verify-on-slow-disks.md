@@ -10,7 +10,8 @@ Slowing every sync to 300 ms does the same with no fault.
 - A member read one piece of one ledger in a turn, so each megabyte cost several syncs. It now reads one more for each 20 ms that its quickest sync takes.
 - A member that was late with a heartbeat was called down, and failed the command though it then answered the audit. That line is now given only if the audit fails too.
 
-**Tests.** `an_audit_passes_though_members_answer_at_different_times` and `an_audit_does_not_wait_for_a_sync_between_every_two_pieces`. The last cause has none.
+**Tests.** `an_audit_passes_though_members_answer_at_different_times` and `an_audit_does_not_wait_for_a_sync_between_every_two_pieces`. An independent check gave the last cause one:
+`a_member_that_the_controllers_do_not_hear_is_a_problem_only_if_the_audit_fails`. The simulation lost nothing with that line: it passes no roles, and never used it.
 
 **Cost.** Commits on slow disks take up to a quarter longer during a `verify`, by estimate.
 

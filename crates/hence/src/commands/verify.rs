@@ -28,10 +28,10 @@ impl Verify {
         let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
         let sample =
             self.quick.map_or(Sample::ALL, |percent| Sample::new(percent / 100.0, crate::random_seed()));
-        let (in_need, down) = (ledger_in_need(&status), members_down(&status));
-        let audit = || match self.quick {
-            Some(_) => Ok(Vec::from_iter(in_need)),
-            None => cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome()),
+        let audit = || {
+            ledger_problems(&status, self.quick.is_some(), || {
+                cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome())
+            })
         };
         let compare = |stores: &mut store::Verify| {
             spinner.set_message(format!(
@@ -43,13 +43,11 @@ impl Verify {
         // At the same time, so that the verdict is about one moment however long the stores take.
         let (findings, audit) = std::thread::scope(|scope| {
             let audit = scope.spawn(audit);
-            let findings = cluster.run_with(|_| store::Verify::sampling(status, sample), compare);
+            let findings = cluster.run_with(|_| store::Verify::sampling(status.clone(), sample), compare);
             (findings, audit.join().expect("a panic aborts"))
         });
-        let (findings, audit) = (findings?, audit?);
-        // A member that has been through an audit was only late with a heartbeat.
-        let down = if audit.is_empty() { Vec::new() } else { down };
-        let problems = [findings.problems, down, audit].concat();
+        let findings = findings?;
+        let problems = [findings.problems, audit?].concat();
         drop(spinner);
         warnings.iter().for_each(|what| print(format!("Warning: {what}")));
         problems.iter().for_each(print);
@@ -71,6 +69,24 @@ impl Verify {
         });
         Ok(())
     }
+}
+
+/// What is wrong with the ledgers. An `audit` reads them all, which nobody need wait for if the command is sure to fail.
+fn ledger_problems(
+    status: &Status,
+    is_quick: bool,
+    audit: impl FnOnce() -> Result<Vec<String>>,
+) -> Result<Vec<String>> {
+    let has_a_range = |node| status.map.ranges.iter().any(|range| range.replicas.contains(&node));
+    let is_a_store_down =
+        status.roles.iter().any(|it| it.role == Role::Store && !it.up && has_a_range(it.node));
+    let problems = match (is_quick, is_a_store_down) {
+        (true, _) => Vec::from_iter(ledger_in_need(status)),
+        (false, true) => vec!["the ledgers are not compared while a store is down".into()],
+        (false, false) => audit()?,
+    };
+    // A member that has been through an audit was only late with a heartbeat.
+    Ok(if problems.is_empty() { problems } else { [members_down(status), problems].concat() })
 }
 
 /// A line for each member of a ledger that the controllers do not hear.
@@ -103,4 +119,30 @@ pub fn ledger_in_need(status: &Status) -> Option<String> {
         !epoch.members.iter().all(|member| is_whole(member.node, *ledger, epoch.number))
     })?;
     Some(format!("ledger {ledger} is being copied"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use wire::map::Member;
+
+    use super::*;
+    use crate::cluster::tests::status_with_store;
+
+    #[test]
+    fn a_member_that_the_controllers_do_not_hear_is_a_problem_only_if_the_audit_fails() {
+        let mut status = status_with_store(false, &[], 0);
+        Arc::make_mut(&mut status.map).ledgers[0].members = vec![Member { node: 1, disk: 0, run: 0 }];
+        assert_eq!(ledger_problems(&status, false, || Ok(Vec::new())).unwrap(), [""; 0]);
+        let problems = ledger_problems(&status, false, || Ok(vec!["it lacks a copy".into()])).unwrap();
+        assert_eq!(problems, ["ledger 0: node is down", "it lacks a copy"]);
+    }
+
+    #[test]
+    fn no_audit_is_waited_for_while_a_store_is_down() {
+        let mut status = status_with_store(false, &[], 0);
+        status.roles[0].up = false;
+        assert_eq!(ledger_problems(&status, false, || panic!("it has begun an audit")).unwrap().len(), 1);
+    }
 }
