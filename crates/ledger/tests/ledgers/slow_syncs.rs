@@ -118,3 +118,13 @@ fn known_issue_ledgers_fail_over_in_vain_when_all_syncs_jump_to_seconds() {
     cluster.world.run_for(seconds(60));
     assert_eq!(epochs(&cluster), before, "failovers that cannot help");
 }
+
+#[test]
+fn a_frozen_node_is_replaced_within_a_second_though_it_has_many_ledgers() {
+    let mut cluster = Cluster::new(1, 4, 16, Tuning::default());
+    set_sync_time(&mut cluster, millis(4));
+    cluster.world.pause(cluster.host(0));
+    cluster.world.run_for(seconds(1));
+    let map = cluster.map();
+    assert!(map.ledgers.iter().flat_map(|epoch| &epoch.members).all(|member| member.node != 0));
+}
