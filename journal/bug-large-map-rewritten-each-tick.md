@@ -17,3 +17,4 @@ draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if
 
 **On a crowded machine** other apps can still wait over a second. A map that has been dropped is missed at each whole read, and the cache server spends about half a second
 of CPU on each 12 MB, mostly in building and dropping its tree. On two idle cores the longest wait was 0.8 to 1.0 s. No fix was tried: it needs that work off the server's thread.
+Not to cache such a value would spare only the packing: the same thread decodes it and sends it on. `known_issue_a_large_map_that_was_missed_is_packed_in_one_turn` shows it.

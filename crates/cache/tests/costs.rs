@@ -64,6 +64,22 @@ fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
     assert_eq!([is_kept(5000, tick), is_kept(5000, second), is_kept(50, tick)], [false, true, true]);
 }
 
+/// The server's other apps wait meanwhile. Rewriting is held to 4 MB in a second, and filling to nothing.
+#[test]
+#[should_panic(expected = "in one turn")]
+fn known_issue_a_large_map_that_was_missed_is_packed_in_one_turn() {
+    let _turn = TURN.lock();
+    let key = Key { family: Family::new("app", "catalogue", Kind::Map), id: "all".into() };
+    let origin = Origin { stamp: Stamp::new(START, 0), view: View::default() };
+    let (mut cache, mut value) = (cache(256 << 20), Value::empty(Kind::Map));
+    for field in 0..200_000 {
+        let put = Op::AssignField(field.to_string().into(), Some("1".repeat(50).as_str().into()));
+        value.apply(&put, &origin);
+    }
+    fill(&mut cache, &key, value);
+    assert!(cache.bytes() < 4 << 20, "it has packed {} bytes in one turn", cache.bytes());
+}
+
 #[test]
 fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
     let _turn = TURN.lock();
