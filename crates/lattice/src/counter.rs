@@ -41,8 +41,16 @@ impl Count {
         // 128-bit division is slow, and most counts are small.
         match i32::try_from(self.0 >> 22) {
             Ok(_) => self.0 as i64 as f64 / UNIT as f64,
-            Err(_) => (self.0 / UNIT) as f64 + (self.0 % UNIT) as f64 / UNIT as f64,
+            Err(_) => self.divide_exactly(),
         }
+    }
+
+    /// It is rounded only once: the quotient has far more bits than a float, and its last stands for any remainder.
+    fn divide_exactly(self) -> f64 {
+        let (size, unit) = (self.0.unsigned_abs(), UNIT.unsigned_abs());
+        let shift = size.leading_zeros();
+        let quotient = ((size << shift) / unit) | u128::from(!(size << shift).is_multiple_of(unit));
+        (quotient as f64 / (1u128 << shift) as f64).copysign(self.0 as f64)
     }
 }
 
@@ -56,5 +64,23 @@ impl Add for Count {
 impl AddAssign for Count {
     fn add_assign(&mut self, other: Count) {
         *self = *self + other;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sum_is_read_as_the_nearest_number() {
+        for whole in
+            [0, 9_007_199, 10_000_000, (1 << 53) + 1, (1 << 53) + 3, (1 << 70) + (1 << 17), 10i128.pow(29)]
+        {
+            for part in [0, 1, 100_000_000, 500_000_000, UNIT - 1] {
+                let nearest: f64 = format!("{whole}.{part:09}").parse().unwrap();
+                let units = whole * UNIT + part;
+                assert_eq!([units, -units].map(|it| Count(it).to_number()), [nearest, -nearest]);
+            }
+        }
     }
 }
