@@ -5,7 +5,7 @@
 //! kind, and the other is a few generated lines. CommonJS is strict only if it says so, and a module always is, so
 //! its code is in a script of its own, `f?script`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wire::message::invoke::{Mapping, Module};
 
@@ -63,6 +63,18 @@ export function load() {{
         quote(&script.name)
     );
     [script, Module { name: required(name), code, mappings: Vec::new() }]
+}
+
+/// The names that a file seems to export, with those of the files that it passes on.
+pub fn visible_exports<'a>(name: &'a String, files: &'a BTreeMap<String, Compiled>) -> Vec<&'a String> {
+    let (mut names, mut seen, mut wanted) = (Vec::new(), BTreeSet::new(), vec![name]);
+    while let Some(name) = wanted.pop() {
+        if let Some(file) = files.get(name).filter(|_| seen.insert(name)) {
+            names.extend(&file.links.exports);
+            wanted.extend(&file.links.reexports);
+        }
+    }
+    names
 }
 
 /// An ES module's exports must be named in advance, so this offers the `names` that the file seems

@@ -3,21 +3,20 @@
 use std::path::Path;
 
 use oxc::allocator::Allocator;
-use oxc::ast::ast::TemplateElement;
+use oxc::ast::ast::{Argument, Expression, TemplateElement};
 use oxc::ast_visit::VisitMut;
 use oxc::codegen::{Codegen, CodegenOptions, CodegenReturn, CommentOptions};
 use oxc::diagnostics::{OxcDiagnostic, Severity};
 use oxc::parser::{ParseOptions, Parser};
 use oxc::semantic::SemanticBuilder;
-use oxc::span::SourceType;
+use oxc::span::{SourceType, Span};
 use oxc::transformer::{TransformOptions, Transformer};
 use wire::message::invoke::{Mapping, Module};
 
-use crate::Error;
 use crate::literals::Literals;
-use crate::namespaces;
 use crate::resolve::{NOTHING, Resolver};
 use crate::scan::{self, Links};
+use crate::{Error, enums, namespaces};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Format {
@@ -34,7 +33,7 @@ pub struct Compiled {
 /// A file's name and text.
 pub struct Source<'a> {
     pub name: &'a str,
-    text: &'a str,
+    pub text: &'a str,
     line_starts: Vec<usize>,
 }
 
@@ -117,9 +116,11 @@ fn script(
     }
     if source_type.is_typescript() {
         namespaces::check(&program, &scoping, source)?;
+        let computed = enums::find_computed(&program, &scoping, source)?;
         let transformer = Transformer::new(&allocator, Path::new(source.name), &TransformOptions::default());
         // It only warns of what it compiles wrongly.
         source.refuse(transformer.build_with_scoping(scoping, &mut program).diagnostics.first())?;
+        enums::mend(&allocator, &mut program, &computed);
     }
     let links = scan::scan(&allocator, &mut program, format, resolver, source)?;
     // A package has many literals that never run, and each would add to the time that loading takes.
@@ -145,8 +146,30 @@ fn script(
     Ok(Compiled { module, format, links })
 }
 
+/// Generated code, which stands for the source at `span`. If it is a call, it is given `arguments` after its own.
+pub fn snippet<'a>(
+    allocator: &'a Allocator,
+    text: &str,
+    span: Span,
+    arguments: impl IntoIterator<Item = Expression<'a>>,
+) -> Expression<'a> {
+    struct Place(Span);
+    impl VisitMut<'_> for Place {
+        fn visit_span(&mut self, span: &mut Span) {
+            *span = self.0;
+        }
+    }
+    let parsed = Parser::new(allocator, allocator.alloc_str(text), SourceType::mjs()).parse_expression();
+    let mut expression = parsed.unwrap_or_else(|_| unreachable!("{text} is an expression"));
+    Place(span).visit_expression(&mut expression);
+    if let Expression::CallExpression(call) = &mut expression {
+        call.arguments.extend(arguments.into_iter().map(Argument::from));
+    }
+    expression
+}
+
 /// The printer writes `</script` as `<\/script`, which is another text to a template's tag. So a mark stands for `</`
-/// there until the code has been printed.
+/// there until the code has been printed. It has a NUL, which the printer escapes in any string.
 struct RawTemplates<'a> {
     allocator: &'a Allocator,
     mark: String,
@@ -154,7 +177,7 @@ struct RawTemplates<'a> {
 
 impl<'a> RawTemplates<'a> {
     fn new(allocator: &'a Allocator, source: &Source) -> RawTemplates<'a> {
-        let mark = (0..).map(|number| format!("<hence{number}>")).find(|mark| !source.text.contains(mark));
+        let mark = (0..).map(|number| format!("<\0{number}>")).find(|mark| !source.text.contains(mark));
         RawTemplates { allocator, mark: mark.expect("a text is finite") }
     }
 }

@@ -2,20 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use oxc::allocator::Allocator;
+use oxc::allocator::{Allocator, TakeIn};
 use oxc::ast::ast::{
     Argument, AssignmentExpression, CallExpression, ExportAllDeclaration, ExportFromDeclaration, Expression,
-    ImportDeclaration, ImportDeclarationSpecifier, ImportExpression, Program, StaticMemberExpression,
-    StringLiteral,
+    ImportDeclaration, ImportDeclarationSpecifier, ObjectPropertyKind, Program, StaticMemberExpression,
+    StringLiteral, VariableDeclarator,
 };
 use oxc::ast_visit::{VisitMut, walk_mut};
-use oxc::parser::Parser;
 use oxc::semantic::{Scoping, SemanticBuilder};
-use oxc::span::{GetSpan, GetSpanMut, SourceType};
+use oxc::span::GetSpan;
 
-use crate::Error;
-use crate::compile::{Format, Source};
+use crate::commonjs::quote;
+use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
+use crate::{Error, unbundled};
 
 /// A file's ties to others.
 #[derive(Default)]
@@ -25,11 +25,15 @@ pub struct Links {
     pub requires: BTreeMap<String, String>,
     /// How often `require` is mentioned, other than in a call with a literal name or in a `typeof`.
     pub other_requires: isize,
+    /// Whether it has an `import()` of a computed name.
+    pub computes_imports: bool,
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
     /// What a CommonJS file can be seen to export.
     pub exports: BTreeSet<String>,
+    /// The modules whose exports it can be seen to pass on, in the ways that Node knows.
+    pub reexports: BTreeSet<String>,
 }
 
 /// A name that is taken from another module.
@@ -46,11 +50,11 @@ pub fn scan<'a>(
     resolver: &Resolver,
     source: &Source,
 ) -> Result<Links, Error> {
-    let (links, namespaces) = Default::default();
+    let (links, namespaces, variables) = Default::default();
     // Afresh, now that there are no declarations of types.
     let scoping = SemanticBuilder::new().build(program).semantic.into_scoping();
     let mut scanner =
-        Scanner { allocator, scoping, format, resolver, source, links, namespaces, error: None };
+        Scanner { allocator, scoping, format, resolver, source, links, namespaces, variables, error: None };
     scanner.visit_program(program);
     scanner.error.map_or(Ok(scanner.links), Err)
 }
@@ -64,6 +68,8 @@ struct Scanner<'a, 'b> {
     links: Links,
     /// From each `import * as name` to its module.
     namespaces: BTreeMap<String, String>,
+    /// The same for each `var name = require(..)`.
+    variables: BTreeMap<String, String>,
     error: Option<Error>,
 }
 
@@ -87,6 +93,77 @@ impl<'a> Scanner<'a, '_> {
         let line = self.source.line(at.span().start);
         self.links.uses.push(Use { module: module.into(), name: name.into(), line });
     }
+
+    /// The module that `expression` gives, if it is a `require` of a literal name, or a variable that holds one.
+    fn required(&self, expression: &Expression) -> Option<String> {
+        match expression {
+            Expression::Identifier(it) => self.variables.get(it.name.as_str()).cloned(),
+            Expression::CallExpression(call)
+                if self.format == Format::CommonJs && call.callee.is_specific_id("require") =>
+            {
+                self.resolver
+                    .require(self.source.name, literal(call.arguments.first()?.as_expression()?)?)
+                    .ok()
+            }
+            _ => None,
+        }
+    }
+
+    /// Takes what is assigned to `module.exports`.
+    fn note_exports(&mut self, all: &Expression) {
+        let Expression::ObjectExpression(object) = all else { return self.note_reexport(all) };
+        for property in &object.properties {
+            match property {
+                ObjectPropertyKind::ObjectProperty(it) => {
+                    self.links.exports.extend(it.key.static_name().map(String::from))
+                }
+                ObjectPropertyKind::SpreadProperty(it) => self.note_reexport(&it.argument),
+            }
+        }
+    }
+
+    fn note_reexport(&mut self, expression: &Expression) {
+        self.links.reexports.extend(self.required(expression));
+    }
+
+    /// Like a `require`, it may be on a path that is never taken, and fails only if it runs.
+    fn dynamic_import(&mut self, expression: &mut Expression<'a>) {
+        let Expression::ImportExpression(import) = expression else { return };
+        let Some(specifier) = literal(&import.source) else {
+            self.links.computes_imports = true;
+            let text = unbundled::checked_import(self.resolver, self.source.name);
+            *expression =
+                snippet(self.allocator, &text, import.span, [import.source.take_in(&self.allocator)]);
+            return;
+        };
+        if let Ok(module) = self.resolver.import(self.source.name, specifier) {
+            *expression = snippet(self.allocator, &format!("import({})", quote(&module)), import.span, []);
+            self.links.imports.insert(module);
+        }
+    }
+}
+
+fn literal<'a>(expression: &Expression<'a>) -> Option<&'a str> {
+    match expression.without_parentheses() {
+        Expression::StringLiteral(literal) => Some(literal.value.as_str()),
+        Expression::TemplateLiteral(template) => template.single_quasi().map(|text| text.as_str()),
+        _ => None,
+    }
+}
+
+/// What a call passes on all the exports of, if it is one that TypeScript or Babel makes of an `export *`.
+fn starred<'a, 'b>(call: &'b CallExpression<'a>, source: &Source) -> Option<&'b Expression<'a>> {
+    let call = match (call.callee_name()?, call.callee.get_member_expr().map(|it| it.object())) {
+        ("__exportStar" | "__export", _) => call,
+        ("forEach", Some(Expression::CallExpression(keys)))
+            if keys.callee.is_specific_member_access("Object", "keys")
+                && call.span.source_text(source.text).contains("exports") =>
+        {
+            keys
+        }
+        _ => return None,
+    };
+    call.arguments.first()?.as_expression()
 }
 
 fn is_exports(expression: &Expression) -> bool {
@@ -128,13 +205,10 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
         }
     }
 
-    /// Like a `require`, it may be on a path that is never taken, and fails only if it runs.
-    fn visit_import_expression(&mut self, import: &mut ImportExpression<'a>) {
-        if let Expression::StringLiteral(specifier) = &mut import.source {
-            _ = self.rewrite(specifier);
-            import.options = None;
-        }
-        walk_mut::walk_import_expression(self, import);
+    fn visit_variable_declarator(&mut self, variable: &mut VariableDeclarator<'a>) {
+        let module = variable.init.as_ref().and_then(|value| self.required(value));
+        self.variables.extend(variable.id.get_identifier_name().map(|name| name.to_string()).zip(module));
+        walk_mut::walk_variable_declarator(self, variable);
     }
 
     /// Packages ask this without checking that there is a `process`.
@@ -150,13 +224,11 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
             && let Some(process) =
                 member.object.get_member_expr().and_then(|it| it.object().get_identifier_reference())
             && self.scoping.get_reference(process.reference_id()).symbol_id().is_none()
-            && let Ok(mut answer) =
-                Parser::new(self.allocator, "'production'", SourceType::mjs()).parse_expression()
         {
-            *answer.span_mut() = member.span;
-            *expression = answer;
+            *expression = snippet(self.allocator, "'production'", member.span, []);
         }
         walk_mut::walk_expression(self, expression);
+        self.dynamic_import(expression);
     }
 
     fn visit_static_member_expression(&mut self, member: &mut StaticMemberExpression<'a>) {
@@ -171,14 +243,10 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
         match &call.arguments[..] {
             _ if self.format == Format::Module => {}
             [argument] if call.callee.is_specific_id("require") => {
-                let specifier = match argument {
-                    Argument::StringLiteral(literal) => Some(literal.value),
-                    Argument::TemplateLiteral(template) => template.single_quasi(),
-                    _ => None,
-                };
+                let specifier = argument.as_expression().and_then(literal);
                 self.links.other_requires -= isize::from(specifier.is_some());
                 if let Some(specifier) = specifier
-                    && let Ok(module) = self.resolver.require(self.source.name, &specifier)
+                    && let Ok(module) = self.resolver.require(self.source.name, specifier)
                 {
                     self.links.requires.insert(specifier.to_string(), module);
                 }
@@ -189,7 +257,7 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
             {
                 self.links.exports.insert(name.value.to_string());
             }
-            _ => {}
+            _ => starred(call, self.source).into_iter().for_each(|it| self.note_reexport(it)),
         }
         walk_mut::walk_call_expression(self, call);
     }
@@ -198,11 +266,8 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
         if let Some(target) = assignment.left.as_member_expression() {
             if is_exports(target.object()) {
                 self.links.exports.extend(target.static_property_name().map(String::from));
-            } else if target.is_specific_member_access("module", "exports")
-                && let Expression::ObjectExpression(object) = &assignment.right
-            {
-                let names = object.properties.iter().filter_map(|it| it.as_property()?.key.static_name());
-                self.links.exports.extend(names.map(String::from));
+            } else if target.is_specific_member_access("module", "exports") {
+                self.note_exports(&assignment.right);
             }
         }
         walk_mut::walk_assignment_expression(self, assignment);

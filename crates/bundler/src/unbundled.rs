@@ -1,4 +1,5 @@
-//! A `require` of a computed name finds only what its file also requires by that very name.
+//! A `require` of a computed name finds only what its file also requires by that very name, and an `import()` of one
+//! finds nothing.
 //!
 //! A package takes an error there for an optional part that is absent. That is right if there is no such file or
 //! package. If there may be one, the call or the deploy fails, even if it catches the error (rule 163).
@@ -20,17 +21,30 @@ pub fn checker(resolver: &Resolver, root: &Path) -> Module {
     let list = |names: BTreeSet<String>| quote(&format!("/{}/", Vec::from_iter(names).join("/")));
     let code = format!(
         r#"import {{ __fail }} from "hence";
-export function check(file, name) {{
+export function check(file, name, verb = "requires") {{
   const parts = `${{name}}`.split("/");
   const mayExist = /^\.*$/.test(parts[0])
     ? {}.includes(`/${{parts.at(-1).split(".")[0]}}/`)
     : {}.includes(`/${{parts[0]}}/`);
-  if (mayExist) __fail(`${{file}} requires "${{name}}" by a computed name, so that was not bundled: use a literal name`);
+  if (mayExist) __fail(`${{file}} ${{verb}} "${{name}}" by a computed name, so that was not bundled: use a literal name`);
 }}"#,
         list(stems),
         list(packages.collect())
     );
-    Module { name: format!("{}?unbundled", resolver.name(root)), code, mappings: Vec::new() }
+    Module { name: checker_name(resolver, root), code, mappings: Vec::new() }
+}
+
+fn checker_name(resolver: &Resolver, root: &Path) -> String {
+    format!("{}?unbundled", resolver.name(root))
+}
+
+/// What stands for an `import()` of a computed name in `file`: a call that is yet to be given that name.
+pub fn checked_import(resolver: &Resolver, file: &str) -> String {
+    let checker = quote(&checker_name(resolver, &resolver.root_of(file)));
+    format!(
+        "((name) => import({checker}).then((it) => (it.check({}, name, 'imports'), import(name))))()",
+        quote(file)
+    )
 }
 
 /// The names of all files and folders beneath one, up to their first dots.

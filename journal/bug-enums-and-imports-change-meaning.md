@@ -1,0 +1,20 @@
+# Some enums and imports changed their meaning
+
+**How it showed.** 82 small programs were run here, and under `tsc` and Node. These deployed, and gave another answer with a 200.
+
+| Program | The cause | The fix |
+|---|---|---|
+| `enum E { A = Other.A }`, with a string from another file or a constant, had `"A"` among its values. It could overwrite another member | oxc maps back to its name whatever it does not know to be a string | That is decided when it runs (rule 166) |
+| `const { limit } = await import("package")` was `undefined`, and so with `import * as`, if CommonJS passed that on from another file | Only a file's own exports were named | The four forms that Node knows are followed |
+| ``import(`./locale/${name}.js`).catch(...)`` took a file that is there for absent. So did a plain template, or parentheses | Only a string was bundled | Literals are bundled, and the rest is checked as a `require` is (rule 163) |
+| An enum in two blocks of a namespace lost members. A namespace's `export declare` meant an outer variable. A member with its enum's name, or with half a character, was wrong | oxc's transform | They fail the deploy |
+| The string `"<hence\x30>"` became `"</"` | It was printed as the mark that stands in templates | The mark has a NUL, which no printed string has |
+
+**Tests.** One for each, from `an_enum_maps_only_numbers…` on, in `bundler/tests/bundling.rs`.
+
+**Cost.** Those rare programs no longer deploy. A computed `import()` settles a few promise jobs later. Bundles that were made before keep their meaning until they are deployed again.
+Forty apps that use npm packages give what they gave before.
+
+**Left as they are.** Decorators, `accessor` and `declare const enum` fail loudly. `1 ** Infinity` in an enum is 1. A function that a namespace exports as a `const`, and calls by its bare name, has no `this`.
+
+The engine itself agreed with Node on 84,000 generated expressions of big integers, numbers, arrays, strings, dates and regular expressions, but for 36 of the last. In the four of those that were read, Node splits a character in two.
