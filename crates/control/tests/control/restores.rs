@@ -87,6 +87,17 @@ fn a_grant_names_an_edit_that_gateways_remember_however_many_did_not_concern_the
 }
 
 #[test]
+fn a_revocation_waits_for_a_gateway_that_runs_though_the_map_does_not_list_it() {
+    let (mut cluster, _) = cluster_with_a_snapshot(0);
+    edit(&mut cluster, 2, Edit::Remove { node: 9 }).unwrap();
+    cluster.world.run_for(ms(500));
+    cluster.world.pause(cluster.world.host_of(cluster.gateways[1]));
+    let began = cluster.world.now();
+    revoke_first_key(&mut cluster);
+    assert!(cluster.world.now() - began > ms(500), "it was done while that gateway had the key");
+}
+
+#[test]
 fn controllers_that_ran_through_a_restore_say_so_and_bring_back_nothing() {
     let (mut cluster, snapshot) = cluster_with_a_snapshot(0);
     revoke_first_key(&mut cluster);
