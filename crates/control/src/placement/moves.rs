@@ -1,5 +1,6 @@
 //! Finishing and calling off moves.
 
+use causal::Time;
 use wire::Space;
 use wire::map::{MIN_ZONES, Map, NodeId, Range};
 
@@ -23,7 +24,9 @@ pub fn settle(range: &mut Range, seen: &Sightings) {
             _ => range.joining.push(joining),
         }
     }
-    let outstayed = Some(range.handover + seen.map.settings.request_limit);
+    // Rule 179: one that is leaving may have the most of a loss, and the others must then copy from it.
+    let losses = seen.map.lost_records().map(|(_, loss)| loss.through);
+    let outstayed = Some(losses.fold(range.handover + seen.map.settings.request_limit, Time::max));
     if range.replicas.iter().all(|&node| seen.durable(node, range) >= outstayed) {
         range.leaving.clear();
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use lattice::{Place, Span};
-use wire::map::{Move, Node, Role};
+use wire::loss::Loss;
+use wire::map::{Epoch, Move, Node, Role};
+use wire::message::replicate::Stretch;
 use wire::{Address, Room, Settings};
 
 use super::*;
@@ -345,6 +347,22 @@ fn rule_9_trimming_waits_for_the_slowest_replica() {
         trim(map, &stores)
     });
     assert_eq!(trimmed, behind - model.map.settings.history);
+}
+
+/// It may have the most of the lost records. The others then give way, though their last reports call them whole.
+#[test]
+fn rule_179_a_replica_that_is_leaving_stays_until_the_others_are_past_a_loss() {
+    let mut model = Model::new(3, 3);
+    model.add(4, 0, true);
+    model.map.ranges[0].leaving.push(4);
+    let stretch = Stretch { after: model.now, through: model.now + 3 * ROUND };
+    let losses = vec![Loss { part: None, stretch, date: model.now }];
+    model.map.ledgers.push(Epoch { losses, ..Epoch::default() });
+    let stays = [(); 4].map(|()| {
+        model.round();
+        model.map.ranges[0].involves(4)
+    });
+    assert_eq!(stays, [true, true, false, false]);
 }
 
 #[test]
