@@ -102,11 +102,13 @@ pub struct Committer {
 }
 
 impl Committer {
-    /// Sends the record of an import that is committing, unless that has just been done.
+    /// Sends the record of an import that is committing, unless that has just been done or it is saved.
     pub fn submit(&mut self, map: &Map, io: &mut dyn Io) {
-        let Some(import) = map.import.as_ref().filter(|import| import.phase == Phase::Committing) else {
-            return;
+        // While the registry is down the receipt may expire, and the record would then be saved again.
+        let is_due = |it: &&Import| {
+            it.phase == Phase::Committing && self.saved.is_none_or(|(saved, _)| saved != it.id)
         };
+        let Some(import) = map.import.as_ref().filter(is_due) else { return };
         let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
         let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);
         let attempt = Arc::new(Attempt {

@@ -264,16 +264,14 @@ impl History {
 
     /// An import counts from its first record, and comes after all other records of that time.
     fn note_import(&mut self, id: Time, time: Time) {
-        self.losses.last_import = self.losses.last_import.max(time);
+        self.losses.imports.entry(id).or_default().insert(time);
         let import = self.imports.iter().find(|import| import.id.is_none_or(|own| own == id));
         let Some(run) = import.map(|import| import.run) else {
             return self.complaints.push(format!("the import {id:?} has a record, though nobody sent it"));
         };
         let earlier = self.records.extract_if(.., |_, other| *other == run).next();
         let stamp = Stamp::new(time, (Stamp::MAX_LEDGERS - 1) as LedgerId);
-        let first = earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp));
-        self.losses.first_of_last_import = first.time();
-        self.records.insert(first, run);
+        self.records.insert(earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp)), run);
     }
 
     fn mark(&self, record: &Record) -> Option<RunId> {

@@ -1,11 +1,18 @@
 //! The edits that begin and end imports.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
 use causal::Time;
-use wire::import::ImportEdit;
+use wire::import::{ImportEdit, Phase};
 use wire::map::Manifest;
 use wire::message::admin::Edit;
+use wire::message::append::Append;
+use wire::{Message, Moment};
+use world::Fate;
 
-use crate::cluster::{Cluster, deploy};
+use crate::cluster::{Cluster, deploy, ms};
 
 /// Stores tell imports' rows apart by the millisecond of their ids, and a command's edit may come late.
 #[test]
@@ -21,4 +28,29 @@ fn no_two_imports_have_ids_in_one_millisecond() {
     latest_after(ImportEdit::Abort { id: Time(5_100) });
     assert_eq!(latest_after(begin(5_900)), Time(5_100));
     assert_eq!(latest_after(begin(6_000)), Time(6_000));
+}
+
+/// Once its receipt had expired, the ledger would save it a second time.
+#[test]
+fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+    let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
+    cluster.edit(0, Edit::Import(begin)).unwrap();
+    let (sent, registry) = (Rc::new(Cell::new(0)), cluster.registry.clone());
+    let counted = sent.clone();
+    cluster.world.set_filter(move |envelope| {
+        if matches!(envelope.message, Message::Append(Append::Submit { id: 5_000, .. })) {
+            registry.set_down(true);
+            counted.update(|count| count + 1);
+        }
+        Fate::Deliver
+    });
+    let mut map = cluster.registry.map();
+    map.version += 1;
+    map.import.as_mut().unwrap().phase = Phase::Committing;
+    let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    cluster.registry.client().submit(swap, Moment(0));
+    cluster.world.run_for(ms(10_000));
+    assert_eq!(sent.get(), 1);
 }

@@ -1,5 +1,6 @@
 //! What an operator has given up, and what of it still had a copy.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causal::{LedgerId, Stamp, Time};
@@ -20,10 +21,8 @@ pub struct Losses {
     /// The records that ledgers have lost, whatever stores kept of them.
     lost: Vec<Portion>,
     salvages: Vec<Salvage>,
-    /// The time of the last record of any import, a repeat included. Keys that are given up keep nothing older.
-    pub(super) last_import: Time,
-    /// A store whose rows are salvaged can tell a repeat from this.
-    pub(super) first_of_last_import: Time,
+    /// The times of each import's record and its repeats.
+    pub(super) imports: BTreeMap<Time, BTreeSet<Time>>,
     /// No snapshot from here on has any of that.
     pub settled: Time,
 }
@@ -87,11 +86,18 @@ impl Losses {
         self.settled = self.settled.max(time);
     }
 
+    /// When the last import took effect, to one who knows only of the records after `time`. Keys that are given up
+    /// keep nothing older.
+    fn last_import_after(&self, time: Time) -> Time {
+        let firsts = self.imports.values().filter_map(|records| records.iter().find(|&&it| it > time));
+        firsts.copied().max().unwrap_or_default()
+    }
+
     /// Notes a record at `time` that gives up some spans.
     pub(super) fn note_discard(&mut self, spans: &[Span], through: Time, time: Time) {
         let portion = Portion {
             spans: spans.iter().copied().collect(),
-            ..Portion::until(through.max(self.last_import))
+            ..Portion::until(through.max(self.last_import_after(through)))
         };
         self.give_up(portion, time);
     }
@@ -99,7 +105,7 @@ impl Losses {
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
         for salvage in salvages {
             let discard_through =
-                salvage.discard_through.map(|through| through.max(self.first_of_last_import));
+                salvage.discard_through.map(|through| through.max(self.last_import_after(Time::ZERO)));
             let salvage = Salvage { discard_through, ..salvage.clone() };
             if !self.salvages.contains(&salvage) {
                 self.salvages.push(salvage);
