@@ -11,6 +11,10 @@ A hole may lie before them. The replay then succeeded, and the cache kept every 
 **Memos too.** A later seed (5400456 at 72d0a22) read a maximum through a memo as 45,579, and in the same request as 29,673. The higher write had been lost with the end of a log. The store, which never had it,
 said that the key was unchanged since before the memo was made. Rows that are cached after a loss now claim nothing from before it.
 
-**Test.** `rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up`.
+**An independent check** found three ways round that. A cache that lacked the map was fed on, so it showed the write even after a barrier. A relay that lacked it could push the write into an emptied cache, for good.
+And a cache whose next relay was behind the last cached rows that vouched for the old memo. Now a relay feeds only caches that know of as many losses as it does, and the command waits for the relays (rule 178).
+Nothing is cached until the frontier has passed where it was.
 
-**Cost.** Each recovery that records a loss sends the map to every gateway, agent and cache server. Until a cache server has it, that machine may still show such a write.
+**Tests.** `rule_177_…` in the cache and the read path, `rule_178_…`, and `a_recovery_waits_until_the_relays_have_heard_of_it`.
+
+**Cost.** Each recovery that records a loss sends the map to every gateway, agent and cache server. Until a cache server has it, that machine's frontier stands still. `Watch::Subscribe` has a new field, `losses`.

@@ -103,8 +103,6 @@ pub struct Follower {
     next_acknowledgement: Moment,
     trimmed: bool,
     stops_at_losses: bool,
-    /// How many stretches of records the ledgers had lost when it began.
-    losses: Option<usize>,
 }
 
 impl Follower {
@@ -123,12 +121,11 @@ impl Follower {
             next_acknowledgement: Moment(0),
             trimmed: false,
             stops_at_losses: false,
-            losses: None,
         }
     }
 
-    /// Makes it stop where a ledger has lost records, until it is told to [pass](Follower::pass). Otherwise any
-    /// loss counts as [trimmed](Follower::trimmed), since the stores may keep more or less of it than was handed out.
+    /// Makes it stop where a ledger has lost records, until it is told to [pass](Follower::pass). Otherwise a
+    /// loss that it comes to counts as [trimmed](Follower::trimmed).
     pub fn stopping_at_losses(self) -> Follower {
         Follower { stops_at_losses: true, ..self }
     }
@@ -264,10 +261,6 @@ impl Follower {
     /// Keeps a stream open to each leader in `map`. Call it after `advance`.
     pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
         let now = io.now();
-        if !self.stops_at_losses && !self.spans.is_empty() {
-            let losses = map.lost_records().count();
-            self.trimmed |= *self.losses.get_or_insert(losses) != losses;
-        }
         let start = (!self.from_now).then_some(self.taken);
         self.streams.resize_with(map.ledgers.len(), || Stream { closed: start, ..Stream::default() });
         let acknowledge = now >= self.next_acknowledgement || self.unacknowledged_bytes > WINDOW_BYTES / 4;

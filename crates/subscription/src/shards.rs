@@ -8,6 +8,7 @@ use std::sync::Arc;
 use cache::Cache;
 use causal::{Time, rules};
 use lattice::{Change, Tag};
+use wire::map::Map;
 use wire::message::read::{Fill, Query, Unable};
 use wire::message::watch::{Directory, Ranges, Watch};
 use wire::shards::Shard;
@@ -26,6 +27,8 @@ pub struct Subscriptions {
     last_watch: u64,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
+    /// How many stretches of records the ledgers had lost, by the last map.
+    losses: usize,
 }
 
 impl Subscriptions {
@@ -178,8 +181,17 @@ impl Subscriptions {
         time
     }
 
-    /// Empties the cache, and subscribes afresh.
-    pub fn reset(&mut self, cache: &mut Cache, io: &mut dyn Io) {
+    /// Empties the cache if the map has a new loss. A hole in a log may lie behind the cache's frontier, where
+    /// no relay's replay would meet it (rule 177).
+    pub fn heed_losses(&mut self, map: &Map, cache: &mut Cache, io: &mut dyn Io) {
+        let losses = map.lost_records().count();
+        if std::mem::replace(&mut self.losses, losses) != losses {
+            cache.distrust_through(map.lost_records().map(|(_, it)| it.through).max().unwrap_or_default());
+            self.reset(cache, io);
+        }
+    }
+
+    fn reset(&mut self, cache: &mut Cache, io: &mut dyn Io) {
         self.unsubscribe(cache, io);
         cache.reset(Time::ZERO);
     }
@@ -206,7 +218,7 @@ impl Subscriptions {
             let (before, rest) = self.feeds.split_at_mut(index);
             let (feed, after) = rest.split_at_mut(1);
             let is_taken = |relay| before.iter().chain(&*after).any(|it| it.feeds_from(Peer::At(relay)));
-            feed[0].poll(&is_taken, cache, io);
+            feed[0].poll(&is_taken, self.losses, cache, io);
         }
     }
 

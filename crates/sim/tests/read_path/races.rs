@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use cache_server::CacheServer;
 use causal::{Stamp, View};
-use lattice::{Change, Count, Kind, Op, Origin, Selector, Value};
+use lattice::{Change, Count, Key, Kind, Op, Origin, Selector, Value};
 use wire::loss::Loss;
+use wire::map::Role;
+use wire::message::control::Control;
 use wire::message::publish::Publish;
 use wire::message::read::Read;
 use wire::message::replicate::{Part, Stretch};
@@ -57,7 +59,7 @@ fn likes_after(relay_stands_in: bool) -> Option<Value> {
     let stranger = cluster.world.add_probe("another cache");
     if relay_stands_in {
         let (span, after) = (Shard { index: 1, count: 2 }.span(), Some(cluster.reader.frontier()));
-        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after });
+        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after, losses: 0 });
     }
     let is_late = move |it: &world::Envelope| {
         let Message::Publish(Publish::Records { after, through, .. }) = it.message else { return false };
@@ -135,21 +137,21 @@ fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
     assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(2)))]));
 }
 
-/// Relays start again too, but can replay from the cache's frontier, which is past the hole.
-#[test]
-fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
+/// Caches a register, and then has the map say that its record lay in a hole. The map does not reach the `deaf` role.
+fn give_up_a_cached_write(deaf: Option<Role>) -> (Cluster, Key) {
     let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
     let post = key("posts", Kind::Register, "id");
     let written = cluster.write(vec![(post.clone(), Op::Assign(Some("1".into())))]);
     // The stores fold it meanwhile, so that the loss changes nothing in what they say.
     cluster.world.run_for(cluster.map.settings.history);
     cluster.read(&[(&post, Selector::Whole)]).unwrap();
-    let is_cached = |cluster: &mut Cluster| {
-        cluster.world.run_for(Duration::from_millis(50));
-        cluster.reader.peek((post.tag(), post.family, &post.id), cluster.reader.frontier()).is_some()
-    };
-    assert!(is_cached(&mut cluster));
+    assert!(is_cached(&mut cluster, &post));
 
+    let deaf = Vec::from_iter(deaf.into_iter().flat_map(|role| cluster.map.with_role(role)).map(|it| it.1));
+    cluster.world.set_filter(move |it| match it.message {
+        Message::Control(Control::Map(_)) if deaf.contains(&it.to) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
     let mut map = cluster.registry.map();
     let stretch = Stretch { after: written - Duration::from_millis(1), through: written };
     map.ledgers[0].losses.push(Loss { part: Some(Part::Records), stretch, date: written });
@@ -158,9 +160,40 @@ fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
     let mut client = cluster.registry.client();
     client.submit(swap, wire::Moment(0));
     assert!(matches!(client.next(client.due()), Some(registry::Response::Swap(_, Ok(true)))));
-    let before = (0..40).find_map(|_| Some(cluster.reader.frontier()).filter(|_| !is_cached(&mut cluster)));
+    (cluster, post)
+}
+
+fn is_cached(cluster: &mut Cluster, key: &Key) -> bool {
+    cluster.world.run_for(Duration::from_millis(50));
+    cluster.reader.peek((key.tag(), key.family, &key.id), cluster.reader.frontier()).is_some()
+}
+
+/// Relays start again too, but can replay from the cache's frontier, which is past the hole.
+#[test]
+fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
+    let (mut cluster, post) = give_up_a_cached_write(None);
+    let before =
+        (0..40).find_map(|_| Some(cluster.reader.frontier()).filter(|_| !is_cached(&mut cluster, &post)));
     let before = before.expect("it has a write that the stores may have lost");
-    assert!(cluster.read(&[(&post, Selector::Whole)]).is_ok() && is_cached(&mut cluster));
+    // It is fed again once a relay has the map too.
+    cluster.world.run_for(Duration::from_millis(500));
+    assert!(cluster.read(&[(&post, Selector::Whole)]).is_ok() && is_cached(&mut cluster, &post));
     let (name, now) = ((post.tag(), post.family, post.id.as_str()), cluster.reader.frontier());
     assert!(cluster.reader.find_unchanged(name, before, now).is_none(), "a memo of that write would be used");
+}
+
+/// The cache would carry the write past a barrier, or the relay push it into the emptied cache.
+#[test]
+fn rule_178_a_cache_is_not_fed_while_it_or_its_relay_has_yet_to_hear_of_a_loss() {
+    for deaf in [Role::Cache, Role::Relay] {
+        let (mut cluster, post) = give_up_a_cached_write(Some(deaf));
+        cluster.world.run_for(Duration::from_secs(2));
+        let later = cluster.write(vec![(key("posts", Kind::Register, "other"), Op::Assign(None))]);
+        cluster.world.run_for(Duration::from_secs(1));
+        assert!(cluster.reader.frontier() < later, "{deaf:?}");
+
+        cluster.world.set_filter(|_| Fate::Deliver);
+        cluster.world.run_for(Duration::from_secs(1));
+        assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post), "{deaf:?}");
+    }
 }
