@@ -64,6 +64,7 @@ impl Ledger {
             return Ok(());
         }
 
+        let recovered = Vec::from_iter(orders.iter().map(|&(ledger, _)| ledger));
         let addresses = status.map.with_role(Role::Ledger).map(|(_, address)| address);
         let mut nodes = addresses.map(|address| cluster.connect(address)).collect::<Result<Vec<_>>>()?;
         let order = |&(ledger, epoch): &_| match without_latest_members {
@@ -96,7 +97,7 @@ impl Ledger {
             Ok(unmet
                 .or(copying.keys().next().map(|ledger| format!("ledger {ledger} is copying what is left"))))
         })?;
-        super::lost::settle_stores(cluster)
+        super::lost::settle_stores(cluster, &recovered)
     }
 }
 
@@ -142,7 +143,7 @@ pub fn advice(status: &Status) -> Option<String> {
 }
 
 /// The ledgers that a node asks to have recovered, and those that have no member left to ask.
-fn those_that_ask(status: &Status) -> Vec<LedgerId> {
+pub fn those_that_ask(status: &Status) -> Vec<LedgerId> {
     let is_up = |member: &Member| {
         status.roles.iter().any(|its| (its.node, its.role, its.up) == (member.node, Role::Ledger, true))
     };
