@@ -197,3 +197,26 @@ fn rule_178_a_cache_is_not_fed_while_it_or_its_relay_has_yet_to_hear_of_a_loss()
         assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post), "{deaf:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a cold read is answered")]
+fn known_issue_cold_reads_wait_if_a_leader_dies_between_relays_and_stores_without_the_registry() {
+    let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
+    let post = |id| key("posts", Kind::Register, id);
+    cluster.read(&[(&post("warm"), Selector::Whole)]).unwrap();
+    cluster.registry.set_down(true);
+
+    // The last time that the leader closes reaches the relays alone.
+    let stores = Vec::from_iter(cluster.map.with_role(Role::Store).map(|(_, at)| at));
+    cluster.world.set_filter(move |it| match it.message {
+        Message::Publish(_) if stores.contains(&it.to) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    cluster.world.run_for(cluster.map.settings.tick * 2);
+    let leader = cluster.world.host_of(cluster.map.leader(0).unwrap());
+    cluster.world.cut_power(leader);
+    cluster.world.run_for(Duration::from_secs(5));
+
+    cluster.read(&[(&post("warm"), Selector::Whole)]).unwrap();
+    cluster.read(&[(&post("cold"), Selector::Whole)]).expect("a cold read is answered");
+}
