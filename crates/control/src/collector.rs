@@ -30,7 +30,8 @@ pub struct Collector {
     /// When to collect for the sake of this controller's own swaps.
     due: Option<Moment>,
     periodic_due: Moment,
-    still_full: bool,
+    /// Why the last request made no room, if the registry is full.
+    still_full: Option<io::Error>,
     busy: bool,
 }
 
@@ -50,7 +51,7 @@ impl Collector {
     /// Whether it is time to collect. `leads` says whether this controller leads.
     pub fn is_due(&self, leads: impl FnOnce() -> bool, now: Moment) -> bool {
         let (rested, wanted) = (now >= self.periodic_due, self.due.is_some_and(|due| now >= due));
-        !self.busy && (rested || !self.still_full) && (wanted || (rested && leads()))
+        !self.busy && (rested || self.still_full.is_none()) && (wanted || (rested && leads()))
     }
 
     /// Asks the registry to collect.
@@ -64,15 +65,20 @@ impl Collector {
 
     /// Takes the registry's answer: the code that it still holds and the map does not name.
     pub fn finish(&mut self, result: io::Result<BTreeSet<CodeId>>, now: Moment) {
-        if let (Err(error), false) = (&result, self.still_full) {
+        if let (Err(error), None) = (&result, &self.still_full) {
             tracing::warn!("cannot free room in the registry: {error}");
         }
         self.busy = false;
         self.periodic_due = now + INTERVAL;
-        self.still_full = result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull);
-        if let Ok(unnamed) = result {
-            let due = |id| (id, self.unnamed.get(&id).copied().unwrap_or(now + desk::PATIENCE));
-            self.unnamed = unnamed.into_iter().map(due).collect();
+        if let Ok(unnamed) = &result {
+            let due = |&id| (id, self.unnamed.get(&id).copied().unwrap_or(now + desk::PATIENCE));
+            self.unnamed = unnamed.iter().map(due).collect();
         }
+        self.still_full = result.err().filter(|error| error.kind() == io::ErrorKind::StorageFull);
+    }
+
+    /// What the operator must do, if collecting has not made room. Only a leader's is up to date.
+    pub fn waiting_for(&self) -> Option<String> {
+        self.still_full.as_ref().map(|error| format!("room in the registry: {error}"))
     }
 }

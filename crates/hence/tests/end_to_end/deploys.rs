@@ -205,3 +205,21 @@ fn a_failover_clears_an_alarm_that_another_programs_history_has_raised() {
     }
     app.deploy("");
 }
+
+#[test]
+fn status_says_that_etcd_is_full_until_it_has_room() {
+    let (app, _etcd, url) = on_small_etcd();
+    let http: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let mut entries =
+        (0..).map(|key| json!({"key": format!("AAAA{key:04}"), "value": "A".repeat(1 << 20)}).to_string());
+    let says_so = || app.cluster.run("status --json").contains("etcd is full");
+    // Defragmenting may free a little at first.
+    eventually("status says so", || {
+        entries.find(|entry| http.post(format!("{url}/v3/kv/put")).send(entry).is_err());
+        says_so().then_some(())
+    });
+
+    let others = json!({"key": "AAAA", "range_end": "BAAA"});
+    http.post(format!("{url}/v3/kv/deleterange")).send(others.to_string()).unwrap();
+    eventually("the alarm is cleared", || (!says_so()).then_some(()));
+}
