@@ -11,7 +11,8 @@ pub struct Spans(Vec<Span>);
 impl FromIterator<Span> for Spans {
     fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Spans {
         let mut spans = Vec::from_iter(spans);
-        spans.sort_unstable();
+        // Unlike the unstable sort, this merges stretches that are in order, as those of a union are.
+        spans.sort();
         spans.dedup_by(|next, kept| {
             let touches = next.first.0 <= kept.last.0.saturating_add(1);
             if touches {
@@ -68,15 +69,17 @@ impl Spans {
 
     /// The places that are in it and not in `other`.
     pub fn difference(&self, other: &Spans) -> Spans {
-        self.complement().union(other).complement()
+        self.intersection(&other.complement())
     }
 
     pub fn union(&self, other: &Spans) -> Spans {
         self.iter().chain(other.iter()).collect()
     }
 
+    /// It goes through only the smaller, as a failing disk leaves thousands of spans.
     pub fn intersection(&self, other: &Spans) -> Spans {
-        self.complement().union(&other.complement()).complement()
+        let (few, many) = if self.0.len() < other.0.len() { (self, other) } else { (other, self) };
+        Spans(few.iter().flat_map(|span| many.within(span)).collect())
     }
 
     /// Cuts it into `count` sets of equally many places, the lowest first. Any that would be empty are left out.
@@ -125,6 +128,14 @@ mod tests {
         prop::collection::vec((0..20u64, 0..20u64).prop_map(span), 0..4)
     }
 
+    /// It would take hours if each intersection went through all of them.
+    #[test]
+    fn an_intersection_with_one_span_costs_little_however_many_there_are() {
+        let single = |index: u64| Span { first: Place(2 * index), last: Place(2 * index) };
+        let many = Spans::from_iter((0..500_000).map(single));
+        assert!(many.iter().map(Spans::from).all(|one| many.intersection(&one) == one));
+    }
+
     proptest! {
         #[test]
         fn a_division_has_each_place_once_and_in_order(spans in spans(), count in 1..30usize) {
@@ -137,10 +148,12 @@ mod tests {
         #[test]
         fn they_behave_as_sets(a in spans(), b in spans()) {
             let (left, right) = (Spans::from_iter(a.clone()), Spans::from_iter(b.clone()));
+            prop_assert_eq!(left.intersection(&right), left.complement().union(&right.complement()).complement());
             for place in (0..20).map(place) {
                 let within = |spans: &[Span]| spans.iter().any(|span| span.contains(place));
                 prop_assert_eq!(left.complement().contains(place), !within(&a));
                 prop_assert_eq!(left.union(&right).contains(place), within(&a) || within(&b));
+                prop_assert_eq!(left.difference(&right).contains(place), within(&a) && !within(&b));
                 prop_assert_eq!(left.intersection(&right).contains(place), within(&a) && within(&b));
             }
         }

@@ -35,7 +35,7 @@ pub enum Lane {
     Bulk,
     /// Reads that a request waits for.
     Read,
-    /// Those of them that have much to read.
+    /// Those of them that have much to read, and one reread of rows that were set aside.
     LargeRead,
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causal::Time;
-use lattice::spans::Spans;
+use lattice::spans::{Spans, overlap};
 use lattice::{Place, Salvage, Span};
 use serde::{Deserialize, Serialize};
 use wire::loss::Newest;
@@ -88,12 +88,12 @@ impl Run {
 
     /// What it has in `spans`.
     pub fn within(&self, spans: &Spans) -> Vec<Slice> {
-        let parts = self.slices.iter().flat_map(|slice| {
-            spans.within(slice.span).map(|span| Slice {
-                table: slice.table.clone(),
-                span,
-                share: slice.share * (span.fraction() / slice.span.fraction()),
-                table_width: slice.table_width,
+        let parts = spans.iter().flat_map(|wanted| {
+            let onward = &self.slices[self.slices.partition_point(|slice| slice.span.last < wanted.first)..];
+            onward.iter().map_while(move |slice| {
+                let span = overlap(slice.span, wanted)?;
+                let share = slice.share * (span.fraction() / slice.span.fraction());
+                Some(Slice { table: slice.table.clone(), span, share, table_width: slice.table_width })
             })
         });
         parts.collect()
