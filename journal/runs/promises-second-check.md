@@ -27,6 +27,26 @@ The judge prints only its first three failures, which were of (b). The others we
 
 **(d) Twenty seconds after a fifth of the stores' reads had stopped failing, one store still had 4,541 spans set aside.** `hence status` showed none after 42 s. That was the last fault, and nothing was lost.
 
+### Every failure, by cause
+
+Someone else then went through the whole record.
+
+| Promise | Failures | Cause |
+|---|--:|---|
+| Convergence | 20 | (a), and no run of `verify` failed |
+| | 25 | (a), and only the run that began at the healing failed |
+| | 3 | A ledger still lacked a whole copy 8 to 11 s after the healing, and then (a) |
+| | 1 | (d) |
+| Progress | 205 | (b) |
+| | 10 | (d): nine requests, and the run was cut short. See [its file](../bug-slow-repair-after-read-errors.md) |
+| | 6 | Reads while etcd and two storage nodes were dead. See [its file](../bug-cold-reads-wait-for-a-dead-leader.md) |
+| | 1 | (c) |
+
+- **(c)** was run again with about 200 MB of receipts a ledger, and writes resumed at once. So they did on 53b0e3c, which says nothing of the fix. In that fault reads wait while the check itself copies the
+  folders of the nodes that it has killed: 13 s in the whole run, of the 15 allowed.
+- **The slow link** below was run three more times. Where the record was read, the gateway had leases again 3 s after the healing, but its barriers waited until 7.5 and 8.8 s. That TCP was backing off is a guess.
+- **`/health`** was 503 after 2.4 s where the machine had an executor. A cache with none wants no relay, which would explain the 5 s below.
+
 ## Promises that `hence-check run` does not try
 
 These scripts are not in this repository. Those marked * ran under `hence-check record`, and were judged by `hence-check judge`.
