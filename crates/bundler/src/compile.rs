@@ -117,7 +117,7 @@ fn script(
     if source_type.is_typescript() {
         namespaces::check(&program, &scoping, source)?;
         let computed = enums::find_computed(&program, &scoping, source)?;
-        let transformer = Transformer::new(&allocator, Path::new(source.name), &TransformOptions::default());
+        let transformer = Transformer::new(&allocator, Path::new(source.name), &transform(resolver, source));
         // It only warns of what it compiles wrongly.
         source.refuse(transformer.build_with_scoping(scoping, &mut program).diagnostics.first())?;
         enums::mend(&allocator, &mut program, &computed);
@@ -144,6 +144,14 @@ fn script(
         code: prelude + &printed.code.replace(&templates.mark, "</"),
     };
     Ok(Compiled { module, format, links })
+}
+
+fn transform(resolver: &Resolver, source: &Source) -> TransformOptions {
+    let mut options = TransformOptions::default();
+    let assigns = !source.name.contains("node_modules/") && resolver.assigns_class_fields();
+    options.assumptions.set_public_class_fields = assigns;
+    options.typescript.remove_class_fields_without_initializer = assigns;
+    options
 }
 
 /// Generated code, which stands for the source at `span`. If it is a call, it is given `arguments` after its own.

@@ -51,6 +51,16 @@ impl Resolver {
         package.is_some_and(|package| package["type"] == "module")
     }
 
+    /// Whether the app's `tsconfig.json` has fields assigned in the constructor, as TypeScript did before JavaScript had them.
+    pub fn assigns_class_fields(&self) -> bool {
+        let Ok(config) = self.for_import.resolve_tsconfig(self.path("tsconfig.json")) else { return false };
+        let options = &config.compiler_options;
+        let is_old = |target: &str| {
+            target.get(2..).and_then(|year| year.parse::<u32>().ok()).is_some_and(|year| year < 2022)
+        };
+        options.use_define_for_class_fields.map_or(options.target.as_deref().is_some_and(is_old), |it| !it)
+    }
+
     /// The folder of the package or the app that a file is in, or else its own.
     pub fn root_of(&self, name: &str) -> PathBuf {
         let file = self.path(name);

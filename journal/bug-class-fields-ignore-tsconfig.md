@@ -1,0 +1,10 @@
+# Class fields ignored the app's `tsconfig.json`
+
+**How it showed.** With a `target` before ES2022, or `useDefineForClassFields: false`, `tsc` assigns fields in the constructor and drops those with no value.
+The bundler always defined them as JavaScript does. So `id!: number` wiped what the base class had set, and `copy = this.text` was `undefined`, with a 200.
+
+**The fix.** The bundler reads those two options from the folder's `tsconfig.json`, and from what it extends. Without either, fields are JavaScript's, as in the file that `hence new` writes.
+
+**Test.** `class_fields_are_defined_or_assigned…`, in `bundler/tests/bundling.rs`. Eleven more programs were compared with `tsc`: only `(super())` in parentheses differed, and it throws.
+
+**Cost.** Such an app changes to `tsc`'s meaning at its next deploy. A `tsconfig.json` that is above the folder, or that cannot be parsed, is not used.
