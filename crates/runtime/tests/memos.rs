@@ -327,6 +327,22 @@ fn whatever_a_result_is_put_into_can_be_read_again() {
     }
 }
 
+#[test]
+fn a_result_does_not_outlast_a_top_level_that_drew_on_chance() {
+    for chance in
+        ["Math.random()", "(() => { const now = Date.now(); while (Date.now() === now); return now })()"]
+    {
+        let mut app = App::new(&format!(
+            "const salt = {chance}, kept = memo(() => salt), down = () => down() + 1;
+             export const main = query(async (ctx) => await kept.get(ctx) === salt), spoil = query(down);"
+        ));
+        for _ in 0..2 {
+            assert_eq!(app.call("main", "{}"), "true", "{chance}");
+            app.call("spoil", "{}");
+        }
+    }
+}
+
 fn checked(code: &str) -> App {
     App::load(&Bundle { checks_memos: true, ..bundle(code) }, Limits::default())
 }

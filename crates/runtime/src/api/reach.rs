@@ -1,7 +1,8 @@
 //! Rule 160: a memo's result is good only for the same contents of all the objects and variables that memos can reach.
 //!
 //! Those are compared at each lookup, and before each turn of a run. Each state that they are found in has an **epoch**,
-//! which is a part of a result's name. The top level leaves epoch 0 in every engine, and any other is random.
+//! which is a part of a result's name. The top level leaves epoch 0 in every engine, unless it looked at the clock or drew
+//! a random number. Any other is random.
 //!
 //! Watching is the platform's work, so a call is not billed for it (rule 164). Where nothing is watched, no result is
 //! recalled or kept.
@@ -26,8 +27,9 @@ pub struct Reach {
 
 impl Engine {
     /// Begins to watch, once the top level has run.
-    pub fn watch_reach(&self, is_shared: bool) {
-        self.reach.set(Reach { epoch: self.note_reach(is_shared).then_some(0), changes: 0, is_shared });
+    pub fn watch_reach(&self, is_shared: bool, has_read_clock: bool) {
+        let first = if has_read_clock || self.has_drawn.get() { self.draw() } else { 0 };
+        self.reach.set(Reach { epoch: self.note_reach(is_shared).then_some(first), changes: 0, is_shared });
     }
 
     /// Whether it has stopped watching, and an engine of a call's own might not.
