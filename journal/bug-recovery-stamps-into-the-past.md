@@ -15,3 +15,6 @@ themselves, and a recovery begins above it.
 **Tests.** `rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed`, and the simulation's series `--focus losses`.
 
 **Cost.** `Report` and `Pulse` each have a new field, `closed`. Speed was not measured.
+
+**An independent check** set a local cluster's clocks back by 100 s, wiped all of a ledger's members and recovered it. The next write was taken in, the replicas agreed, and no cache or memo showed a lost write.
+The same held with no change to the clocks. With a block damaged on every store as well, both commands brought every key back to be read.

@@ -10,3 +10,7 @@ None gave a wrong answer. Each test fails without its fix.
 | After a recovery that lost nothing, keys got 410. The clocks had been ahead, so new keys did too, for 17 s (seed 5302607 at fe8c3b2). | Two replicas were destroyed, and the third had set rows aside after a read error. It could not bring them up to date while the ledger was down. So the settlement lacked those spans for good, and did not show that nothing was kept. | Such rows count, if no whole replica has any of the loss (rule 176). | `rule_176_rows_that_can_be_read_again…` |
 
 **Cost.** `Remnant` has a new field, `set_aside`. If a store that was down has lost records in such spans, it now gives way, as it does where a whole replica was up. Speed was not measured.
+
+**A range that waits for a down store is no stall.** Its last replica is over twice the history behind, so a store that is down may have far more, and no node can know whether that one will return.
+`hence ledger recover` then fails and names the stores, and `hence storage recover --without-down-stores` goes on from the rows that there are. An independent check saw that on a local cluster, with nothing
+lost that those rows had. The simulation now takes that way in half of such seeds.

@@ -28,7 +28,7 @@ pub struct Losses {
 }
 
 /// The writes to some spans, in some stretch of one ledger or of all.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Portion {
     pub ledger: Option<LedgerId>,
     pub spans: Spans,
@@ -55,7 +55,11 @@ impl Losses {
         let is_in = |portions: &[Portion]| portions.iter().any(|portion| portion.contains(stamp, id));
         let covers = |salvage: &&Salvage| salvage.spans.iter().any(|span| span.contains(Place::of(id)));
         match self.salvages.iter().rfind(covers).filter(|_| has_changed) {
-            Some(&Salvage { discard_through: Some(through), .. }) if stamp.time() <= through => true,
+            Some(&Salvage { discard_through: Some(through), .. })
+                if stamp.time() <= through || is_in(&self.lost) =>
+            {
+                true
+            }
             Some(&Salvage { discard_through: None, base, .. }) if is_in(&self.lost) => stamp.time() > base,
             _ => is_in(&self.given_up),
         }
@@ -95,11 +99,11 @@ impl Losses {
 
     /// Notes a record at `time` that gives up some spans.
     pub(super) fn note_discard(&mut self, spans: &[Span], through: Time, time: Time) {
-        let portion = Portion {
-            spans: spans.iter().copied().collect(),
-            ..Portion::until(through.max(self.last_import_after(through)))
-        };
-        self.give_up(portion, time);
+        let older = Portion::until(through.max(self.last_import_after(through)));
+        // What the ledgers have lost cannot be replayed, though the rows had kept it.
+        for portion in self.lost.clone().into_iter().chain([older]) {
+            self.give_up(Portion { spans: spans.iter().copied().collect(), ..portion }, time);
+        }
     }
 
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {

@@ -132,7 +132,11 @@ impl Simulation {
                 _ => disks.ledger.wipe(),
             }
         }
-        self.cluster.history.borrow_mut().losses.copies.extend(copies);
+        let has_damage = self.random.one_in(4);
+        match has_damage {
+            true => self.damage_a_value(&stores),
+            false => self.cluster.history.borrow_mut().losses.copies.extend(copies),
+        }
 
         self.wait(OPERATOR_ARRIVES);
         self.cluster.recover_as_advised();
@@ -141,24 +145,25 @@ impl Simulation {
             self.disturb(|this| this.wait(DISTURBANCE));
         }
         let loses_a_store = !is_rough && self.random.one_in(2) && self.lose_the_best_replica();
-        let overdue = self.now() + TO_CONVERGE;
+        let (overdue, brings_back) = (self.now() + TO_CONVERGE, self.random.one_in(2));
         self.await_until(self.now() + TO_REPAIR, |this| {
             if this.cluster.recover_as_advised() {
                 return Err("a ledger asks for help".into());
             }
-            // A range whose last replica is far behind waits for a better one, as long as some store is down.
+            // A range whose last replica is far behind waits for a better one, or for word that none will come.
             let is_partial = |it: &Settlement| it.floor > Time(1) && !it.spans(|_| true).covers(Span::ALL);
-            if this.now() > overdue
-                && (loses_a_store || this.cluster.map().settlements.iter().any(is_partial))
-            {
-                this.cluster.bring_back();
-                loses_a_store.then(|| this.give_up_rows()).transpose()?;
+            let waits = this.cluster.map().settlements.iter().any(is_partial);
+            if this.now() > overdue && (loses_a_store || has_damage || waits) {
+                if loses_a_store || has_damage || brings_back {
+                    this.cluster.bring_back();
+                }
+                this.give_up_rows()?;
             }
             this.is_settled()
         })?;
         self.workload.receipts_lost = Some(self.now());
         self.cluster.heal();
-        Ok(())
+        if has_damage { self.give_up_all_damage() } else { Ok(()) }
     }
 
     /// Wipes the store that has most of a loss as soon as that is settled, before the others can have copied from it.
@@ -186,14 +191,25 @@ impl Simulation {
         let mut harmed = self.cluster.nodes_with(Role::Store);
         self.random.shuffle(&mut harmed);
         harmed.truncate(harmed.len() - self.random.pick(&[0, 0, 1, 2]));
-        let runs = Vec::from_iter(self.cluster.history.borrow().records.values().copied());
-        let Some(run) = runs.get(self.random.below(runs.len())) else { return Ok(()) };
-        let (value, is_wide) = (format!("{}.{}.", run.request, run.nonce), self.random.one_in(3));
-        self.cluster.world.note(format_args!("a loss: {value} (and more: {is_wide}) on {harmed:?}"));
         let intact = self.cluster.synced_rows(|node| !harmed.contains(&node));
         let intact = intact.into_iter().map(|it| Portion { spans: it.spans, ..Portion::until(Time::MAX) });
         self.cluster.history.borrow_mut().losses.copies.extend(intact);
-        for node in harmed {
+        self.damage_a_value(&harmed);
+
+        if self.random.one_in(2) {
+            self.wait(AFTERMATH);
+            self.disturb(|this| drop(this.give_up_rows()));
+        }
+        self.give_up_all_damage()
+    }
+
+    /// Flips a bit of one value on each of these stores, and sometimes more.
+    fn damage_a_value(&mut self, harmed: &[usize]) {
+        let runs = Vec::from_iter(self.cluster.history.borrow().records.values().copied());
+        let Some(run) = runs.get(self.random.below(runs.len())) else { return };
+        let (value, is_wide) = (format!("{}.{}.", run.request, run.nonce), self.random.one_in(3));
+        self.cluster.world.note(format_args!("a loss: {value} (and more: {is_wide}) on {harmed:?}"));
+        for &node in harmed {
             let disks = self.cluster.nodes[node].disks.clone().expect("it stores");
             disks.store.corrupt_text(value.as_bytes());
             if is_wide {
@@ -203,12 +219,10 @@ impl Simulation {
                 self.cluster.kill(node);
             }
         }
+    }
 
-        if self.random.one_in(2) {
-            self.wait(AFTERMATH);
-            self.disturb(|this| drop(this.give_up_rows()));
-        }
-        // `verify` reads every row, and so finds what no client has come upon.
+    /// `verify` reads every row, and so finds what no client has come upon.
+    fn give_up_all_damage(&mut self) -> Result<(), Failure> {
         self.await_until(self.now() + 2 * TO_REPAIR, |this| {
             this.give_up_rows()?;
             let status = this.status()?;
@@ -225,14 +239,16 @@ impl Simulation {
         self.cluster.heal();
     }
 
-    /// Does what `hence storage recover --without-missing-files` does.
+    /// Does what `hence storage recover --without-missing-files` does, with `--without-down-stores` for those destroyed.
     fn give_up_rows(&mut self) -> Result<(), String> {
         let (mut first, found) = (Lost::of(&self.status()?), self.newest_record());
         let deadline = self.now() + TO_REPAIR;
         let (status, lost) = loop {
             let status = self.status()?;
             let mut lost = Lost::of(&status);
-            if lost.unheard.is_empty() && (first.recheck(&mut lost).is_none() || lost.is_empty()) {
+            let is_gone =
+                |&id: &_| self.cluster.node_with_id(id).is_none_or(|it| self.cluster.nodes[it].destroyed);
+            if lost.unheard.iter().all(is_gone) && (first.recheck(&mut lost).is_none() || lost.is_empty()) {
                 break (status, lost);
             } else if self.now() > deadline {
                 return Err("the stores do not read their disks again".into());
