@@ -45,6 +45,14 @@ struct Manifest {
     imports: Imports,
 }
 
+impl Manifest {
+    /// Those of all its tables, set aside or not.
+    fn addresses(&mut self) -> impl Iterator<Item = &mut TableAddress> {
+        let set_aside = self.set_aside.iter_mut().flat_map(|kept| &mut kept.runs).flatten();
+        self.tables.iter_mut().chain(set_aside.map(|(address, _)| address))
+    }
+}
+
 /// It follows the manifest, unless an earlier build of the same format wrote that.
 #[derive(Default, Serialize, Deserialize)]
 struct Appendix {
@@ -65,6 +73,8 @@ struct SecondAppendix {
     standings: Vec<Standing>,
     /// See [`Lineage::unproven`].
     unproven: Vec<Vec<Branch>>,
+    /// By the number of the table.
+    roster_checksums: BTreeMap<u64, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,7 +123,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         runs: kept.runs.clone(),
         files: kept.files.iter().map(|file| file.number).collect(),
     };
-    let manifest = Manifest {
+    let mut manifest = Manifest {
         next_number: shared.next_number(),
         checkpoint: version.checkpoint.clone(),
         folds: version.folds,
@@ -135,6 +145,10 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
     let second = SecondAppendix {
         standings: version.set_aside.iter().map(|kept| kept.standing).collect(),
         unproven: appendix.lineage.unproven.clone(),
+        roster_checksums: manifest
+            .addresses()
+            .filter_map(|it| Some((it.number, it.roster_checksum?)))
+            .collect(),
     };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest, appendix, second), 0, shared.sector);
@@ -183,9 +197,11 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     if take_either::<Format>(bytes.clone()).is_some_and(|(format, _)| format != FORMAT) {
         return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
     }
-    let ((_, manifest), is_sound) = take_either::<(Format, Manifest)>(bytes.clone()).ok_or(failure)?;
-    let (mut appendix, SecondAppendix { standings, unproven }) = take_appendices(bytes).unwrap_or_default();
+    let ((_, mut manifest), is_sound) = take_either::<(Format, Manifest)>(bytes.clone()).ok_or(failure)?;
+    let (mut appendix, SecondAppendix { standings, unproven, roster_checksums }) =
+        take_appendices(bytes).unwrap_or_default();
     appendix.lineage.unproven = unproven;
+    manifest.addresses().for_each(|it| it.roster_checksum = roster_checksums.get(&it.number).copied());
     if !is_sound {
         tracing::warn!("one copy of the store's manifest is damaged, so the other is used");
     }
@@ -288,7 +304,7 @@ pub struct Unopened {
 pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Unopened)> {
     let claims = kept.files.iter().map(|claim| (claim.number, claim.clone())).collect();
     let mut opener = Opener { shared, rosters: &BTreeMap::new(), claims, blob_files: BTreeMap::new() };
-    let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), BTreeMap::<u64, Vec<Span>>::new());
+    let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), BTreeMap::<_, Vec<Span>>::new());
     for closed in &kept.runs {
         let mut slices = Vec::new();
         for &(address, span) in closed {
@@ -298,16 +314,17 @@ pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Unopened)> 
             };
             match table {
                 Some(table) => slices.push(Slice { table: table.clone(), span, share: 1.0, table_width: 0 }),
-                None => lost.entry(address.number).or_default().push(span),
+                None => lost.entry((address.number, address.roster_checksum)).or_default().push(span),
             }
         }
         runs.push(Run::new(0, slices));
     }
     let mut unopened = Unopened::default();
-    for (number, spans) in lost {
+    for ((number, checksum), spans) in lost {
         unopened.files.extend(spans.iter().map(|&span| MissingFile { name: file_name(number), span }));
         let spans = kept.spans.intersection(&spans.into_iter().collect());
-        let listed = Roster::load(&*shared.folder, number).map(|roster| roster.places(&spans));
+        let roster = checksum.and_then(|checksum| Roster::load(&*shared.folder, number, checksum));
+        let listed = roster.map(|roster| roster.places(&spans));
         unopened.places = unopened.places.union(&listed.unwrap_or(spans));
     }
     Ok((runs, unopened))
@@ -400,6 +417,7 @@ impl Opener<'_> {
             footer,
             blob_files,
             self.rosters.get(&address.number).cloned(),
+            address.roster_checksum,
             self.shared.cache.clone(),
         );
         if !is_sound {
@@ -411,8 +429,11 @@ impl Opener<'_> {
 
 #[cfg(test)]
 mod tests {
+    use lattice::{Family, Kind, Place};
+
     use super::*;
-    use crate::engine::{Engine, MemoryDisk};
+    use crate::engine::files::roster_name;
+    use crate::engine::{Cell, Engine, MemoryDisk, RowKey};
 
     /// If this fails, a field has been added where an earlier build wrote another. Put it in a later appendix.
     #[test]
@@ -432,5 +453,35 @@ mod tests {
 
         let version = Engine::open(&disk, 0).unwrap().version();
         assert_eq!((version.set_aside[0].given_up, version.newest.of(0)), (Some(Time(2)), Time(1)));
+    }
+
+    /// Replicas number their files alike, so an operator may well put one's in the place of another's.
+    #[test]
+    fn rule_146_a_lost_table_goes_by_no_roster_but_its_own() {
+        let all = Spans::from(Span::ALL);
+        let lose_table = |id: &str| {
+            let disk = MemoryDisk::default();
+            let engine = Engine::open(&disk, 0).unwrap();
+            let (mut writer, family) = (engine.writer(), Family::new("test", "family", Kind::Register));
+            writer.saves_rosters = true;
+            writer.push(RowKey::head(Place::of(id), family, id), Cell::Tombstone).unwrap();
+            let slices = writer.finish(&all).unwrap();
+            let number = slices[0].table.file.number();
+            let slices = Vec::from_iter(slices.into_iter().map(|it| Slice { span: Span::ALL, ..it }));
+            *lock(&slices[0].table.roster) = None;
+            engine.commit(|version| version.ingest(&all, slices)).unwrap();
+            engine.shared.folder.remove(&file_name(number));
+            Engine::open(&disk, 0).unwrap().commit(|_| {}).unwrap();
+            let file = engine.shared.folder.open(&roster_name(number)).unwrap().unwrap();
+            (Engine::open(&disk, 0).unwrap(), roster_name(number), file.read(0..file.length()).unwrap())
+        };
+        let ((engine, name, own), (_, _, foreign)) = (lose_table("a"), lose_table("b"));
+        let (torn, rotten) = (own.slice(..own.len() - 1), own.iter().map(|byte| byte ^ 1).collect());
+        for (roster, is_own) in [(own, true), (foreign, false), (torn, false), (rotten, false)] {
+            engine.shared.folder.replace(&name, &roster).unwrap();
+            let (_, Unopened { places, .. }) = engine.reopen(&engine.version().set_aside[0]).unwrap();
+            assert!(places.contains(Place::of("a")), "a lost id passes for an absent one");
+            assert_eq!(places != all, is_own);
+        }
     }
 }

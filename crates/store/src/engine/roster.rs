@@ -6,10 +6,11 @@
 use lattice::spans::Spans;
 use lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Result;
 use super::files::{Folder, roster_name};
-use super::pack::{begin_frame, end_frame, take_frame};
+use super::pack::{Packed, put_number};
 
 /// The most ids of a lost table that are told apart at a time, as each becomes a span of its own.
 pub const MAX_IDS: usize = 2048;
@@ -42,23 +43,27 @@ impl Roster {
         spans.intersection(&listed.into_iter().collect())
     }
 
-    /// Writes it beside the table with this number. It is not synced, as it is only of use if that is lost too.
-    pub fn save(&self, folder: &dyn Folder, table: u64) -> Result<()> {
-        let gaps = self.0.iter().scan(0, |last, &upper| Some(upper - std::mem::replace(last, upper)));
-        let mut bytes = Vec::new();
-        let start = begin_frame(&mut bytes);
-        postcard::to_io(&Vec::from_iter(gaps), &mut bytes).expect("a Vec takes every write");
-        end_frame(&mut bytes, start, table);
-        folder.create(&roster_name(table))?.append(&bytes)
+    /// Writes it beside the table with this number, and returns its checksum, which the manifest keeps (rule 146). It is
+    /// not synced, as it is only of use if the table is lost.
+    pub fn save(&self, folder: &dyn Folder, table: u64) -> Result<u64> {
+        let (mut bytes, mut last) = (Vec::new(), 0);
+        for &upper in &self.0 {
+            put_number(&mut bytes, u64::from(upper - std::mem::replace(&mut last, upper)));
+        }
+        folder.create(&roster_name(table))?.append(&bytes)?;
+        Ok(xxh3_64(&bytes))
     }
 
-    /// `None` unless its file can be read, and is sound.
-    pub fn load(folder: &dyn Folder, table: u64) -> Option<Roster> {
+    /// `None` unless its file can be read, and has this checksum.
+    pub fn load(folder: &dyn Folder, table: u64, checksum: u64) -> Option<Roster> {
         let file = folder.open(&roster_name(table)).ok()??;
-        let body = take_frame(&mut file.read(0..file.length()).ok()?, table)?;
-        let mut roster: Vec<u32> = postcard::from_bytes(&body).ok()?;
-        (1..roster.len()).for_each(|index| roster[index] += roster[index - 1]);
-        Some(Roster(roster))
+        let bytes = file.read(0..file.length()).ok().filter(|bytes| xxh3_64(bytes) == checksum)?;
+        let mut gaps = Packed(&bytes);
+        let uppers = std::iter::from_fn(|| gaps.number().ok()).scan(0, |upper, gap| {
+            *upper += gap as u32;
+            Some(*upper)
+        });
+        Some(Roster(uppers.collect()))
     }
 }
 
@@ -73,14 +78,15 @@ mod tests {
         places.sort_unstable();
         let (mut roster, (folder, _)) = (Roster::default(), MemoryDisk::default().open().unwrap());
         places.iter().for_each(|&place| roster.push(place));
-        roster.save(&*folder, 1).unwrap();
+        let checksum = roster.save(&*folder, 1).unwrap();
         for repaired in [0, MAX_IDS, 2 * MAX_IDS] {
             let rest = Span { first: places[repaired], ..Span::ALL };
-            let unknown = Roster::load(&*folder, 1).unwrap().places(&rest.into());
+            let unknown = Roster::load(&*folder, 1, checksum).unwrap().places(&rest.into());
             assert!(places[repaired..].iter().all(|&place| unknown.contains(place)));
             assert!(unknown.iter().count() <= MAX_IDS + 1);
         }
         folder.rename(&roster_name(1), &roster_name(2)).unwrap();
-        assert!(Roster::load(&*folder, 2).is_none(), "it passes for another table's");
+        let other = Roster::default().save(&*folder, 3).unwrap();
+        assert!(Roster::load(&*folder, 2, other).is_none(), "it passes for another table's");
     }
 }

@@ -21,13 +21,21 @@ pub struct TableAddress {
     pub number: u64,
     pub footer_offset: u64,
     pub length: u64,
+    /// The manifest has these in its second appendix.
+    #[serde(skip)]
+    pub roster_checksum: Option<u64>,
 }
 
 impl TableAddress {
     /// The address of a table that is open.
     pub fn of(table: &Table) -> TableAddress {
         let (number, length) = (table.file.number(), table.file.handle.length());
-        TableAddress { number, footer_offset: table.footer_offset(), length }
+        TableAddress {
+            number,
+            footer_offset: table.footer_offset(),
+            length,
+            roster_checksum: table.roster_checksum,
+        }
     }
 }
 

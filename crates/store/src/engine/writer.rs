@@ -130,7 +130,9 @@ impl RunWriter {
         }
         table.block.get_or_insert_with(|| (begin_frame(&mut table.file.buffer), limit));
         table.segment.note(key.place);
-        table.roster.push(key.place);
+        if self.saves_rosters || table.roster.ids() <= MAX_IDS {
+            table.roster.push(key.place);
+        }
         table.footer.has_resets |= key.resets;
 
         let moved;
@@ -177,13 +179,11 @@ impl RunWriter {
         let offset = table.file.end();
         put_twice(&mut table.file.buffer, &table.footer, offset, self.sizes.sector);
         let blob_files = table.referred.into_values().map(|(file, _)| file).collect();
-        if self.saves_rosters {
-            table.roster.save(&*self.folder, table.file.file.number())?;
-        }
+        let save = || table.roster.save(&*self.folder, table.file.file.number());
+        let checksum = self.saves_rosters.then(save).transpose()?;
         let roster = Some(table.roster).filter(|roster| is_alone && roster.ids() <= MAX_IDS);
-        let table =
-            Table::new(table.file.finish()?, table.footer, blob_files, roster, self.shared.cache.clone());
-        self.tables.push(Arc::new(table));
+        let (file, cache) = (table.file.finish()?, self.shared.cache.clone());
+        self.tables.push(Arc::new(Table::new(file, table.footer, blob_files, roster, checksum, cache)));
         Ok(())
     }
 
