@@ -292,7 +292,7 @@ fn take_appendices(bytes: Bytes) -> Option<(Appendix, SecondAppendix)> {
     take_either::<(Format, Manifest, _)>(bytes).map(|((.., appendix), _)| (appendix, Default::default()))
 }
 
-/// The tables that do not open, of some rows that were set aside.
+/// The tables that do not open or have lost a piece of their index, of some rows that were set aside.
 #[derive(Default)]
 pub struct Unopened {
     pub files: Vec<MissingFile>,
@@ -301,7 +301,7 @@ pub struct Unopened {
 }
 
 /// Opens the runs that were set aside, and returns them with what is missing from them.
-pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Unopened)> {
+pub fn reopen(kept: &SetAside, suspects: &BTreeSet<String>, shared: &Shared) -> Result<(Vec<Run>, Unopened)> {
     let claims = kept.files.iter().map(|claim| (claim.number, claim.clone())).collect();
     let mut opener = Opener { shared, rosters: &BTreeMap::new(), claims, blob_files: BTreeMap::new() };
     let (mut tables, mut runs, mut lost) = (BTreeMap::new(), Vec::new(), BTreeMap::<_, Vec<Span>>::new());
@@ -312,9 +312,17 @@ pub fn reopen(kept: &SetAside, shared: &Shared) -> Result<(Vec<Run>, Unopened)> 
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => entry.insert(opener.table_if_available(address)?.map(Arc::new)),
             };
-            match table {
-                Some(table) => slices.push(Slice { table: table.clone(), span, share: 1.0, table_width: 0 }),
-                None => lost.entry((address.number, address.roster_checksum)).or_default().push(span),
+            let unknown = match table {
+                Some(table) if suspects.contains(&table.file.name()) => table.unindexed(span),
+                Some(_) => Spans::default(),
+                None => span.into(),
+            };
+            if let Some(table) = table {
+                let slice = |span| Slice { table: table.clone(), span, share: 1.0, table_width: 0 };
+                slices.extend(unknown.complement().within(span).map(slice));
+            }
+            for span in unknown.iter() {
+                lost.entry((address.number, address.roster_checksum)).or_default().push(span);
             }
         }
         runs.push(Run::new(0, slices));
@@ -479,7 +487,8 @@ mod tests {
         let (torn, rotten) = (own.slice(..own.len() - 1), own.iter().map(|byte| byte ^ 1).collect());
         for (roster, is_own) in [(own, true), (foreign, false), (torn, false), (rotten, false)] {
             engine.shared.folder.replace(&name, &roster).unwrap();
-            let (_, Unopened { places, .. }) = engine.reopen(&engine.version().set_aside[0]).unwrap();
+            let (_, Unopened { places, .. }) =
+                engine.reopen(&engine.version().set_aside[0], &BTreeSet::new()).unwrap();
             assert!(places.contains(Place::of("a")), "a lost id passes for an absent one");
             assert_eq!(places != all, is_own);
         }

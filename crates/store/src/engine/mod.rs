@@ -38,6 +38,7 @@ mod version;
 mod volatile;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -269,9 +270,13 @@ impl Engine {
     }
 
     /// Opens afresh the runs of rows that were set aside, newest first. It also returns the tables that do
-    /// not open.
-    pub fn reopen(&self, kept: &SetAside) -> Result<(Vec<Run>, manifest::Unopened)> {
-        manifest::reopen(kept, &self.shared)
+    /// not open, and leaves out in the same way the parts of the `suspects` that have lost their index.
+    pub fn reopen(
+        &self,
+        kept: &SetAside,
+        suspects: &BTreeSet<String>,
+    ) -> Result<(Vec<Run>, manifest::Unopened)> {
+        manifest::reopen(kept, suspects, &self.shared)
     }
 
     /// An id that no run has had.
