@@ -16,5 +16,7 @@
 Forty apps that use npm packages give what they gave before.
 
 **Left as they are.** Decorators, `accessor` and `declare const enum` fail loudly. `1 ** Infinity` in an enum is 1. A function that a namespace exports as a `const`, and calls by its bare name, has no `this`.
+There is no `module.require`. Those three are in `known_issue_a_few_rare_forms…`, and no fix was tried. The first two need changes to oxc's output. lodash tries the third for Node's `util`,
+so to check it as a computed name could fail apps that work.
 
 The engine itself agreed with Node on 84,000 generated expressions of big integers, numbers, arrays, strings, dates and regular expressions, but for 36 of the last. In the four of those that were read, Node splits a character in two.
