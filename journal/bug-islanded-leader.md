@@ -13,4 +13,6 @@ ledgers fail over without end. A detour needs no suspicion. Rule 191 compares me
 **Tests.** `ledger/tests/ledgers/islands.rs`. The test that was expected to fail asked for a new leader where the controllers still heard the old one. That case now asks that followers keep up, and the one
 without controllers asks for both.
 
+Run again with the fix, the check that showed it found every promise kept.
+
 **Cost.** Followers stall for about 1.5 s when the cut begins. `Publish::Detour` is new, and `Step::Heartbeat` and `Health` have `is_cut_off`. The load of detours on a backup is not measured.

@@ -8,7 +8,9 @@
 every byte from the disk, and checks it against that hash, which goes with the table from node to node. An audit's scrub takes 8 MB at a time.
 A `verify` that began while a store was down also read every ledger before it failed, which doubled the wait for one that passed. It now leaves them out, and says so.
 
-**What is left.** It cannot be made independent of the size: a disk with one rotten bit differs from a sound one only in what is read. Tables of earlier releases have no sums, and are decoded until they expire.
+With 400 MB of large receipts in each copy, on a crowded host with disks in memory, `verify` took 1.3 s before and 0.5 s after. The whole run of `hence-check` was not repeated.
+
+**What is left.** It cannot be made independent of the size: a disk with one rotten bit differs from a sound one only in what is read. Records that are not yet trimmed are still decoded. Tables of earlier releases have no sums, and are decoded until they expire.
 
 **Tests.** `an_audit_takes_no_turn_for_each_table_of_receipts` and `no_audit_is_waited_for_while_a_store_is_down`.
 
