@@ -54,13 +54,12 @@ impl Losses {
     pub fn is_given_up(&self, stamp: Stamp, id: &str, has_changed: bool) -> bool {
         let is_in = |portions: &[Portion]| portions.iter().any(|portion| portion.contains(stamp, id));
         let covers = |salvage: &&Salvage| salvage.spans.iter().any(|span| span.contains(Place::of(id)));
-        match self.salvages.iter().rfind(covers).filter(|_| has_changed) {
-            Some(&Salvage { discard_through: Some(through), .. })
-                if stamp.time() <= through || is_in(&self.lost) =>
-            {
-                true
-            }
-            Some(&Salvage { discard_through: None, base, .. }) if is_in(&self.lost) => stamp.time() > base,
+        let (is_lost, time) = (is_in(&self.lost), stamp.time());
+        match self.salvages.iter().rfind(covers).map(|it| (it.discard_through, it.base)) {
+            Some((Some(through), _)) if has_changed && (time <= through || is_lost) => true,
+            // A sound key of a damaged id has only those of the lost records that its rows had.
+            Some((Some(_), base)) if is_lost && time > base => true,
+            Some((None, base)) if has_changed && is_lost => time > base,
             _ => is_in(&self.given_up),
         }
     }
