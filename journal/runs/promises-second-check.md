@@ -96,3 +96,6 @@ It has eight more faults, and one is better aimed. No limit changed, and `--shor
 | Freeze a machine past its receipts, unchanged | **Caught** again: old writes were applied over newer ones | Not run again |
 
 Losing every ledger runs only when it is named, as no older write can be sent again after it. No fault yet loses records that the stores lack.
+
+Someone else then read these changes, and ran `--short` and most of the new faults. All passed but one. With seed 696744, after an idle leader's large packets were dropped, losing an id **failed**:
+`hence storage recover` asked for `--without-missing-files`, as a fourth store had rows in that span that might be sound. It gave up nothing. That was not traced, and the fault passed when it was run alone.
