@@ -7,4 +7,7 @@ The bundler always defined them as JavaScript does. So `id!: number` wiped what 
 
 **Test.** `class_fields_are_defined_or_assigned…`, in `bundler/tests/bundling.rs`. Eleven more programs were compared with `tsc`: only `(super())` in parentheses differed, and it throws.
 
-**Cost.** Such an app changes to `tsc`'s meaning at its next deploy. A `tsconfig.json` that is above the folder, or that cannot be parsed, is not used.
+**Cost.** Such an app changes to `tsc`'s meaning at its next deploy. A `tsconfig.json` that cannot be parsed is not used.
+
+**An independent check** tried monorepos. A `tsconfig.json` above the app was ignored, and the app's was forced on a package beside it that had its own.
+Now each has the one that `tsc` would find from its folder, or else the app's (`in_a_monorepo_each_package…`).

@@ -15,8 +15,13 @@
 **Cost.** Those rare programs no longer deploy. A computed `import()` settles a few promise jobs later. Bundles that were made before keep their meaning until they are deployed again.
 Forty apps that use npm packages give what they gave before.
 
-**Left as they are.** Decorators, `accessor` and `declare const enum` fail loudly. `1 ** Infinity` in an enum is 1. A function that a namespace exports as a `const`, and calls by its bare name, has no `this`.
-There is no `module.require`. Those three are in `known_issue_a_few_rare_forms…`, and no fix was tried. The first two need changes to oxc's output. lodash tries the third for Node's `util`,
-so to check it as a computed name could fail apps that work.
+**Left as they are.** Decorators, `accessor` and `declare const enum` fail loudly.
+
+**An independent check** compared 17 more programs with `tsc`, and mended three forms that had been left (`rare_forms_keep_their_meaning`, and the two tests after it):
+
+- A namespace's exported `const` was a plain variable inside it, so a function had no `this`. Each use now names the namespace (rule 167), at the cost of a property lookup.
+  A use within the very declaration, if that has a pattern, stays a variable, as oxc has not yet made the member.
+- `1 ** Infinity` in an enum was 1. Such a power is now worked out when the enum runs.
+- `module.require("./b")` threw, which a `try` hid. Such a call is now one of `require`. The property itself is still absent, since packages such as lodash ask for it to tell Node from a browser.
 
 The engine itself agreed with Node on 84,000 generated expressions of big integers, numbers, arrays, strings, dates and regular expressions, but for 36 of the last. In the four of those that were read, Node splits a character in two.

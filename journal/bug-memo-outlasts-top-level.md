@@ -10,3 +10,5 @@
 
 **Cost.** Such an app, or one with a package that does so as it loads, loses its results whenever an engine is replaced. So a call of its whose memos take over a second gains nothing from a rerun. Not measured.
 To give every engine the same random numbers would keep the results, but ids that are made of a random prefix and a count would repeat.
+
+**An independent check** tried seven other ways for a top level to read the clock or draw a number, also after an `await` and in an `import()`. It held.

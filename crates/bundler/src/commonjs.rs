@@ -11,6 +11,9 @@ use wire::message::invoke::{Mapping, Module};
 
 use crate::compile::Compiled;
 
+/// Another name for a file's `require`, which its own variables do not hide.
+pub const MODULE_REQUIRE: &str = "__module_require";
+
 pub fn quote(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
@@ -26,7 +29,7 @@ pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
     let script = Module {
         name: format!("{name}?script"),
         code: format!(
-            "(function (module, exports, require, global) {{ return function () {{\n{code}\n}} }})"
+            "(function (module, exports, require, global, {MODULE_REQUIRE} = require) {{ return function () {{\n{code}\n}} }})"
         ),
         mappings: mappings.iter().map(|mapping| Mapping { line: mapping.line + 1, ..*mapping }).collect(),
     };

@@ -102,6 +102,9 @@ fn script(
     program.hashbang = None;
     let format = if program.source_type.is_module() { Format::Module } else { Format::CommonJs };
 
+    if source_type.is_typescript() {
+        enums::defer_powers(&allocator, &mut program);
+    }
     let analysed = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     source.check(&analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
@@ -115,12 +118,13 @@ fn script(
         return script(resolver, source, SourceType::mjs(), literals);
     }
     if source_type.is_typescript() {
-        namespaces::check(&program, &scoping, source)?;
+        let members = namespaces::check(&program, &scoping, source)?;
         let computed = enums::find_computed(&program, &scoping, source)?;
         let transformer = Transformer::new(&allocator, Path::new(source.name), &transform(resolver, source));
         // It only warns of what it compiles wrongly.
         source.refuse(transformer.build_with_scoping(scoping, &mut program).diagnostics.first())?;
         enums::mend(&allocator, &mut program, &computed);
+        namespaces::qualify(&allocator, &mut program, members);
     }
     let links = scan::scan(&allocator, &mut program, format, resolver, source)?;
     // A package has many literals that never run, and each would add to the time that loading takes.
@@ -148,7 +152,7 @@ fn script(
 
 fn transform(resolver: &Resolver, source: &Source) -> TransformOptions {
     let mut options = TransformOptions::default();
-    let assigns = !source.name.contains("node_modules/") && resolver.assigns_class_fields();
+    let assigns = !source.name.contains("node_modules/") && resolver.assigns_class_fields(source.name);
     options.assumptions.set_public_class_fields = assigns;
     options.typescript.remove_class_fields_without_initializer = assigns;
     options

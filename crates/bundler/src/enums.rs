@@ -5,7 +5,8 @@
 
 use oxc::allocator::{Allocator, TakeIn};
 use oxc::ast::ast::{
-    AssignmentTarget, Expression, ExpressionStatement, Program, StringLiteral, TSEnumDeclaration,
+    AssignmentTarget, BinaryExpression, BinaryOperator, Expression, ExpressionStatement, Program,
+    StringLiteral, TSEnumDeclaration,
 };
 use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
 use oxc::semantic::Scoping;
@@ -14,6 +15,34 @@ use oxc::span::Span;
 use crate::Error;
 use crate::commonjs::quote;
 use crate::compile::{Source, snippet};
+
+/// oxc takes 1 and -1 to an infinite power, and 1 to that of NaN, for 1. So such a power is left until the enum runs.
+pub fn defer_powers<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
+    Powers { allocator, depth: 0 }.visit_program(program);
+}
+
+struct Powers<'a> {
+    allocator: &'a Allocator,
+    /// How many enums it is inside.
+    depth: usize,
+}
+
+impl<'a> VisitMut<'a> for Powers<'a> {
+    fn visit_ts_enum_declaration(&mut self, it: &mut TSEnumDeclaration<'a>) {
+        self.depth += 1;
+        walk_mut::walk_ts_enum_declaration(self, it);
+        self.depth -= 1;
+    }
+
+    fn visit_binary_expression(&mut self, it: &mut BinaryExpression<'a>) {
+        walk_mut::walk_binary_expression(self, it);
+        let is_safe = matches!(&it.left, Expression::NumericLiteral(base) if base.value != 1.0);
+        if self.depth > 0 && it.operator == BinaryOperator::Exponential && !is_safe {
+            it.right =
+                snippet(self.allocator, "((it) => it)()", it.span, [it.right.take_in(&self.allocator)]);
+        }
+    }
+}
 
 /// A member whose value oxc does not know.
 pub struct Computed {

@@ -1,18 +1,24 @@
-//! Refuses the merged namespaces that oxc would compile wrongly.
+//! Mends or refuses the namespaces that oxc would compile wrongly.
 //!
 //! In TypeScript, each block of a namespace sees what the others export. oxc compiles each block by itself, so such a
 //! name would mean a variable further out, as would one that is exported with `declare`. And an enum would replace
 //! what another block exports under its name.
+//!
+//! It also makes a plain variable of an exported `const`, which is the namespace's member wherever it is used (rule 167).
 
+use std::collections::HashMap;
+
+use oxc::allocator::Allocator;
 use oxc::ast::ast::{
-    Declaration, IdentifierReference, Program, Statement, TSNamespaceDeclaration, TSNamespaceDeclarationBody,
+    Declaration, Expression, Function, IdentifierReference, Program, Statement, TSNamespaceDeclaration,
+    TSNamespaceDeclarationBody,
 };
-use oxc::ast_visit::{Visit, walk};
-use oxc::semantic::Scoping;
+use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
+use oxc::semantic::{ScopeFlags, ScopeId, Scoping, SymbolId};
 use oxc::span::Span;
 
 use crate::Error;
-use crate::compile::Source;
+use crate::compile::{Source, snippet};
 
 struct Block {
     /// Its name, after those of the namespaces around it.
@@ -32,7 +38,7 @@ struct Export {
 struct Use {
     name: String,
     span: Span,
-    declared: Option<Span>,
+    symbol: Option<SymbolId>,
 }
 
 struct Finder<'b> {
@@ -40,10 +46,23 @@ struct Finder<'b> {
     path: Vec<String>,
     blocks: Vec<Block>,
     uses: Vec<Use>,
+    constants: Vec<Constant>,
 }
 
-pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<(), Error> {
-    let mut finder = Finder { scoping, path: Vec::new(), blocks: Vec::new(), uses: Vec::new() };
+/// A variable that a block exports.
+struct Constant {
+    symbol: SymbolId,
+    block: ScopeId,
+    /// Its declaration, if that has a pattern: it becomes a member only after that.
+    too_early: Option<Span>,
+}
+
+/// From each use of a [`Constant`] to its block.
+pub type Members = HashMap<Span, ScopeId>;
+
+pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<Members, Error> {
+    let (path, blocks, uses, constants) = Default::default();
+    let mut finder = Finder { scoping, path, blocks, uses, constants };
     finder.visit_program(program);
     for block in &finder.blocks {
         let is_inside = |span| block.span.contains_inclusive(span);
@@ -52,8 +71,9 @@ pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<()
         let exports: Vec<_> = others.flat_map(|other| &other.exports).collect();
         let namespace = block.path.join(".");
         let is_misread = |it: &&Use| {
+            let declared = it.symbol.map(|symbol| scoping.symbol_span(symbol));
             let is_from_afar =
-                exports.iter().any(|export| export.name == it.name) && !it.declared.is_some_and(is_inside);
+                exports.iter().any(|export| export.name == it.name) && !declared.is_some_and(is_inside);
             is_inside(it.span)
                 && (is_from_afar || block.exports.iter().any(|own| own.is_ambient && own.name == it.name))
         };
@@ -71,7 +91,20 @@ pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<()
             return Err(source.error(block.span.start, &problem));
         }
     }
-    Ok(())
+    let member = |it: &Use| {
+        let constant = finder.constants.iter().find(|constant| it.symbol == Some(constant.symbol))?;
+        let is_early = constant.too_early.is_some_and(|span| span.contains_inclusive(it.span));
+        (!is_early).then_some((it.span, constant.block))
+    };
+    Ok(finder.uses.iter().filter_map(member).collect())
+}
+
+fn constants(statement: &Statement, block: ScopeId) -> Vec<Constant> {
+    let Statement::ExportDeclaration(export) = statement else { return Vec::new() };
+    let Declaration::VariableDeclaration(all) = &export.declaration else { return Vec::new() };
+    let too_early = all.declarations.iter().any(|it| !it.id.is_binding_identifier()).then_some(all.span);
+    let names = all.declarations.iter().flat_map(|it| it.id.get_binding_identifiers());
+    names.filter(|_| !all.declare).map(|it| Constant { symbol: it.symbol_id(), block, too_early }).collect()
 }
 
 fn exports(statement: &Statement) -> Vec<Export> {
@@ -97,7 +130,10 @@ impl<'a> Visit<'a> for Finder<'_> {
     fn visit_ts_namespace_declaration(&mut self, namespace: &TSNamespaceDeclaration<'a>) {
         self.path.push(namespace.id.name.to_string());
         let exports = match &namespace.body {
-            TSNamespaceDeclarationBody::TSModuleBlock(block) => block.body.iter().flat_map(exports).collect(),
+            TSNamespaceDeclarationBody::TSModuleBlock(block) => {
+                self.constants.extend(block.body.iter().flat_map(|it| constants(it, namespace.scope_id())));
+                block.body.iter().flat_map(exports).collect()
+            }
             TSNamespaceDeclarationBody::TSNamespaceDeclaration(inner) => {
                 vec![Export { name: inner.id.name.to_string(), is_enum: false, is_ambient: false }]
             }
@@ -110,8 +146,37 @@ impl<'a> Visit<'a> for Finder<'_> {
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
         let reference = self.scoping.get_reference(identifier.reference_id());
         if !self.path.is_empty() && reference.is_value() {
-            let declared = reference.symbol_id().map(|symbol| self.scoping.symbol_span(symbol));
-            self.uses.push(Use { name: identifier.name.to_string(), span: identifier.span, declared });
+            let symbol = reference.symbol_id();
+            self.uses.push(Use { name: identifier.name.to_string(), span: identifier.span, symbol });
+        }
+    }
+}
+
+/// For a program whose types have been stripped. Each block is by then a function of its namespace.
+pub fn qualify<'a>(allocator: &'a Allocator, program: &mut Program<'a>, members: Members) {
+    Qualifier { allocator, members, parameters: HashMap::new() }.visit_program(program);
+}
+
+struct Qualifier<'a> {
+    allocator: &'a Allocator,
+    members: Members,
+    /// The first of each function.
+    parameters: HashMap<ScopeId, String>,
+}
+
+impl<'a> VisitMut<'a> for Qualifier<'a> {
+    fn visit_function(&mut self, function: &mut Function<'a>, flags: ScopeFlags) {
+        let name = function.params.items.first().and_then(|it| it.pattern.get_identifier_name());
+        self.parameters.extend(function.scope_id.get().zip(name.map(|it| it.to_string())));
+        walk_mut::walk_function(self, function, flags);
+    }
+
+    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        walk_mut::walk_expression(self, expression);
+        if let Expression::Identifier(it) = expression
+            && let Some(namespace) = self.members.get(&it.span).and_then(|block| self.parameters.get(block))
+        {
+            *expression = snippet(self.allocator, &format!("{namespace}.{}", it.name), it.span, []);
         }
     }
 }

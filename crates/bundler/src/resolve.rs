@@ -51,9 +51,13 @@ impl Resolver {
         package.is_some_and(|package| package["type"] == "module")
     }
 
-    /// Whether the app's `tsconfig.json` has fields assigned in the constructor, as TypeScript did before JavaScript had them.
-    pub fn assigns_class_fields(&self) -> bool {
-        let Ok(config) = self.for_import.resolve_tsconfig(self.path("tsconfig.json")) else { return false };
+    /// Whether a file's fields are assigned in the constructor, as TypeScript did before JavaScript had them. That is up to
+    /// the `tsconfig.json` that `tsc` would find from its package, or else from the app.
+    pub fn assigns_class_fields(&self, name: &str) -> bool {
+        let root = self.root_of(name);
+        let mut paths = root.ancestors().chain(self.folder.ancestors()).map(|it| it.join("tsconfig.json"));
+        let config = paths.find(|it| it.is_file()).and_then(|it| self.for_import.resolve_tsconfig(it).ok());
+        let Some(config) = config else { return false };
         let options = &config.compiler_options;
         let is_old = |target: &str| {
             target.get(2..).and_then(|year| year.parse::<u32>().ok()).is_some_and(|year| year < 2022)

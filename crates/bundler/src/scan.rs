@@ -12,7 +12,7 @@ use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::semantic::{Scoping, SemanticBuilder};
 use oxc::span::GetSpan;
 
-use crate::commonjs::quote;
+use crate::commonjs::{MODULE_REQUIRE, quote};
 use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
 use crate::{Error, unbundled};
@@ -94,12 +94,23 @@ impl<'a> Scanner<'a, '_> {
         self.links.uses.push(Use { module: module.into(), name: name.into(), line });
     }
 
+    /// Whether it is `object.property`, and the file declares no such object.
+    fn is_global_member(&self, expression: &Expression, object: &str, property: &str) -> bool {
+        let variable = expression.get_member_expr().and_then(|it| it.object().get_identifier_reference());
+        expression.is_specific_member_access(object, property)
+            && variable.is_some_and(|it| self.scoping.get_reference(it.reference_id()).symbol_id().is_none())
+    }
+
+    fn is_require(&self, callee: &Expression) -> bool {
+        callee.is_specific_id("require") || self.is_global_member(callee, "module", "require")
+    }
+
     /// The module that `expression` gives, if it is a `require` of a literal name, or a variable that holds one.
     fn required(&self, expression: &Expression) -> Option<String> {
         match expression {
             Expression::Identifier(it) => self.variables.get(it.name.as_str()).cloned(),
             Expression::CallExpression(call)
-                if self.format == Format::CommonJs && call.callee.is_specific_id("require") =>
+                if self.format == Format::CommonJs && self.is_require(&call.callee) =>
             {
                 self.resolver
                     .require(self.source.name, literal(call.arguments.first()?.as_expression()?)?)
@@ -220,10 +231,7 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
         };
         if let Expression::StaticMemberExpression(member) = expression
             && member.property.name == "NODE_ENV"
-            && member.object.is_specific_member_access("process", "env")
-            && let Some(process) =
-                member.object.get_member_expr().and_then(|it| it.object().get_identifier_reference())
-            && self.scoping.get_reference(process.reference_id()).symbol_id().is_none()
+            && self.is_global_member(&member.object, "process", "env")
         {
             *expression = snippet(self.allocator, "'production'", member.span, []);
         }
@@ -242,7 +250,7 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
     fn visit_call_expression(&mut self, call: &mut CallExpression<'a>) {
         match &call.arguments[..] {
             _ if self.format == Format::Module => {}
-            [argument] if call.callee.is_specific_id("require") => {
+            [argument] if self.is_require(&call.callee) => {
                 let specifier = argument.as_expression().and_then(literal);
                 self.links.other_requires -= isize::from(specifier.is_some());
                 if let Some(specifier) = specifier
@@ -258,6 +266,11 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
                 self.links.exports.insert(name.value.to_string());
             }
             _ => starred(call, self.source).into_iter().for_each(|it| self.note_reexport(it)),
+        }
+        // Only a call has it. A package that asks whether it is there would go on to require parts of Node.
+        if self.format == Format::CommonJs && self.is_global_member(&call.callee, "module", "require") {
+            self.links.other_requires += 1;
+            call.callee = snippet(self.allocator, MODULE_REQUIRE, call.callee.span(), []);
         }
         walk_mut::walk_call_expression(self, call);
     }
