@@ -27,6 +27,11 @@ that comes to another address now counts only once [that is safe for barriers](b
 stop, be restarted, and take it again, and each turn would discard a copy of every range. If it waited for the replacement to fall silent, it would discard the newer copy whenever that
 was merely late or cut off, which turns a fault that heals into a lost disk. Refusing loses nothing: the cluster is as it was before the old machine booted.
 
-**Still open.** A folder that is replaced at its own address while etcd is down can later take the name back from another address
-(`known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back`). That is as if one disk had rolled back, and the newer folder is refused but unharmed. Raising the tenure
-once etcd is back would only narrow it, and was not tried: until that write, the registry is the same as if the old folder had never been replaced. Waiting for etcd closes it, but nodes are to start without it.
+A folder that was replaced while etcd was down could take the name back at any later time. Its replacement now runs under the next tenure, and writes that to etcd within about
+a second of its return, or at its next start (rule 155). Any later claimant's tenure is above the map's version, and so still stops it. The test is
+`a_folder_that_was_replaced_while_etcd_was_down_is_refused_once_etcd_has_been_told`. It costs that write, and `inode` in `tenure.json` is null until then.
+
+**Still open.** The old folder wins if it reaches etcd before its replacement does
+(`known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back_if_etcd_is_not_told`). That is as if one disk had rolled back, and the newer folder is refused but unharmed.
+Until that write, the registry is the same as if the old folder had never been replaced. Waiting for etcd closes it, but nodes are to start without it.
+It also wins if the map has not changed at all since it last took the name, as no tenure is then free below the next claimant's.

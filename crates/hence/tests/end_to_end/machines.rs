@@ -270,12 +270,10 @@ impl Fleet {
     }
 }
 
-#[test]
-#[should_panic(expected = "it took the name back")]
-fn known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back() {
-    let fleet = Fleet::init("etcd", 1);
+/// Moves the folder of `n` to `old`, and leaves etcd down. Returns another controller, and `n` on a new folder.
+fn replace_a_folder_while_etcd_is_down(fleet: &Fleet) -> [Foreground; 2] {
     let etcd = fleet.start("etcd", 0);
-    let (old, _other) = (fleet.start_n("n", 0, "first"), fleet.join(2, "controller"));
+    let (old, other) = (fleet.start_n("n", 0, "first"), fleet.join(2, "controller"));
     eventually("the other has the map", || {
         fleet.cluster.nodes("controller").iter().any(|node| node.id != "n" && node.up).then_some(())
     });
@@ -285,7 +283,35 @@ fn known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_bac
     });
     drop(etcd);
     succeeds(Command::new("mv").args(["n", "old"]).current_dir(&fleet.cluster.scratch));
-    let _new = fleet.start_n("n", 0, "replacement");
+    [other, fleet.start_n("n", 0, "replacement").0]
+}
+
+#[test]
+fn a_folder_that_was_replaced_while_etcd_was_down_is_refused_once_etcd_has_been_told() {
+    for restarts in [false, true] {
+        let fleet = Fleet::init("etcd", 1);
+        let [_other, mut new] = replace_a_folder_while_etcd_is_down(&fleet);
+        if restarts {
+            drop(new);
+            new = fleet.start_n("n", 0, "again").0;
+        }
+        let _etcd = fleet.start("etcd", 0);
+        let label = if restarts { "again" } else { "replacement" };
+        eventually("etcd is told", || fleet.log(label).contains("has this folder's tenure").then_some(()));
+        assert!(!fleet.start_n("old", 1, "elsewhere").1, "it took the name back");
+        fleet.cluster.run("settings --cache-mb 9");
+        assert!(new.0.try_wait().unwrap().is_none(), "it took its own tenure for another's");
+        drop(new);
+        assert!(fleet.start_n("n", 3, "moved").1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it took the name back")]
+fn known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back_if_etcd_is_not_told() {
+    let fleet = Fleet::init("etcd", 1);
+    let [_other, new] = replace_a_folder_while_etcd_is_down(&fleet);
+    drop(new);
     let _etcd = fleet.start("etcd", 0);
     assert!(!fleet.start_n("old", 1, "elsewhere").1, "it took the name back");
 }
