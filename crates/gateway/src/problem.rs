@@ -100,7 +100,7 @@ impl Problem {
             HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),
             Overloaded(cause) => (429, "overloaded", shortage(cause.resource)),
             Starting => (503, "starting", "this gateway has not heard from a controller yet"),
-            NoLease => (503, "no_lease", "this gateway cannot reach most of the controllers: try another"),
+            NoLease => (503, "no_lease", "this gateway has no lease from most of the controllers: try another, or see `hence status`"),
             CacheStuck => (503, "cache_stuck", "this machine's cache is stuck: see `hence status`"),
             Stopped => (503, "stopped", "the app may have no executors: raise its limit with `hence scale`"),
             Held => (503, "held", "the registry was restored, and the app must be deployed again: see `hence status`"),
