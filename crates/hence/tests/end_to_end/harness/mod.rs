@@ -37,7 +37,9 @@ pub fn has_namespace(kind: &str, test: &str) -> bool {
     let mut again = unshare();
     again.arg(std::env::current_exe().unwrap()).args(["--exact", test]);
     let output = again.env("HENCE_TEST_HAS_NAMESPACE", "1").output().unwrap();
-    assert!(output.status.success(), "{}", transcript(&again, &output));
+    // A name that matches no test succeeds too.
+    let has_passed = String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed");
+    assert!(output.status.success() && has_passed, "{}", transcript(&again, &output));
     false
 }
 
