@@ -19,3 +19,5 @@ an error, which `hence status` and every edit show, with the remedy. They still 
 An independent check lost more edits than a map remembers. The gateway then could not tell, gave itself the benefit of the doubt, and took a revoked key. It now needs the same edit,
 so controllers name a later version before the map forgets the one that grants name. That sends gateways the map once in 64 edits that do not concern them. The tests are
 `a_lease_does_not_return_under_a_lost_map_that_has_forgotten_its_early_edits` and `a_grant_names_an_edit_that_gateways_remember_however_many_did_not_concern_them`.
+
+An independent check made 100 edits and then froze a gateway until its lease lapsed. The lease returned.

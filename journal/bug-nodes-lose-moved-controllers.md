@@ -11,3 +11,6 @@ listed there, and they send it the map as usual. Having controllers call the nod
 **Test.** `machines::running_nodes_find_their_controllers_when_all_of_those_have_moved`.
 
 **What it cost.** While no controller is heard, a fleet asks etcd for the map's version up to 100 times a second. So in a fleet of 3,000 it takes up to half a minute. No format or message changed.
+
+An independent check moved three controllers at once under a running gateway, and founded another cluster of the same name in the same etcd, at a higher version. The gateway found
+the first and never dialled the second. A node that runs through a restore of etcd does not look at the restored map until its version passes the lost one's, so restart it, as the guide says.

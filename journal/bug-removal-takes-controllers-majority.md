@@ -14,3 +14,5 @@ An independent check removed the only serving node, which succeeded. A local clu
 is now kept, and in a local cluster the last gateway or agent even if it is down. The tests are `the_last_agent_or_gateway_that_is_up_is_not_removed` and `a_local_cluster_keeps_its_last_serving_node_even_if_that_is_down`.
 It also found that a gateway which is removed while it runs goes on taking calls, and that a revocation did not wait for it. Edits now wait for every gateway that is heard
 (`a_revocation_waits_for_a_gateway_that_runs_though_the_map_does_not_list_it`).
+
+An independent check removed a running gateway, moved the only controller, and then made and revoked ten keys. That gateway refused each as soon as its revocation had succeeded.

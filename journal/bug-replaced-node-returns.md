@@ -30,6 +30,8 @@ was merely late or cut off, which turns a fault that heals into a lost disk. Ref
 A folder that was replaced while etcd was down could take the name back at any later time. Its replacement now runs under the next tenure, and writes that to etcd within about
 a second of its return, or at its next start (rule 155). Any later claimant's tenure is above the map's version, and so still stops it. The test is
 `a_folder_that_was_replaced_while_etcd_was_down_is_refused_once_etcd_has_been_told`. It costs that write, and `inode` in `tenure.json` is null until then.
+A replacement at another path waits for etcd, and had noted its addresses meanwhile, so it passed for the folder that the map knew and raised nothing. A folder now notes only
+addresses that the map lacks (`a_folder_that_was_replaced_by_one_at_another_path_while_etcd_was_down_is_refused`).
 
 **Still open.** The old folder wins if it reaches etcd before its replacement does
 (`known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back_if_etcd_is_not_told`). That is as if one disk had rolled back, and the newer folder is refused but unharmed.

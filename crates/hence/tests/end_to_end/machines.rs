@@ -252,14 +252,19 @@ fn spares_come_and_go_with_disk_use() {
 }
 
 impl Fleet {
-    /// Starts the controller `n`, with its log under `label`, and says whether it was let in.
-    fn start_n(&self, folder: &str, machine: usize, label: &str) -> (Foreground, bool) {
+    /// Starts the controller `n`, with its log under `label`.
+    fn spawn_n(&self, folder: &str, machine: usize, label: &str) -> Foreground {
         let (port, address) = (self.cluster.ports.first, host(machine));
         let words = format!(
             "join --name n --zone z --port {port} --roles controller --address {address} --data {folder}"
         );
         let log = self.cluster.scratch.path().join(format!("{label}.log"));
-        let node = Foreground::start(&mut self.cluster.command(&words), &log);
+        Foreground::start(&mut self.cluster.command(&words), &log)
+    }
+
+    /// The same, and says whether it was let in.
+    fn start_n(&self, folder: &str, machine: usize, label: &str) -> (Foreground, bool) {
+        let node = self.spawn_n(folder, machine, label);
         eventually("it joins or is refused", || {
             ["is node", "has taken the place of n"]
                 .iter()
@@ -270,8 +275,8 @@ impl Fleet {
     }
 }
 
-/// Moves the folder of `n` to `old`, and leaves etcd down. Returns another controller, and `n` on a new folder.
-fn replace_a_folder_while_etcd_is_down(fleet: &Fleet) -> [Foreground; 2] {
+/// Leaves etcd and `n` down, and the folder of `n` at `old`. Returns another controller.
+fn lose_etcd_and_a_folder(fleet: &Fleet) -> Foreground {
     let etcd = fleet.start("etcd", 0);
     let (old, other) = (fleet.start_n("n", 0, "first"), fleet.join(2, "controller"));
     eventually("the other has the map", || {
@@ -283,14 +288,31 @@ fn replace_a_folder_while_etcd_is_down(fleet: &Fleet) -> [Foreground; 2] {
     });
     drop(etcd);
     succeeds(Command::new("mv").args(["n", "old"]).current_dir(&fleet.cluster.scratch));
-    [other, fleet.start_n("n", 0, "replacement").0]
+    other
+}
+
+/// The map has the folder's path, so this one waits for etcd. It has noted its addresses by then.
+#[test]
+fn a_folder_that_was_replaced_by_one_at_another_path_while_etcd_was_down_is_refused() {
+    let fleet = Fleet::init("etcd", 1);
+    let _other = lose_etcd_and_a_folder(&fleet);
+    let _new = fleet.spawn_n("new", 0, "replacement");
+    eventually("it has tried", || fleet.log("replacement").contains("waiting to join").then_some(()));
+    let _etcd = fleet.start("etcd", 0);
+    eventually("etcd is told", || {
+        fleet.log("replacement").contains("is node").then_some(())?;
+        let tenure = std::fs::read(fleet.cluster.scratch.path().join("new/tenure.json")).ok()?;
+        serde_json::from_slice::<serde_json::Value>(&tenure).unwrap()["inode"].as_u64()
+    });
+    assert!(!fleet.start_n("old", 1, "elsewhere").1, "it took the name back");
 }
 
 #[test]
 fn a_folder_that_was_replaced_while_etcd_was_down_is_refused_once_etcd_has_been_told() {
     for restarts in [false, true] {
         let fleet = Fleet::init("etcd", 1);
-        let [_other, mut new] = replace_a_folder_while_etcd_is_down(&fleet);
+        let _other = lose_etcd_and_a_folder(&fleet);
+        let mut new = fleet.start_n("n", 0, "replacement").0;
         if restarts {
             drop(new);
             new = fleet.start_n("n", 0, "again").0;
@@ -310,8 +332,8 @@ fn a_folder_that_was_replaced_while_etcd_was_down_is_refused_once_etcd_has_been_
 #[should_panic(expected = "it took the name back")]
 fn known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back_if_etcd_is_not_told() {
     let fleet = Fleet::init("etcd", 1);
-    let [_other, new] = replace_a_folder_while_etcd_is_down(&fleet);
-    drop(new);
+    let _other = lose_etcd_and_a_folder(&fleet);
+    drop(fleet.start_n("n", 0, "replacement"));
     let _etcd = fleet.start("etcd", 0);
     assert!(!fleet.start_n("old", 1, "elsewhere").1, "it took the name back");
 }
