@@ -20,6 +20,10 @@ A key that was taken within a heartbeat of the loss was still applied again, as 
 A note of each key would be exact, and was not built. In the map it has no bound, and puts the registry in the way of writes. As a row it lies in one range, which may keep less of
 the lost records than the ranges that the request wrote to. So it must be in the record itself, and in the files of every store that takes any part of it.
 
+A third check weighed that, and did not build it either. A note that is only in the record is lost with it, as the receipt is. One that stores keep beside the ids
+that were written cannot be looked up, since a retry may write other ids. So each settlement would have to collect every store's notes, with no bound on their number, and
+keep them in the ledger. That is a second set of receipts, with a new format and protocol, for a case that needs three lost disks and a wrong clock. It is possible, but not small.
+
 **An independent check** found two bugs that this caused. With one member away and nothing lost, every call that had waited out the outage
 got 410. Now (rule 111) such a key waits until the stores have settled the loss, and is taken if they keep none of it. That settlement is one
 entry, and stays in the map. And clocks that were a week ahead at the recovery had new keys refused for a week. Now a loss covers a

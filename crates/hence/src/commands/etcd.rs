@@ -29,6 +29,7 @@ use wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::machines::resolve;
 use crate::cluster::{self, Cluster, ask};
+use crate::terminal::print;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -37,6 +38,8 @@ const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// How long a new member gets to hear from a leader, and how often it may exit instead.
 const FIRST_CONTACT: Duration = Duration::from_secs(15);
 const MAX_FIRST_EXITS: u32 = 5;
+/// How long a new member may answer nothing, from being let in until its etcd has caught up and restarted.
+const BETWEEN_STARTS: Duration = Duration::from_secs(4);
 const NO_ETCD: &str = "cannot run etcd; install it (on Debian, etcd-server)";
 
 /// Runs this machine's member of the registry in the foreground. It needs `etcd` on the PATH
@@ -60,10 +63,7 @@ impl Etcd {
             .etcd
             .as_ref()
             .context("this cluster's registry is embedded; see `hence init`")?;
-        let scheme = if etcd.tls { "https" } else { "http" };
-        let planned =
-            etcd.members.iter().map(|(host, port)| Planned { host: host.clone(), port: *port, scheme });
-        let planned = Vec::from_iter(planned);
+        let planned = Planned::all(etcd);
         let is_this =
             |it: &&Planned| self.address == it.host || self.address == format!("{}:{}", it.host, it.port);
         let own = planned.iter().find(is_this).with_context(|| {
@@ -230,6 +230,15 @@ struct Planned {
 }
 
 impl Planned {
+    fn all(etcd: &cluster::Etcd) -> Vec<Planned> {
+        let scheme = if etcd.tls { "https" } else { "http" };
+        Vec::from_iter(etcd.members.iter().map(|(host, port)| Planned {
+            host: host.clone(),
+            port: *port,
+            scheme,
+        }))
+    }
+
     fn name(&self) -> String {
         format!("{}-{}", self.host, self.port)
     }
@@ -240,6 +249,65 @@ impl Planned {
 
     fn peer_address(&self) -> Result<Address> {
         Ok(Address::new(resolve(&self.host)?, self.port + 1))
+    }
+
+    /// The name that it has drawn, if it is waiting with an empty disk.
+    fn founder_name(&self, cluster: &Cluster) -> Option<String> {
+        let mut client = cluster.connect(self.peer_address().ok()?).ok()?;
+        match ask(&mut client, admin::Command::Status, ANSWER_TIMEOUT) {
+            Ok(Reply::EmptyDisk { name }) => Some(name),
+            _ => None,
+        }
+    }
+}
+
+/// The members that answer no read.
+pub struct Shortfall {
+    /// Each `HOST:PORT`.
+    silent: String,
+    /// They are a minority, and one at least is waiting with an empty disk.
+    has_newcomer: bool,
+    /// Besides, each of the rest runs etcd. No newcomer is let in while another member is down.
+    are_running: bool,
+}
+
+impl Shortfall {
+    pub fn of(cluster: &Cluster) -> Option<Shortfall> {
+        let etcd = cluster.description.etcd.as_ref()?;
+        let members = Members::new(&cluster.etcd_config(etcd)).ok()?;
+        let all = Planned::all(etcd).into_iter().zip(members.answering());
+        let silent = Vec::from_iter(all.filter(|(_, answers)| !answers).map(|(member, _)| member));
+        let is_minority = 2 * silent.len() < etcd.members.len();
+        let (empty, rest): (Vec<_>, Vec<_>) =
+            silent.iter().partition(|it| is_minority && it.founder_name(cluster).is_some());
+        (!silent.is_empty()).then(|| Shortfall {
+            silent: Vec::from_iter(silent.iter().map(|it| format!("{}:{}", it.host, it.port))).join(", "),
+            has_newcomer: !empty.is_empty(),
+            are_running: !empty.is_empty() && rest.iter().all(|it| members.known_to(&it.peer_url()).is_ok()),
+        })
+    }
+
+    /// Waits while members are being replaced. One that is down may be gone for good, so that is only a warning.
+    pub fn await_repair(mut self, cluster: &Cluster) -> Result<()> {
+        let (began, mut last_running) = (Instant::now(), Instant::now());
+        let is_awaited = self.has_newcomer;
+        if is_awaited {
+            print(format!("Waiting for etcd's repair at {}", self.silent));
+        }
+        while is_awaited && last_running.elapsed() < BETWEEN_STARTS {
+            ensure!(began.elapsed() < LONGEST_TURN, "etcd's members at {} are not yet replaced", self.silent);
+            std::thread::sleep(RETRY_AFTER);
+            let Some(still) = Shortfall::of(cluster) else { return Ok(()) };
+            self = still;
+            if self.are_running {
+                last_running = Instant::now();
+            }
+        }
+        print(format!(
+            "Warning: etcd does not answer at {}; until it does, each such machine counts as lost",
+            self.silent
+        ));
+        Ok(())
     }
 }
 
@@ -327,11 +395,7 @@ impl Newcomer<'_> {
         if member.name() == self.own.name() {
             return Some(self.founder_name.clone());
         }
-        let mut client = self.cluster.connect(member.peer_address().ok()?).ok()?;
-        match ask(&mut client, admin::Command::Status, ANSWER_TIMEOUT) {
-            Ok(Reply::EmptyDisk { name }) => Some(name),
-            _ => None,
-        }
+        member.founder_name(self.cluster)
     }
 
     /// Whether a running member's list is still that of the founders, and has this process among them.

@@ -6,6 +6,7 @@ use wire::message::admin::Status;
 use wire::message::control::Detail;
 use wire::message::survey::Sample;
 
+use super::etcd::Shortfall;
 use crate::cluster::{Cluster, mixed_builds, warnings};
 use crate::terminal::{print, spinner};
 
@@ -41,10 +42,10 @@ impl Verify {
             stores.outcome()
         };
         // At the same time, so that the verdict is about one moment however long the stores take.
-        let (findings, audit) = std::thread::scope(|scope| {
-            let audit = scope.spawn(audit);
+        let (findings, audit, shortfall) = std::thread::scope(|scope| {
+            let (audit, etcd) = (scope.spawn(audit), scope.spawn(|| Shortfall::of(cluster)));
             let findings = cluster.run_with(|_| store::Verify::sampling(status.clone(), sample), compare);
-            (findings, audit.join().expect("a panic aborts"))
+            (findings, audit.join().expect("a panic aborts"), etcd.join().expect("a panic aborts"))
         });
         let findings = findings?;
         let problems = [findings.problems, audit?].concat();
@@ -55,6 +56,7 @@ impl Verify {
             problems.is_empty(),
             "copies are missing or differ; `hence status` says if a repair is under way"
         );
+        shortfall.map_or(Ok(()), |it| it.await_repair(cluster))?;
 
         let (keys, ranges, ledgers) = (findings.keys, findings.ranges, map.ledgers.len());
         print(match self.quick {

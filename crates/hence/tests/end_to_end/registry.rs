@@ -1,6 +1,7 @@
 //! The registry's members lose their disks, and the registry its data.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -242,6 +243,32 @@ fn a_replacement_whose_etcd_hangs_is_made_again() {
     let _replacement = fleet.start_faulty_member(2, "exec sleep 600");
     assert_eq!(fleet.ask_etcd(2, "get key --print-value-only"), "old");
     assert_eq!(fleet.etcd_members(0).len(), 3);
+}
+
+#[test]
+fn verify_warns_of_a_member_of_etcd_that_is_down_and_waits_for_one_that_is_being_replaced() {
+    let (fleet, mut members) = Fleet::five_members();
+    let _nodes = Vec::from_iter((0..3).map(|machine| fleet.join(machine, EVERYTHING)));
+    fleet.wait_until_serving(3);
+    // etcd lets no member in while one that it lists is absent.
+    eventually("an absent member is listed", || {
+        _ = fleet.etcdctl(0, &format!("member add absent --peer-urls https://{}:1", host(5))).output();
+        (fleet.etcd_members(0).len() == 6).then_some(())
+    });
+    members[4] = None;
+    fleet.wipe("etcd-4");
+    let endpoint = format!("{}:{}", host(4), fleet.etcd_port);
+    let verdict = fleet.cluster.run_until_it_succeeds("verify");
+    assert!(verdict.contains("etcd does not answer") && verdict.contains(&endpoint), "{verdict}");
+
+    members[4] = Some(fleet.start("etcd", 4));
+    eventually("verify waits", || {
+        let mut verify = fleet.cluster.command("verify").stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(verify.stdout.as_mut().unwrap()).lines().map_while(Result::ok);
+        let waits = lines.any(|line| line.contains("Waiting for etcd's repair"));
+        _ = verify.kill();
+        (!verify.wait().unwrap().success() && waits).then_some(())
+    });
 }
 
 fn orders(keep: u32) -> String {

@@ -1,10 +1,10 @@
-//! etcd's own membership, for a member that starts on an empty disk.
+//! etcd's own membership, for a member that starts on an empty disk, and for `hence verify`.
 
 use std::io;
 
 use serde_json::{Value, json};
 
-use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE, UNHEALTHY};
+use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE, UNHEALTHY, post};
 
 /// A member of etcd, as another lists it.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +28,16 @@ impl Members {
     /// Whether an error says that etcd changes no member now, as it has not heard all of them for the last five seconds.
     pub fn lacks_some(error: &io::Error) -> bool {
         error.to_string().contains(UNHEALTHY)
+    }
+
+    /// Whether each endpoint answers a read. None does that is down, cut off from most, or yet to be let in and catch up.
+    pub fn answering(&self) -> Vec<bool> {
+        let read = json!({ "key": self.0.key("version") }).to_string();
+        let answers = |url| post(&self.0.http, &format!("{url}/v3/kv/range"), &read, MAP_PATIENCE).is_ok();
+        std::thread::scope(|scope| {
+            let asked = Vec::from_iter(self.0.urls.iter().map(|url| scope.spawn(move || answers(url))));
+            asked.into_iter().map(|it| it.join().expect("a panic aborts")).collect()
+        })
     }
 
     /// Returns the list as one member has it. Its port for peers answers even before there is a quorum.
