@@ -1,0 +1,15 @@
+# A cache server that was busy with large reads was taken for frozen
+
+**How it showed.** With no fault, 10 or 20 clients each read 55 MB at a time, and up to a quarter of those reads got 503. On a more crowded host half did. One such read alone was answered.
+Small calls beside them were served, and the server was not seen to report itself slow.
+
+**Cause.** Reads of the same keys share a fetch, so they end together. The server cached and sent them all in one turn, of up to 640 ms. Executors give up on a server that is silent for 180 ms.
+
+**Fix.** To cache more than 2 MiB takes a turn of its own, as a piece of a long read already did, and so does sending as much. Probes and small reads are answered between those turns.
+Then none of 150 such reads was refused, against 17 of 137.
+
+**Test.** `large_reads_are_cached_and_sent_in_turns_of_their_own_and_small_ones_go_first` (cache server).
+
+**Cost.** Two more turns for a large read; not measured. No message changed.
+
+**What is left.** One answer may be 60 MiB, and took up to 100 ms of a barely optimised build. A server that gets half of a core may still seem frozen for that.
