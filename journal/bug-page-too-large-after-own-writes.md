@@ -14,3 +14,6 @@ A request's own writes still lengthen its pages, but that depends on the functio
 **An independent check** found that last part a wrong 422, and one that could depend on the cache. After 400 puts of one small field, a page of 20 fields of 100 KB was
 too large. A page is now lengthened only by the distinct elements after its start that are removed. If that is still too large it is fetched in steps of its own length,
 which costs a trip for each. The test is `a_page_is_not_too_large_for_its_requests_own_writes`. On a local cluster one request then emptied a map of 90 MB from the front.
+
+**A second check** compared pages of maps, sets and feeds with a plain model, under own writes and callees, cold and warm, and found no wrong one.
+`pages_under_own_writes_are_those_of_a_plain_sorted_map` keeps a part of that.

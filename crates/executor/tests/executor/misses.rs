@@ -404,3 +404,53 @@ fn a_page_is_not_too_large_for_its_requests_own_writes() {
         assert!(reads <= max_reads, "{function} made {reads} reads");
     }
 }
+
+#[test]
+fn pages_under_own_writes_are_those_of_a_plain_sorted_map() {
+    let app = "import { map, mutation } from 'hence';
+        const fields = map('fields');
+        export const compare = mutation(async (ctx) => {
+          let seed = SEED;
+          const below = (n) => (seed = (seed * 48271 + 1) % 2147483647) % n;
+          const model = new Map(Array.from({ length: 100 }, (_, n) => [`${100 + 2 * n}`, 0]));
+          for (let step = 1; step <= 80; step++) {
+            const at = 100 + below(200), name = `${at}` + ['', '', '\\0'][below(3)], choice = below(6);
+            if (choice == 0) model.set(name, step), fields.put(ctx, 'a', name, step);
+            else if (choice == 1) for (let n = at + below(30); n >= at; n--) model.delete(`${n}`), fields.delete(ctx, 'a', `${n}`);
+            else if (choice == 2) { if (await fields.get(ctx, 'a', name) !== model.get(name)) throw `field at ${step}`; }
+            else {
+              const after = choice == 3 ? undefined : name, limit = 1 + below(10);
+              const sorted = [...model].filter(([it]) => it > (after ?? '')).sort(([a], [b]) => a < b ? -1 : 1);
+              if (`${await fields.entries(ctx, 'a', { after, limit })}` != sorted.slice(0, limit)) throw `page at ${step}`;
+            }
+          }
+          throw 'all agree';
+        });";
+    let stored = Elements::all((100..300).step_by(2).map(|name| (name.to_string().into(), "0".into())));
+    for seed in 0..40 {
+        let (io, longest) = (&mut Outbox::default(), if seed % 4 == 0 { u32::MAX } else { 10 });
+        let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+        let mut executor = start(&app.replace("SEED", &seed.to_string()), limits, io);
+        call(&mut executor, 0, "compare", io);
+        connect_cache(&mut executor, io);
+        while let Some((server, id, wants)) = next_read(io) {
+            let read = |want: &Want| match &want.selector {
+                Selector::Element(name) => Ok(Elements::one(name, stored.get(name).cloned())),
+                Selector::Page { after, limit } if *limit <= longest => {
+                    let page = stored
+                        .page(after.as_deref(), *limit)
+                        .map(|(name, it)| (name.clone(), Json::clone(it)));
+                    let page = Vec::from_iter(page);
+                    let is_last = page.len() < *limit as usize;
+                    Ok(Elements::stretch(after.as_deref(), page, is_last))
+                }
+                _ => Err(Unable::TooLarge),
+            };
+            let values = wants.iter().map(|want| Ok(Some(Value::Map(Arc::new(read(want)?))))).collect();
+            executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+            executor.poll(io);
+        }
+        let Some((_, Invoke::Return { returned: Ok(it), .. })) = io.sent.pop() else { panic!("no answer") };
+        assert!(format!("{:?}", it.outcome).contains("all agree"), "seed {seed}: {:?}", it.outcome);
+    }
+}
