@@ -20,3 +20,6 @@ and a stranger's from one address look the same. So while a stranger fills HAPro
 
 **An independent check** opened all of one address's connections before the first call. 6,000 of them were served with a `maxconn` of 9,000, and each applied once. But with 400, 18 of 395 were reset
 unapplied: until it speaks, such a client is the silent stranger. The file now says how much to allow.
+
+A second check found no way to narrow that for free. A grace period lets a stranger who reconnects take the reserve, and a smaller reserve is filled by fewer addresses.
+A reserve on top of `maxconn` needs a third more descriptors, and is the same as raising `HENCE_MAXCONN`. These were reasoned through, and not built.
