@@ -17,3 +17,8 @@ which costs a trip for each. The test is `a_page_is_not_too_large_for_its_reques
 
 **A second check** compared pages of maps, sets and feeds with a plain model, under own writes and callees, cold and warm, and found no wrong one.
 `pages_under_own_writes_are_those_of_a_plain_sorted_map` keeps a part of that.
+It did find that two pages of one key, begun side by side with a write between them, got a 504 if they had to pass over 64 MiB of deleted fields: the later took the
+earlier's progress at each step. Each now keeps its own. The test is `pages_side_by_side_each_get_past_more_deleted_fields_than_a_job_keeps`.
+
+**What is left.** Each step folds all the writes again. Past 9,500 deleted fields of 4 KB a page of 20 took a second, but a page of one got a 422 for CPU time, where it had been too large.
+Longer steps could be too large again, and were not tried. `known_issue_a_short_page_past_many_deleted_fields_takes_a_trip_for_each_of_its_lengths` counts the trips.

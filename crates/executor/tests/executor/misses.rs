@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time};
+use hence_executor::Executor;
 use lattice::{Adds, Elements, Family, Feed, Json, Kind, Op, Origin, Record, Selector, Value, Write};
 use runtime::Limits;
 use wire::message::append::Append;
@@ -52,6 +53,11 @@ const APP: &str = "import { feed, map, memo, mutation, query, register, set } fr
     });
     export const pageAfterPuts = pageAfter((ctx, name) => fields.put(ctx, 'a', name, 1));
     export const pageAfterDeletes = pageAfter((ctx, name) => name != '150' && fields.delete(ctx, 'a', name));
+    export const twoPages = mutation(async (ctx) => {
+      const first = (n) => (fields.delete(ctx, 'a', `${n}`), fields.entries(ctx, 'a', { limit: 2 }));
+      for (let n = 100; n < 200; n++) fields.delete(ctx, 'a', `${n}`);
+      throw (await Promise.all([first(200), first(201)])).map(([[name]]) => name).join();
+    });
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -405,6 +411,56 @@ fn a_page_is_not_too_large_for_its_requests_own_writes() {
     }
 }
 
+/// Answers the next read, if there is one, from `stored`. A page of more than `longest` is too large.
+fn serve_map(executor: &mut Executor, stored: &Elements<Json>, longest: u32, io: &mut Outbox) -> bool {
+    let Some((server, id, wants)) = next_read(io) else { return false };
+    let read = |want: &Want| match &want.selector {
+        Selector::Element(name) => Ok(Elements::one(name, stored.get(name).cloned())),
+        Selector::Page { after, limit } if *limit <= longest => {
+            let page = stored.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone()));
+            let page = Vec::from_iter(page);
+            let is_last = page.len() < *limit as usize;
+            Ok(Elements::stretch(after.as_deref(), page, is_last))
+        }
+        _ => Err(Unable::TooLarge),
+    };
+    let values = wants.iter().map(|want| Ok(Some(Value::Map(Arc::new(read(want)?))))).collect();
+    executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+    executor.poll(io);
+    true
+}
+
+#[test]
+fn pages_side_by_side_each_get_past_more_deleted_fields_than_a_job_keeps() {
+    let (io, mut reads) = (&mut Outbox::default(), 0);
+    let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    let field = |name: u32| {
+        (name.to_string().into(), if name <= 200 { "1".repeat(1 << 20) } else { "1".into() }.as_str().into())
+    };
+    let stored = Elements::all((100..210).map(field));
+    call(&mut executor, 0, "twoPages", io);
+    connect_cache(&mut executor, io);
+    while serve_map(&mut executor, &stored, 10, io) {
+        reads += 1;
+        assert!(reads < 60, "a page began again");
+    }
+    let Some((_, Invoke::Return { returned: Ok(it), .. })) = io.sent.pop() else { panic!("no answer") };
+    assert!(format!("{:?}", it.outcome).contains("201,202"), "{:?}", it.outcome);
+}
+
+/// Each trip folds all the deletes again, so thousands of them use up the function's CPU time.
+#[test]
+#[should_panic(expected = "trips")]
+fn known_issue_a_short_page_past_many_deleted_fields_takes_a_trip_for_each_of_its_lengths() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    let stored = Elements::all((100..210).map(|name| (name.to_string().into(), "0".into())));
+    call(&mut executor, 0, "pageAfterDeletes", io);
+    connect_cache(&mut executor, io);
+    let trips = (0..100).take_while(|_| serve_map(&mut executor, &stored, 100, io)).count();
+    assert!(trips < 20, "it took {trips} trips");
+}
+
 #[test]
 fn pages_under_own_writes_are_those_of_a_plain_sorted_map() {
     let app = "import { map, mutation } from 'hence';
@@ -433,23 +489,7 @@ fn pages_under_own_writes_are_those_of_a_plain_sorted_map() {
         let mut executor = start(&app.replace("SEED", &seed.to_string()), limits, io);
         call(&mut executor, 0, "compare", io);
         connect_cache(&mut executor, io);
-        while let Some((server, id, wants)) = next_read(io) {
-            let read = |want: &Want| match &want.selector {
-                Selector::Element(name) => Ok(Elements::one(name, stored.get(name).cloned())),
-                Selector::Page { after, limit } if *limit <= longest => {
-                    let page = stored
-                        .page(after.as_deref(), *limit)
-                        .map(|(name, it)| (name.clone(), Json::clone(it)));
-                    let page = Vec::from_iter(page);
-                    let is_last = page.len() < *limit as usize;
-                    Ok(Elements::stretch(after.as_deref(), page, is_last))
-                }
-                _ => Err(Unable::TooLarge),
-            };
-            let values = wants.iter().map(|want| Ok(Some(Value::Map(Arc::new(read(want)?))))).collect();
-            executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
-            executor.poll(io);
-        }
+        while serve_map(&mut executor, &stored, longest, io) {}
         let Some((_, Invoke::Return { returned: Ok(it), .. })) = io.sent.pop() else { panic!("no answer") };
         assert!(format!("{:?}", it.outcome).contains("all agree"), "seed {seed}: {:?}", it.outcome);
     }
