@@ -11,3 +11,7 @@ The bundler always defined them as JavaScript does. So `id!: number` wiped what 
 
 **An independent check** tried monorepos. A `tsconfig.json` above the app was ignored, and the app's was forced on a package beside it that had its own.
 Now each has the one that `tsc` would find from its folder, or else the app's (`in_a_monorepo_each_package…`).
+
+**Two more forms** were mended after that. The computed key of a `declare` field could be evaluated, so such a field is now dropped first (`the_key_of_a_declared_field…`).
+And if `super()` was in a `try`, a branch or parentheses, fields and parameter properties were assigned before it, so `new` always threw. That now fails the deploy, and says why
+(`a_class_whose_fields_would_be_assigned_before_super…`). The cost: it fails even if the class is never used.

@@ -20,8 +20,12 @@ Forty apps that use npm packages give what they gave before.
 **An independent check** compared 17 more programs with `tsc`, and mended three forms that had been left (`rare_forms_keep_their_meaning`, and the two tests after it):
 
 - A namespace's exported `const` was a plain variable inside it, so a function had no `this`. Each use now names the namespace (rule 167), at the cost of a property lookup.
-  A use within the very declaration, if that has a pattern, stays a variable, as oxc has not yet made the member.
+  oxc makes no member until a declaration with a pattern ends, so in `export const { f } = o, g = f(), c = N.f`, `f` had no `this` and `c` was `undefined`.
+  Each part is now a declaration of its own, and a call within that part fails the deploy (`a_namespaces_constant_is_its_member_as_soon…`).
 - `1 ** Infinity` in an enum was 1. Such a power is now worked out when the enum runs.
 - `module.require("./b")` threw, which a `try` hid. Such a call is now one of `require`. The property itself is still absent, since packages such as lodash ask for it to tell Node from a browser.
+
+**Three differences are not bugs**, and the reference names them. `import {} from` runs its file, as in JavaScript and under `verbatimModuleSyntax`.
+An enum's `-0` keeps the sign that `tsc` computes with and then does not print. ECMAScript leaves nonstandard date strings to the engine.
 
 The engine itself agreed with Node on 84,000 generated expressions of big integers, numbers, arrays, strings, dates and regular expressions, but for 36 of the last. In the four of those that were read, Node splits a character in two.

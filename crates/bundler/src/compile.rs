@@ -16,7 +16,7 @@ use wire::message::invoke::{Mapping, Module};
 use crate::literals::Literals;
 use crate::resolve::{NOTHING, Resolver};
 use crate::scan::{self, Links};
-use crate::{Error, enums, namespaces};
+use crate::{Error, classes, enums, namespaces};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Format {
@@ -103,7 +103,9 @@ fn script(
     let format = if program.source_type.is_module() { Format::Module } else { Format::CommonJs };
 
     if source_type.is_typescript() {
+        classes::drop_declared_fields(&mut program);
         enums::defer_powers(&allocator, &mut program);
+        namespaces::split_declarations(&allocator, &mut program);
     }
     let analysed = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     source.check(&analysed.diagnostics)?;
@@ -120,7 +122,9 @@ fn script(
     if source_type.is_typescript() {
         let members = namespaces::check(&program, &scoping, source)?;
         let computed = enums::find_computed(&program, &scoping, source)?;
-        let transformer = Transformer::new(&allocator, Path::new(source.name), &transform(resolver, source));
+        let options = transform(resolver, source);
+        classes::check(&program, options.assumptions.set_public_class_fields, source)?;
+        let transformer = Transformer::new(&allocator, Path::new(source.name), &options);
         // It only warns of what it compiles wrongly.
         source.refuse(transformer.build_with_scoping(scoping, &mut program).diagnostics.first())?;
         enums::mend(&allocator, &mut program, &computed);

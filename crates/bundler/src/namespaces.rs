@@ -8,17 +8,50 @@
 
 use std::collections::HashMap;
 
-use oxc::allocator::Allocator;
+use oxc::allocator::{Allocator, CloneIn, TakeIn};
 use oxc::ast::ast::{
-    Declaration, Expression, Function, IdentifierReference, Program, Statement, TSNamespaceDeclaration,
-    TSNamespaceDeclarationBody,
+    CallExpression, Declaration, Expression, Function, IdentifierReference, Program, Statement,
+    TSModuleBlock, TSNamespaceDeclaration, TSNamespaceDeclarationBody, TaggedTemplateExpression,
+    VariableDeclaration,
 };
 use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
 use oxc::semantic::{ScopeFlags, ScopeId, Scoping, SymbolId};
-use oxc::span::Span;
+use oxc::span::{GetSpan, Span};
 
 use crate::Error;
 use crate::compile::{Source, snippet};
+
+/// oxc makes no member until the end of a declaration that has a pattern. So each part of an export gets its own.
+pub fn split_declarations<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
+    Splitter { allocator }.visit_program(program);
+}
+
+struct Splitter<'a> {
+    allocator: &'a Allocator,
+}
+
+impl<'a> VisitMut<'a> for Splitter<'a> {
+    fn visit_ts_module_block(&mut self, block: &mut TSModuleBlock<'a>) {
+        walk_mut::walk_ts_module_block(self, block);
+        for mut statement in block.body.take_in(&self.allocator) {
+            let Some(all) = exported_variables(&mut statement) else {
+                block.body.push(statement);
+                continue;
+            };
+            for part in all.declarations.take_in(&self.allocator) {
+                let mut copy = statement.clone_in(self.allocator);
+                exported_variables(&mut copy).expect("it is a copy").declarations.push(part);
+                block.body.push(copy);
+            }
+        }
+    }
+}
+
+fn exported_variables<'a, 'b>(statement: &'b mut Statement<'a>) -> Option<&'b mut VariableDeclaration<'a>> {
+    let Statement::ExportDeclaration(export) = statement else { return None };
+    let Declaration::VariableDeclaration(all) = &mut export.declaration else { return None };
+    Some(all)
+}
 
 struct Block {
     /// Its name, after those of the namespaces around it.
@@ -46,6 +79,8 @@ struct Finder<'b> {
     path: Vec<String>,
     blocks: Vec<Block>,
     uses: Vec<Use>,
+    /// What is called, and so may be given a `this`.
+    callees: Vec<Span>,
     constants: Vec<Constant>,
 }
 
@@ -61,8 +96,8 @@ struct Constant {
 pub type Members = HashMap<Span, ScopeId>;
 
 pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<Members, Error> {
-    let (path, blocks, uses, constants) = Default::default();
-    let mut finder = Finder { scoping, path, blocks, uses, constants };
+    let (path, blocks, uses, callees, constants) = Default::default();
+    let mut finder = Finder { scoping, path, blocks, uses, callees, constants };
     finder.visit_program(program);
     for block in &finder.blocks {
         let is_inside = |span| block.span.contains_inclusive(span);
@@ -91,18 +126,28 @@ pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<Me
             return Err(source.error(block.span.start, &problem));
         }
     }
-    let member = |it: &Use| {
-        let constant = finder.constants.iter().find(|constant| it.symbol == Some(constant.symbol))?;
-        let is_early = constant.too_early.is_some_and(|span| span.contains_inclusive(it.span));
-        (!is_early).then_some((it.span, constant.block))
-    };
-    Ok(finder.uses.iter().filter_map(member).collect())
+    members(&finder, source)
+}
+
+fn members(finder: &Finder, source: &Source) -> Result<Members, Error> {
+    let mut members = Members::new();
+    for Use { name, span, symbol } in &finder.uses {
+        let Some(constant) = finder.constants.iter().find(|it| *symbol == Some(it.symbol)) else { continue };
+        if !constant.too_early.is_some_and(|it| it.contains_inclusive(*span)) {
+            members.insert(*span, constant.block);
+        } else if finder.callees.contains(span) {
+            let problem =
+                format!("`{name}` is called within the declaration that exports it: export it by itself");
+            return Err(source.error(span.start, &problem));
+        }
+    }
+    Ok(members)
 }
 
 fn constants(statement: &Statement, block: ScopeId) -> Vec<Constant> {
     let Statement::ExportDeclaration(export) = statement else { return Vec::new() };
     let Declaration::VariableDeclaration(all) = &export.declaration else { return Vec::new() };
-    let too_early = all.declarations.iter().any(|it| !it.id.is_binding_identifier()).then_some(all.span);
+    let too_early = all.declarations.iter().find(|it| !it.id.is_binding_identifier()).map(|it| it.span);
     let names = all.declarations.iter().flat_map(|it| it.id.get_binding_identifiers());
     names.filter(|_| !all.declare).map(|it| Constant { symbol: it.symbol_id(), block, too_early }).collect()
 }
@@ -141,6 +186,16 @@ impl<'a> Visit<'a> for Finder<'_> {
         self.blocks.push(Block { path: self.path.clone(), span: namespace.span, exports });
         walk::walk_ts_namespace_declaration(self, namespace);
         self.path.pop();
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        self.callees.push(call.callee.get_inner_expression().span());
+        walk::walk_call_expression(self, call);
+    }
+
+    fn visit_tagged_template_expression(&mut self, call: &TaggedTemplateExpression<'a>) {
+        self.callees.push(call.tag.get_inner_expression().span());
+        walk::walk_tagged_template_expression(self, call);
     }
 
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
