@@ -15,4 +15,7 @@ without controllers asks for both.
 
 Run again with the fix, the check that showed it found every promise kept.
 
+An independent check ran 140 simulated histories of such cuts, one-way cuts, slow links, broken connections, kills and a registry that was down. No follower got a gap, a repeat or a record that was not
+acknowledged. It added tests of writes during the cut and of a registry that is down, and found that [moves could be blocked](bug-cut-off-backup-blocks-moves.md).
+
 **Cost.** Followers stall for about 1.5 s when the cut begins. `Publish::Detour` is new, and `Step::Heartbeat` and `Health` have `is_cut_off`. The load of detours on a backup is not measured.

@@ -6,7 +6,7 @@
 
 **Fix.** A leader that lacks receipts hands over to a backup that is whole. If neither is, it asks the other nodes, makes a learner of the one with the newest whole copy, and hands over to that (rule 192).
 
-**Test.** `a_newcomer_that_leads_without_receipts_hands_over_to_a_former_member_that_returns`.
+**Test.** `a_newcomer_that_leads_without_receipts_hands_over_to_a_former_member_that_returns`, and `a_whole_copy_takes_the_place_of_a_learner_that_has_none`, which an independent check added.
 
 With one ledger of 400 MB and disks in memory, the first write came 0.85 s after the old members were started, and 2.55 s before the fix.
 

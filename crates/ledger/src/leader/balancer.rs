@@ -91,8 +91,13 @@ impl Balancer {
         let mut trio = self.look(epoch, health, detector, replica, cx)?;
         // Only a whole member can lead at once.
         trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
-        // It would only be replaced again (rule 191).
-        if health.get(&trio[0]).is_some_and(|health| health.is_cut_off) {
+        // One that is cut off would only be replaced again (rule 191). A change of members is worth making under another.
+        let is_cut_off = |node| health.get(&node).is_some_and(|health| health.is_cut_off);
+        let has_newcomer = epoch.members.iter().any(|member| !trio.contains(&member.node));
+        if has_newcomer && is_cut_off(trio[0]) && health.get(&trio[1]).is_some_and(|it| it.could_lead()) {
+            trio.swap(0, 1);
+        }
+        if is_cut_off(trio[0]) {
             return None;
         }
         let process = |node| epoch.members.iter().copied().chain(learner).find(|it| it.node == node);

@@ -3,10 +3,13 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use causal::View;
 use hence_ledger::Tuning;
+use wire::message::append::{Append, Verdict};
+use wire::{Message, Peer};
 use world::Host;
 
-use crate::client::{Client, History};
+use crate::client::{Client, History, attempt};
 use crate::cluster::{Cluster, seconds};
 
 struct Island {
@@ -97,6 +100,58 @@ fn no_leader_is_replaced_because_the_controllers_or_the_followers_are_cut_off() 
         island.cluster.world.heal();
         island.cluster.world.run_for(seconds(10));
         assert_eq!(island.epochs(), 3);
+    }
+    island.heal_and_check();
+}
+
+#[test]
+fn a_backup_that_hears_no_controller_does_not_keep_a_leader_from_being_drained() {
+    for place in 1..3 {
+        let mut island = Island::new(6, 1);
+        let members = island.cluster.map().ledgers[0].members.clone();
+        let (backup, controller) = (island.cluster.host(members[place].node), island.cluster.controller);
+        island.cluster.world.partition(&[backup], &[controller]);
+        island.cluster.world.run_for(seconds(5));
+        island.cluster.edit(|map| map.nodes.get_mut(&members[0].node).unwrap().draining = true);
+        island.cluster.world.run_for(seconds(20));
+        assert!(!island.cluster.map().ledgers[0].members.contains(&members[0]), "it is still a member");
+        assert_eq!(island.epochs(), 2);
+        island.heal_and_check();
+    }
+}
+
+#[test]
+fn no_leader_is_replaced_for_hearing_no_controller_while_the_registry_is_down() {
+    let mut island = Island::new(6, 1);
+    island.cluster.registry.borrow_mut().down = true;
+    let others = [&island.clients[..], &[island.cluster.controller]].concat();
+    island.cluster.world.partition(&[island.leader], &others);
+    island.cluster.world.run_for(seconds(2));
+    island.expect_followers_to_keep_up(15);
+    island.cluster.registry.borrow_mut().down = false;
+    island.heal_and_check();
+}
+
+#[test]
+fn a_write_is_saved_and_reaches_every_follower_though_none_of_them_reaches_the_leader() {
+    let mut island = Island::new(6, 1);
+    let backup = Peer::At(island.cluster.address(island.cluster.map().ledgers[0].members[1].node));
+    let world = &mut island.cluster.world;
+    let writer = world.add_probe("writer");
+    let others = [&island.clients[..], &island.outsiders, &[world.host_of(writer)]].concat();
+    world.partition(&[island.leader], &others);
+    world.run_for(seconds(2));
+    for key in (1..).step_by(5).take(30) {
+        let attempt = attempt(key, key, None, View::default()).into();
+        world.send(writer, backup, Append::Detour { id: key, ledger: 0, attempt });
+        world.run_for(seconds(1));
+        let [(_, Message::Append(Append::Verdict { verdict: Verdict::Saved(stamp), .. }))] =
+            world.received(writer)[..]
+        else {
+            panic!("write {key} was not saved")
+        };
+        assert!(island.history.borrow().frontier() >= stamp.time(), "a follower lacks write {key}");
+        island.history.borrow_mut().acknowledged.insert(key, stamp);
     }
     island.heal_and_check();
 }

@@ -1,0 +1,11 @@
+# A backup that heard no controller kept its leader from leaving
+
+**How it showed.** An independent check of rule 191 cut one backup off from the controllers, and drained the leader. The ledger did not move for as long as the cut lasted. A leader with a slow or full disk takes the same path.
+
+**Cause.** When a leader leaves, the first backup is to lead. The balancer gave up any move that would make a leader of a node that is cut off, and planned the same move again.
+
+**Fix.** In a change of members, the other backup leads if it can. If both are cut off, the move still waits.
+
+**Test.** `a_backup_that_hears_no_controller_does_not_keep_a_leader_from_being_drained`.
+
+**Cost.** None. No message changed.
