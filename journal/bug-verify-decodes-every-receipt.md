@@ -12,6 +12,6 @@ With 400 MB of large receipts in each copy, on a crowded host with disks in memo
 
 **What is left.** It cannot be made independent of the size: a disk with one rotten bit differs from a sound one only in what is read. Records that are not yet trimmed are still decoded. Tables of earlier releases have no sums, and are decoded until they expire.
 
-**Tests.** `an_audit_takes_no_turn_for_each_table_of_receipts` and `no_audit_is_waited_for_while_a_store_is_down`. An independent check saw the second fail without its code.
+**Tests.** `an_audit_takes_no_turn_for_each_table_of_receipts` and `no_audit_is_waited_for_while_a_store_is_down`. An independent check saw the second fail without its code, and added two that passed: a rotten bit in any of a table's first 300 bytes is found, and so are sound tables that hold other receipts.
 
 **Cost.** A table has one more frame, which earlier releases pass over. Each receipt is encoded once more as its table is written; not measured. During a `verify`, other chores may wait for 8 MB to be read.

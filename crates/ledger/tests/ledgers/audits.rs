@@ -1,6 +1,8 @@
 //! `hence verify` passes when every member has been read, and only then.
 
-use hence_ledger::{Auditor, Tuning};
+use std::ops::Range;
+
+use hence_ledger::{Auditor, Disk, Tuning};
 use wire::map::{NodeId, Role};
 use wire::message::oversee::{Description, Oversee};
 use wire::{Address, Peer};
@@ -78,4 +80,36 @@ fn a_former_members_late_sum_does_not_stand_in_for_its_successors() {
     answer(&[first, second, successor], &described);
     assert_eq!(answer(&[first, second, former], &digested), None);
     assert_eq!(answer(&[successor], &digested), Some(Vec::new()));
+}
+
+/// Members that hold nothing of these writes but tables of their receipts.
+fn with_only_receipts(keys: Range<u64>) -> Script {
+    let mut script = Script::new(3, Tuning { table_bytes: 64, ..Tuning::default() });
+    keys.for_each(|key| _ = script.write(key));
+    script.registry.borrow_mut().trim = script.wall();
+    script.wait(seconds(5));
+    script
+}
+
+#[test]
+fn an_audit_finds_sound_tables_that_hold_other_receipts() {
+    let mut script = with_only_receipts(10..30);
+    let twin = with_only_receipts(11..31);
+    script.kill(2);
+    script.disk(2).restore(twin.disk(2).image());
+    script.start(2);
+    script.wait(seconds(3));
+    assert_eq!(script.audit(), ["the members of ledger 0 differ"]);
+}
+
+#[test]
+fn an_audit_finds_a_rotten_bit_anywhere_in_a_table_and_has_it_mended() {
+    let mut script = with_only_receipts(0..5);
+    let names = |script: &Script| script.disk(0).clone().list().unwrap();
+    for byte in 0..300 {
+        let table = names(&script).into_iter().find(|name| name.ends_with(".receipts")).unwrap();
+        script.disk(0).corrupt_one_of(|name| name == table, byte << 16);
+        assert_eq!(script.audit(), [""; 0]);
+        assert!(!names(&script).contains(&table), "byte {byte} was passed over");
+    }
 }
