@@ -17,8 +17,15 @@ keeps each key whose rows it can read in every run, down to one that hides the o
 ends, so a key that a damaged block may have had is given up, and nothing comes back from under it. Those keys alone get the replay from the
 ledgers' trim. Keys are not combined from several stores, which is why the flag is still asked for.
 
-**Tests.** `the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked`, `rows_whose_manifests_are_lost_are_not_given_up_unasked`,
+**A second check** found that with the flag, a table of over 2,048 listed ids that every store lacked cost all the rest of its span. Stores now report that rest as
+`Missing::untold`, and the command gives up the listed ids in passes (rule 147). On real processes 7,000 ids took 8 s, and no other key changed.
+
+It also traced a refusal in `hence-check` (seed 696744) that had no ground. A replaced replica is sent no imports, so after one its rows are of no use. It stays on as
+`leaving` while its successors are damaged, and reported those rows as perhaps sound. It now drops them at the import, for which all three successors have voted.
+
+**Tests.** `rule_147_giving_up_a_large_table_that_every_store_lacks_erases_no_other_id`, `a_former_replica_that_missed_an_import_is_not_said_to_have_sound_rows`,
+`the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked`, `rows_whose_manifests_are_lost_are_not_given_up_unasked`,
 `the_sound_rows_of_a_lost_id_are_given_up_only_if_asked`, `a_lost_id_is_said_to_have_sound_rows_just_if_it_has`,
 `rule_141_a_lost_id_keeps_its_sound_keys` and `a_salvaged_id_has_each_write_once_and_no_value_from_under_a_damaged_one`.
 
-**Cost.** A store's heartbeat has one more list. The flag is also asked for where the sound value is an overwritten one.
+**Cost.** A store's heartbeat has two more lists. The flag is also asked for where the sound value is an overwritten one.

@@ -14,6 +14,8 @@ use lattice::spans::Spans;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Lost {
     spans: Spans,
+    /// Where some store has yet to tell a lost table's ids from the others. A remedy leaves that for later (rule 147).
+    untold: Spans,
     /// The stores that are down, or have yet to say what they have. Any of them may hold a good copy, even one
     /// that the map gives no part in these spans.
     pub unheard: Vec<NodeId>,
@@ -44,6 +46,7 @@ impl Lost {
         let (mut missing, mut rereads, mut whole) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let (mut files, mut unusable, mut in_pieces, mut salvageable) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let mut untold = Vec::new();
         for store in status.roles.iter().filter(|role| role.role == Role::Store && role.up) {
             if let (Some(report), Detail::Store(ranges)) = (&store.report.missing, &store.report.detail) {
                 missing.insert(store.node, Spans::from_iter(report.spans.iter().copied()));
@@ -55,6 +58,7 @@ impl Lost {
                 let complete = complete.flat_map(|rows| &rows.spans).copied().collect();
                 in_pieces
                     .extend(Spans::from_iter(report.unusable.iter().copied()).difference(&complete).iter());
+                untold.extend(&report.untold);
                 whole.extend(&report.strays);
                 whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
             }
@@ -75,6 +79,7 @@ impl Lost {
             .sort_by_key(|(_, it)| (it.flaw, if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 }));
         Lost {
             spans,
+            untold: untold.into_iter().collect(),
             salvageable,
             in_pieces: in_pieces.into_iter().collect(),
             unusable: unusable.into_iter().map(|(node, _)| node).collect(),
@@ -97,7 +102,7 @@ impl Lost {
     /// Salvages the best rows that there are for each place, and gives up the rest. The ledgers have every record
     /// after `trimmed`.
     pub fn remedy(&self, trimmed: Time) -> Remedy {
-        let (mut rest, mut salvages) = (self.spans.clone(), Vec::new());
+        let (mut rest, mut salvages) = (self.told(), Vec::new());
         for (store, rows) in self.salvageable.iter().filter(|(_, rows)| rows.base >= trimmed) {
             let spans = rest.intersection(&rows.spans.iter().copied().collect());
             rest = rest.difference(&spans);
@@ -108,11 +113,22 @@ impl Lost {
         }
         let is_too_old = |(_, rows): &(_, Salvageable)| rows.spans.iter().any(|&span| rest.overlaps(span));
         let may_erase_sound_rows = !self.files.is_empty()
+            || self.has_untold()
             || !self.in_pieces.intersection(&self.spans).is_empty()
             || self.salvageable.iter().any(is_too_old);
         let salvage = (!salvages.is_empty()).then(|| Write::salvage(salvages.into()));
         let discard = (!rest.is_empty()).then(|| Write::discard_through(trimmed, rest.iter().collect()));
         Remedy { writes: salvage.into_iter().chain(discard).collect(), may_erase_sound_rows }
+    }
+
+    /// The places that a remedy is for.
+    pub fn told(&self) -> Spans {
+        self.spans.difference(&self.untold)
+    }
+
+    /// Whether its remedy leaves some places for another.
+    pub fn has_untold(&self) -> bool {
+        self.told() != self.spans
     }
 
     /// They are in order.
@@ -146,8 +162,8 @@ impl Lost {
         // A range with other damage is not whole, and its replicas then say only that these are not missing.
         let lost = Lost::of(status).spans;
         let damaged = status.map.ranges.iter().map(|range| range.span).filter(|&span| lost.overlaps(span));
-        self.spans.intersection(&lost).is_empty()
-            && self.spans.difference(&whole.chain(damaged).collect()).is_empty()
+        let told = self.told();
+        told.intersection(&lost).is_empty() && told.difference(&whole.chain(damaged).collect()).is_empty()
     }
 
     /// Narrows both to what has been lost in every report since this one, as only that has been read again. Returns

@@ -250,7 +250,8 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     version.staging = manifest.staging.map(|staging| staging.open(&tables));
 
     let all = Spans::from(Span::ALL);
-    let listed = BTreeMap::from_iter(appendix.rosters.iter().map(|(&number, it)| (number, it.places(&all))));
+    let listed =
+        BTreeMap::from_iter(appendix.rosters.iter().map(|(&number, it)| (number, it.places(&all).0)));
     let with_rows = |&(number, span): &(u64, Span)| {
         listed.get(&number).unwrap_or(&all).within(span).map(move |span| (number, span))
     };
@@ -298,6 +299,8 @@ pub struct Unopened {
     pub files: Vec<MissingFile>,
     /// Where they may have had rows.
     pub places: Spans,
+    /// The part of that in which their ids are listed, but have yet to be told apart.
+    pub untold: Spans,
 }
 
 /// Opens the runs that were set aside, and returns them with what is missing from them.
@@ -332,8 +335,10 @@ pub fn reopen(kept: &SetAside, suspects: &BTreeSet<String>, shared: &Shared) -> 
         unopened.files.extend(spans.iter().map(|&span| MissingFile { name: file_name(number), span }));
         let spans = kept.spans.intersection(&spans.into_iter().collect());
         let roster = checksum.and_then(|checksum| Roster::load(&*shared.folder, number, checksum));
-        let listed = roster.map(|roster| roster.places(&spans));
-        unopened.places = unopened.places.union(&listed.unwrap_or(spans));
+        let (places, untold) =
+            roster.map(|roster| roster.places(&spans)).unwrap_or((spans, Spans::default()));
+        unopened.places = unopened.places.union(&places);
+        unopened.untold = unopened.untold.union(&untold);
     }
     Ok((runs, unopened))
 }

@@ -33,14 +33,14 @@ impl Roster {
     }
 
     /// The part of `spans` in which its table may have rows. That includes all beyond the first [`MAX_IDS`] ids there,
-    /// which is told apart once those have been repaired.
-    pub fn places(&self, spans: &Spans) -> Spans {
+    /// which is told apart once those have been repaired, and is returned too.
+    pub fn places(&self, spans: &Spans) -> (Spans, Spans) {
         let firsts = self.0.iter().map(|&upper| u64::from(upper) << 32);
         let all = firsts.map(|first| Span { first: Place(first), last: Place(first | u64::from(u32::MAX)) });
         let mut own = all.filter(|&span| spans.overlaps(span));
-        let mut listed = Vec::from_iter(own.by_ref().take(MAX_IDS));
-        listed.extend(own.next().map(|next| Span { first: next.first, ..Span::ALL }));
-        spans.intersection(&listed.into_iter().collect())
+        let told = Spans::from_iter(own.by_ref().take(MAX_IDS));
+        let untold = Spans::from_iter(own.next().map(|next| Span { first: next.first, ..Span::ALL }));
+        (spans.intersection(&told.union(&untold)), spans.intersection(&untold))
     }
 
     /// Writes it beside the table with this number, and returns its checksum, which the manifest keeps (rule 146). It is
@@ -81,7 +81,7 @@ mod tests {
         let checksum = roster.save(&*folder, 1).unwrap();
         for repaired in [0, MAX_IDS, 2 * MAX_IDS] {
             let rest = Span { first: places[repaired], ..Span::ALL };
-            let unknown = Roster::load(&*folder, 1, checksum).unwrap().places(&rest.into());
+            let (unknown, _) = Roster::load(&*folder, 1, checksum).unwrap().places(&rest.into());
             assert!(places[repaired..].iter().all(|&place| unknown.contains(place)));
             assert!(unknown.iter().count() <= MAX_IDS + 1);
         }

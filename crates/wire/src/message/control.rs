@@ -162,6 +162,8 @@ pub struct Missing {
     pub salvageable: Vec<Salvageable>,
     /// Whether it has yet to pass some records that a ledger has lost, or to replace rows that its peers may not share.
     pub is_settling: bool,
+    /// The part of the spans in which it will tell a lost table's ids from the others, once those before are whole.
+    pub untold: Vec<Span>,
 }
 
 /// Rows that a store has set aside, as they were at `base`.
