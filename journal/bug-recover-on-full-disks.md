@@ -15,3 +15,5 @@ and `rule_145_…`. It was not run on real disks.
 **Test.** `a_discard_on_full_disks_leaves_other_keys_readable`.
 
 **Cost.** None measured.
+
+**An independent check** filled three real disks during each of six imports, and killed a store in three of them. Reads went on with the new values, and the replicas were alike once there was room.
