@@ -1,7 +1,5 @@
 //! `hence verify` passes when every member has been read, and only then.
 
-use std::ops::Range;
-
 use hence_ledger::{Auditor, Disk, Tuning};
 use wire::map::{NodeId, Role};
 use wire::message::oversee::{Description, Oversee};
@@ -83,9 +81,10 @@ fn a_former_members_late_sum_does_not_stand_in_for_its_successors() {
 }
 
 /// Members that hold nothing of these writes but tables of their receipts.
-fn with_only_receipts(keys: Range<u64>) -> Script {
+fn with_only_receipts(keys: impl Iterator<Item = u64>) -> Script {
     let mut script = Script::new(3, Tuning { table_bytes: 64, ..Tuning::default() });
     keys.for_each(|key| _ = script.write(key));
+    script.wait(Tuning::default().trim_slack + seconds(1));
     script.registry.borrow_mut().trim = script.wall();
     script.wait(seconds(5));
     script
@@ -94,7 +93,7 @@ fn with_only_receipts(keys: Range<u64>) -> Script {
 #[test]
 fn an_audit_finds_sound_tables_that_hold_other_receipts() {
     let mut script = with_only_receipts(10..30);
-    let twin = with_only_receipts(11..31);
+    let twin = with_only_receipts((10..20).chain([99]).chain(21..30));
     script.kill(2);
     script.disk(2).restore(twin.disk(2).image());
     script.start(2);
