@@ -18,7 +18,9 @@ ends, so a key that a damaged block may have had is given up, and nothing comes 
 ledgers' trim. Keys are not combined from several stores, which is why the flag is still asked for.
 
 **A second check** found that with the flag, a table of over 2,048 listed ids that every store lacked cost all the rest of its span. Stores now report that rest as
-`Missing::untold`, and the command gives up the listed ids in passes (rule 147). On real processes 7,000 ids took 8 s, and no other key changed.
+`Missing::untold`, and the command gives up the listed ids in passes (rule 147). On real processes 7,000 ids took 8 s, and no sampled sound key changed.
+Until then the rest cannot be read (`known_issue_a_large_table_that_every_store_lacks_keeps_other_ids_from_being_read`), as telling all ids apart at once
+[made the manifest too large](bug-different-tables-missing.md).
 
 It also traced a refusal in `hence-check` (seed 696744) that had no ground. A replaced replica is sent no imports, so after one its rows are of no use. It stays on as
 `leaving` while its successors are damaged, and reported those rows as perhaps sound. It now drops them at the import, for which all three successors have voted.
