@@ -250,18 +250,21 @@ the experiment keeps the lowest. Moves in the middle of the test may fit better,
 |---|---|
 | `read_errors_on_every_store_cost_nothing_once_they_have_passed` had 6 seeds, not 12 | **Restored.** All 12 pass, with no change to the system |
 | The simulation excused a halt after a read error, or after any damage | **Narrowed.** Damage excuses none. A read error excuses only a store that cannot open its disk while the errors still last. With no excuse, 3 of about 13,000 seeds failed, and the two that were traced did so in that way: such a store stops after `--repair-after-s` on purpose, so that it is replaced |
-| A simulated key cost 300 µs, not 600 | **Restored, but for the shortest request limit**, where the first form was wrong: see below |
+| A simulated key cost 300 µs, not 600 | **Restored, but for long runs at the shortest request limit**, where the first form was wrong: see below |
 | With `--recover-after-s`, only one machine may lose both a log's end and its watermark | **Not restored: the first form was wrong.** See below |
 
 **The cost of a key.** With 600 µs in every seed that charges for keys, 2 of 4,000 failed, 5102341 and 5103462. Both have a request limit of 700 ms and the slowest turns, at which a key costs a store
 1 ms in all. In the second an audit needs 689 keys from one store, and three idle stores took 669 to 684 ms each over them, after the audit's earlier reads. The first needs up to 736 from one. No try can be
-answered, whatever is hedged or cancelled, and the cache is too small to keep the keys for the next. So keys cost 600 µs where the limit is 1.5 s or more, and 300 where it is 700 ms.
+answered, whatever is hedged or cancelled, and the cache is too small to keep the keys for the next. So keys cost 300 µs where the limit is 700 ms and the run is as long as those two were, with four rounds or a trial. Otherwise they cost 600.
 
 A fetch still outlives the request that began it, by up to 3 s. That is on purpose: it fills the cache, so that a retry is answered where the first try ran out of time.
 
 **Two machines that lose a log's end without a trace.** Take a ledger whose members have all restarted, one of them for good. In one run a batch was saved, and both other disks then lost it, with the watermarks that
 named it. In another the power failed before the batch reached either. The two disks can hold the same bytes in both runs, since a watermark is not synced and may be missing or torn after any crash. The setting exists to
 go on in the second run, so it must in the first. That is three harmed machines, and the guarantees have excepted it since before the test was written. Without the setting, every victim gets all damage.
+
+**Someone who wrote none of these checked them.** The lower cost of a key had covered every seed with the shortest limit, and was narrowed as above. All four halts that had failed a seed were of stores that had not
+opened since their start. A store opens and halts within one turn, so the excuse cannot outlast the errors. The argument about `--recover-after-s` holds. To know a part of a record by its stamp only adds records that must be there.
 
 **Rules that no seed needs.** Each was taken out, and a scripted test then failed:
 
