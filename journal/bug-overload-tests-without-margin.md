@@ -22,3 +22,6 @@ from 200 ms to 189, but made the second refuse with 4 seeds of 140, as its own w
 **A second try** ran the onset of each with seeds 1 to 300. The first scenario failed with two (121 and 240), and the second with none. Shedding 30 ms sooner after six rounds of growth, which the second never
 reaches, halved the waits of 195 ms or more but saved neither seed. In one a call that had waited 150 ms was 50 ms in flight, after five rounds; the second scenario's queue reaches 145 ms then. In the other
 the fourth round of growth came only after 165 ms, and with fewer rounds a stall would shed. So that was undone too.
+
+**A third try** shortened the time in flight. With rounds of 40 ms, one seed of 300 still failed, at 210 ms. With a target of 7 ms for the bottleneck's queue none did, and the longest wait stayed under 195 ms, but the second
+scenario then failed with 3 seeds of 200. So neither was kept. There is no test of the miss, as any change to messages can move it to other seeds. `HENCE_OVERLOAD_SEED=240` showed it at c32a9ce.
