@@ -124,7 +124,7 @@ impl SetAside {
     }
 
     pub(super) fn has_files_from_before(&self, Replaceable { damaged, disputed }: Replaceable) -> bool {
-        let time = if self.standing.is_disputed() { damaged.max(disputed) } else { damaged };
+        let time = if self.standing.is_disputed() { disputed } else { damaged };
         !self.files.is_empty() && self.base.unwrap_or_default() < time
     }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use causal::{Stamp, Time, View};
 use lattice::{Kind, Op, Origin, Record, Span, Value, Write};
 use medium::Volume;
-use wire::Settings;
 use wire::message::replicate::Stretch;
+use wire::{Message, Settings};
+use world::Fate;
 
 use super::cluster::Cluster;
 use super::damage::{assert_whole, has_value, put_extra, recover, restart, seconds, start_all, value};
@@ -52,6 +53,22 @@ fn read_errors_on_every_store_need_no_room_for_a_second_copy() {
     cluster.stores.iter().for_each(|(_, disk)| disk.fail_opens(false));
     cluster.run(seconds(10));
     assert_whole(&mut cluster);
+}
+
+/// The other two are whole meanwhile, and are then lost.
+#[test]
+fn rule_205_a_read_error_that_passes_costs_a_crowded_store_no_rows() {
+    let mut cluster = with_large_values(70);
+    cluster.set(Settings { repair_after: seconds(5), ..cluster.map().settings });
+    cluster
+        .world
+        .set_filter(|it| if matches!(it.message, Message::Survey(_)) { Fate::Break } else { Fate::Deliver });
+    restart(&mut cluster, 0, |disk| disk.fail_opens(true));
+    cluster.run(seconds(3));
+    (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    cluster.stores[0].1.fail_opens(false);
+    cluster.run(seconds(10));
+    assert_eq!(has_value(&mut cluster, "recent"), Some(true));
 }
 
 #[test]
