@@ -21,7 +21,8 @@ Forty apps that use npm packages give what they gave before.
 
 - A namespace's exported `const` was a plain variable inside it, so a function had no `this`. Each use now names the namespace (rule 167), at the cost of a property lookup.
   oxc makes no member until a declaration with a pattern ends, so in `export const { f } = o, g = f(), c = N.f`, `f` had no `this` and `c` was `undefined`.
-  Each part is now a declaration of its own, and a call within that part fails the deploy (`a_namespaces_constant_is_its_member_as_soon…`).
+  Each part is now a declaration of its own, and a call within the pattern fails the deploy (`a_namespaces_constant_is_its_member_as_soon…`).
+  At first one in the initialiser did too, which refused callbacks that had worked; such a call now names the namespace (`functions_that_a_namespace_exports_by_one_pattern…`).
 - `1 ** Infinity` in an enum was 1. Such a power is now worked out when the enum runs.
 - `module.require("./b")` threw, which a `try` hid. Such a call is now one of `require`. The property itself is still absent, since packages such as lodash ask for it to tell Node from a browser.
 

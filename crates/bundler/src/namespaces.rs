@@ -88,8 +88,8 @@ struct Finder<'b> {
 struct Constant {
     symbol: SymbolId,
     block: ScopeId,
-    /// Its declaration, if that has a pattern: it becomes a member only after that.
-    too_early: Option<Span>,
+    /// Its pattern, if it has one, and the whole declaration: it becomes a member only after that.
+    too_early: Option<(Span, Span)>,
 }
 
 /// From each use of a [`Constant`] to its block.
@@ -133,9 +133,12 @@ fn members(finder: &Finder, source: &Source) -> Result<Members, Error> {
     let mut members = Members::new();
     for Use { name, span, symbol } in &finder.uses {
         let Some(constant) = finder.constants.iter().find(|it| *symbol == Some(it.symbol)) else { continue };
-        if !constant.too_early.is_some_and(|it| it.contains_inclusive(*span)) {
+        let is_called = constant.too_early.is_some() && finder.callees.contains(span);
+        // A call in the initialiser is left for later, or finds nothing under `tsc` either.
+        let too_early = constant.too_early.map(|(pattern, whole)| if is_called { pattern } else { whole });
+        if !too_early.is_some_and(|it| it.contains_inclusive(*span)) {
             members.insert(*span, constant.block);
-        } else if finder.callees.contains(span) {
+        } else if is_called {
             let problem =
                 format!("`{name}` is called within the declaration that exports it: export it by itself");
             return Err(source.error(span.start, &problem));
@@ -147,7 +150,8 @@ fn members(finder: &Finder, source: &Source) -> Result<Members, Error> {
 fn constants(statement: &Statement, block: ScopeId) -> Vec<Constant> {
     let Statement::ExportDeclaration(export) = statement else { return Vec::new() };
     let Declaration::VariableDeclaration(all) = &export.declaration else { return Vec::new() };
-    let too_early = all.declarations.iter().find(|it| !it.id.is_binding_identifier()).map(|it| it.span);
+    let destructured = all.declarations.iter().find(|it| !it.id.is_binding_identifier());
+    let too_early = destructured.map(|it| (it.id.span(), it.span));
     let names = all.declarations.iter().flat_map(|it| it.id.get_binding_identifiers());
     names.filter(|_| !all.declare).map(|it| Constant { symbol: it.symbol_id(), block, too_early }).collect()
 }
