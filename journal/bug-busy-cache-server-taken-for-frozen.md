@@ -13,3 +13,5 @@ Then none of 150 such reads was refused, against 17 of 137.
 **Cost.** Two more turns for a large read; not measured. No message changed.
 
 **What is left.** One answer may be 60 MiB, and took up to 100 ms of a barely optimised build. A server that gets half of a core may still seem frozen for that.
+
+**An independent check** ran 200 seeds of the simulation with the limit at one byte, so that nearly every fetch and answer waited for its own turn. All passed.

@@ -14,3 +14,6 @@ if it begins in the second or so between the last member's being let in and its 
 
 **Cost.** After two of etcd's disks are lost, `hence verify` returns up to some ten seconds later. While a member's machine drops packets, it takes
 a second or two longer, by its time limits (not measured).
+
+**An independent check** froze one, two and three of five members, and stopped all. `verify` passed each time within 2 s, with its warning. With one frozen and one emptied
+it passed after 8 s, with the warning; once the first was thawed it waited 9 s for the repair.
