@@ -16,7 +16,7 @@ use wire::message::invoke::{Mapping, Module};
 use crate::literals::Literals;
 use crate::resolve::{NOTHING, Resolver};
 use crate::scan::{self, Links};
-use crate::{Error, classes, enums, namespaces};
+use crate::{Error, classes, enums, names, namespaces};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Format {
@@ -102,6 +102,7 @@ fn script(
     program.hashbang = None;
     let format = if program.source_type.is_module() { Format::Module } else { Format::CommonJs };
 
+    names::keep_anonymous(&allocator, &mut program);
     if source_type.is_typescript() {
         classes::drop_declared_fields(&mut program);
         enums::defer_powers(&allocator, &mut program);
