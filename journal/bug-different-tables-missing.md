@@ -16,7 +16,7 @@ now keeps each list's checksum (rule 146, about 10 bytes a table). And lists wer
 footers, no older key could be read. The round after the one that finds such a piece now treats it as a lost table. On real processes that healed at once, and
 in 8 s with 12,000 ids and a kill of each store.
 
-**What stays.** A table with no list, or a lost piece of its index, still costs its whole span. The oldest run has no lists, as it has nearly every id, and they
+**What stays.** A table with no list still costs its whole span, and a lost piece of its index costs the span of that piece. The oldest run has no lists, as it has nearly every id, and they
 broke the bound on files in `weeks_of_writes_wear_nothing_out`. Those keys are refused, and none is given up unasked. The files that are left do not show which are sound: take one run in which
 the lost tables had no row of a key, and one in which each had its last write. Every store then has the same older value in both.
 

@@ -14,7 +14,7 @@ The slowest small write then took 1.7 to 3 s, on four cores of a build that was 
 **Cost.** A look-up for each attempt and each answer with values; not measured. A refused answer has been fetched in vain.
 
 **What is left.** Under the same loads a few of the large calls still get 503 and not 429: an attempt is given up after 4 s, and a cache server that is silent for half a second is taken for frozen.
-A 429 would keep a call on its machine, which is wrong if the link is full or the server silent because of a fault, and an attempt that has been sent may yet be saved. No fix was tried.
+A 429 would keep a call on its machine, which is wrong if the link is full or the server silent because of a fault, and an attempt that has been sent may yet be saved. No fix was tried for the first.
 `known_issue_a_large_attempt_that_finds_no_room_is_refused_as_unavailable` shows the first of the two.
 An independent check, on four crowded cores, saw it for a quarter to a half of the 55 MB reads, each time for the server's silence, and for at most 4 of 93 large writes. All small calls beside them were served.
 The silence has since been [traced and mended](bug-busy-cache-server-taken-for-frozen.md).

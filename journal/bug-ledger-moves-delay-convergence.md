@@ -19,4 +19,4 @@ a minute; not measured. It is not left at all while the history has a hole that 
 
 **What is left.** One `hence-check run --short` with the fix **failed `convergence` in another way**: after executors were killed, a single `hence verify` took 15.1 s, and passed. No copy was reported missing.
 The host's load was near 300, and writes took 1.2 s at the median. Its logs were not kept, so whether the stores or the ledgers were slow to read is not known. In three more
-such faults, in other runs, it took under a second.
+such faults, in other runs, it took under a second. Two causes of a slow `verify` have since been mended: [receipts](bug-verify-decodes-every-receipt.md) and [slow disks](bug-verify-on-slow-disks.md).

@@ -38,5 +38,8 @@ and each turn of a run take 20 µs more if memos reach zod 3 or marked, and 150 
 State that is too large to compare, that keeps changing, or that cannot be
 compared turns an engine's memos into plain calls. [The guarantees](../docs/guarantees.md#not-promised) list what is not watched.
 
+**Still open.** A memo that depends on such a change, as to a built-in prototype that it does not name, can give one user another's result:
+`known_issue_a_memo_misses_a_change_to_a_prototype_that_it_does_not_name`. Comparing every built-in at each lookup would close that form, and has not been tried.
+
 **A second check** ran 12,000 random calls with the C under AddressSanitizer. Their memos reached proxies, getters, cycles, resized and detached buffers, weak maps, promises and generators, amid
 collections. It also refused each of the first 200 allocations of a listing. There was no report, and no stale result.

@@ -15,4 +15,4 @@ HAProxy's descriptors. Its health checks failed, and it broke 1,818 of 6,287 cal
 that refusal to an HTTP/2 client as its own answer, which alone makes it let go: `timeout server-fin`, `option abortonclose` and `option http-buffer-request` did not. The same attack
 then broke none of 7,514. The tests are `a_strangers_body_is_not_waited_for` (gateway) and `a_strangers_slow_bodies_hold_none_of_the_balancers_connections`.
 
-A stranger who opens `maxconn` connections of their own still keeps new clients out, as the shipped file has no limit for each address. That has no test, since all that one could see is that no answer comes in some time.
+A stranger who opens `maxconn` connections of their own still kept new clients out. The shipped file has since been given [a limit for each address](bug-stranger-fills-balancer.md).

@@ -11,6 +11,7 @@ A `verify` that began while a store was down also read every ledger before it fa
 With 400 MB of large receipts in each copy, on a crowded host with disks in memory, `verify` took 1.3 s before and 0.5 s after. The whole run of `hence-check` was not repeated.
 
 **What is left.** It cannot be made independent of the size: a disk with one rotten bit differs from a sound one only in what is read. Records that are not yet trimmed are still decoded. Tables of earlier releases have no sums, and are decoded until they expire.
+A newcomer's copy is no faster: in that run it took 10 to 20 s, and `verify` cannot pass before it ends. No test shows that, as it depends on the machine's speed.
 
 **Tests.** `an_audit_takes_no_turn_for_each_table_of_receipts` and `no_audit_is_waited_for_while_a_store_is_down`. An independent check saw the second fail without its code, and added two that passed: a rotten bit in any of a table's first 300 bytes is found, and so are sound tables that hold other receipts.
 

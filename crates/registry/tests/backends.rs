@@ -300,7 +300,7 @@ fn history_that_another_controller_has_compacted_is_no_error_though_a_member_is_
     }
 }
 
-/// A map of the brief's fleet after years of service: the most ranges, one in four of them moving, and many failovers.
+/// A map of the largest fleet after years of service: the most ranges, one in four of them moving, and many failovers.
 fn largest_map(random: &mut fastrand::Rng) -> Map {
     const STORES: std::ops::Range<u32> = 3000..4000;
     let node = |id: u32| {

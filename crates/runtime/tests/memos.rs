@@ -124,6 +124,18 @@ fn a_result_is_good_only_while_all_that_memos_can_reach_is_the_same() {
 }
 
 #[test]
+#[should_panic(expected = "got another's result")]
+fn known_issue_a_memo_misses_a_change_to_a_prototype_that_it_does_not_name() {
+    let mut app = App::new(
+        "const it = memo(() => [].who);
+         export const view = query((ctx, who) => { Array.prototype.who = who; return it.get(ctx) });",
+    );
+    for who in ["1", "2", "3"] {
+        assert_eq!(app.call("view", who), who, "got another's result");
+    }
+}
+
+#[test]
 fn a_result_is_not_kept_if_the_state_changed_while_its_run_waited() {
     let mut app = App::new(
         "const s = { who: 1 }, it = memo(async (ctx) => { await counters.get(ctx, 'a'); return s.who });
