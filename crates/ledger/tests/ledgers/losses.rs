@@ -194,3 +194,38 @@ fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
         }
     }
 }
+
+/// The log is filled with nothing there, so receipts that were made from it would pass for all.
+#[test]
+fn rule_206_receipts_are_not_made_afresh_from_a_hole_in_the_records() {
+    let mut script = Script::new(3, Tuning { table_bytes: 1, ..small() });
+    let stamps = Vec::from_iter((0..9).map(|key| {
+        script.wait(millis(500));
+        script.write(if key == 4 { 123_456_789 } else { key })
+    }));
+    script.wait(millis(200));
+    let is_table = |file: &String| file.ends_with(".receipts");
+    for node in 0..3 {
+        script.kill(node);
+        let mut disk = script.disk(node).clone();
+        for file in disk.list().unwrap().into_iter().filter(|file| !is_table(file)) {
+            let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == b"123456789");
+            at.into_iter().for_each(|at| disk.commit(&file, at as u64, b"0").unwrap());
+        }
+    }
+    (0..3).for_each(|node| script.start(node));
+    script.wait(seconds(4));
+    script.recover();
+    script.wait(seconds(2));
+
+    script.kill(0);
+    let mut disk = script.disk(0).clone();
+    for file in disk.list().unwrap().into_iter().filter(is_table) {
+        let length = disk.read(&file, 0, usize::MAX).unwrap().len();
+        disk.commit(&file, 0, &vec![0; length]).unwrap();
+    }
+    script.start(0);
+    script.wait(seconds(4));
+    assert_eq!(script.audit(), [""; 0]);
+    script.expect_receipt(123_456_789, stamps[4]);
+}
