@@ -4,22 +4,25 @@ Reviews of b050f8b reproduced about a hundred bugs. Each has a file `journal/bug
 
 ## Speed
 
-b050f8b and 858d515 took turns, three times each, on a machine of 32 cores that ran nothing else:
+b050f8b and 7cd04be took turns, three times each, on a machine of 32 cores that ran nothing else:
 
 ```sh
 scripts/measure -- --users 25000 --posts 4 --rate 16000
 ```
 
-| | b050f8b | 858d515 | Medians |
+| | b050f8b | 7cd04be | Medians |
 |---|--:|--:|--:|
-| CPU for a request, µs | 168, 171, 183 | 191, 192, 188 | +12% |
-| Reads' p99, ms | 3.13, 3.21, 3.39 | 3.38, 3.42, 3.49 | +7% |
-| Writes' p99, ms | 13.95, 14.21, 14.59 | 14.59, 14.65, 14.91 | +3% |
-| Barriers' p99, ms | 19.97, 19.71, 19.97 | 20.35, 20.22, 23.42 | +2% |
-| Memory, MB | 787, 754, 833 | 743, 807, 797 | Within the noise |
+| CPU for a request, µs | 174, 175, 190 | 197, 190, 178 | +9% |
+| Reads' p99, ms | 3.25, 3.34, 3.46 | 3.63, 3.46, 3.34 | +4% |
+| Writes' p99, ms | 14.21, 14.34, 14.78 | 15.10, 14.65, 14.34 | +2% |
+| Barriers' p99, ms | 20.35, 19.71, 19.84 | 20.86, 20.48, 20.73 | +4% |
+| Memory, MB | 777, 689, 783 | 862, 781, 791 | +2% |
 
-No run had a wrong answer or a refusal. Every role became dearer, by 6 to 22%. A local cluster now uses TLS between its nodes, and tables of ids
-use a keyed hash; their shares were not measured apart. Nor were the top rate, cold data, or separate machines.
+The ranges overlap in every row but the barriers', so these are rough. The same comparison with 858d515, which had the first batch of fixes, gave 168, 171 and 183 µs
+against 191, 192 and 188 (+12%), and +7% on reads' p99.
+
+No run had a wrong answer or a refusal. A local cluster now uses TLS between its nodes, tables of ids use a keyed hash, and executors watch what memos can
+reach; their shares were not measured apart. Nor were the top rate, cold data, or separate machines.
 
 ## Availability
 
