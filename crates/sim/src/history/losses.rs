@@ -89,16 +89,17 @@ impl Losses {
         self.settled = self.settled.max(time);
     }
 
-    /// When the last import took effect, to one who knows only of the records after `time`. Keys that are given up
+    /// When the last import took effect, to one who knows only of some of the records. Keys that are given up
     /// keep nothing older.
-    fn last_import_after(&self, time: Time) -> Time {
-        let firsts = self.imports.values().filter_map(|records| records.iter().find(|&&it| it > time));
+    fn last_import(&self, is_known: impl Fn(Time) -> bool) -> Time {
+        let firsts = self.imports.values().filter_map(|records| records.iter().find(|&&it| is_known(it)));
         firsts.copied().max().unwrap_or_default()
     }
 
     /// Notes a record at `time` that gives up some spans.
     pub(super) fn note_discard(&mut self, spans: &[Span], through: Time, time: Time) {
-        let older = Portion::until(through.max(self.last_import_after(through)));
+        let is_lost = |time| self.lost.iter().any(|it| it.ledger == Some(0) && it.stretch.contains(time));
+        let older = Portion::until(through.max(self.last_import(|time| time > through && !is_lost(time))));
         // What the ledgers have lost cannot be replayed, though the rows had kept it.
         for portion in self.lost.clone().into_iter().chain([older]) {
             self.give_up(Portion { spans: spans.iter().copied().collect(), ..portion }, time);
@@ -108,7 +109,7 @@ impl Losses {
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
         for salvage in salvages {
             let discard_through =
-                salvage.discard_through.map(|through| through.max(self.last_import_after(Time::ZERO)));
+                salvage.discard_through.map(|through| through.max(self.last_import(|_| true)));
             let salvage = Salvage { discard_through, ..salvage.clone() };
             if !self.salvages.contains(&salvage) {
                 self.salvages.push(salvage);
