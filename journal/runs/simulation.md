@@ -14,12 +14,28 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | Just before d62b9a6* | 1,800 | 5305000 | 2: stores that rightly stopped (d328145) |
 | 72d0a22, with no seeds for caches | 1,500 | 5400000 | None |
 | fd32f70, and again 3fb9529 | 2,000 | 0 | None |
+| Just after 7fee5a2* | 2,000 | 0 | 1: [**two ranges were lost**](../bug-crowded-store-drops-sound-rows.md) |
+| Eight builds, from 72d0a22 to b7bf7b6 | 14,400: the first 800 of each thousand | 6000000 | 1, which is open: [an audit that retries kept from an answer](../bug-retries-starve-a-large-read.md) |
+| b7bf7b6, and again 2f61591 | 2,000 | 0 | None |
 
 The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
 [a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
 Its other failures were its own: it had not allowed for keys whose receipts were lost, for repeats of an import's record, or for a range that waits for a better replica.
 
 At 72d0a22, 2 of 1,500 of its seeds from 5400000 failed. One was the memo. In the other the model was wrong: a salvaged key rightly kept a write from between an import's record and its repeat.
+
+The builds from 72d0a22 to b7bf7b6 also ran 6,800 of its seeds, the first 400 of each thousand from 6000000. From 6009000 on, a ledger's loss could come with damaged rows. Eight failed:
+
+| Seeds | Cause |
+|---|---|
+| 6000078 | A misread at 72d0a22, not traced. It passes with the fix for memos |
+| 6001011 | [A leaving replica dropped the best rows](../bug-leaving-replica-drops-the-best-rows.md) |
+| 6015140 | [Receipts were made from a hole](../bug-receipts-made-from-a-hole.md) |
+| 6015293 | Open: [a salvage that finds damage is waited for in vain](../bug-salvage-finds-damage.md) |
+| 6001222 | Open: 1,010 tiny ranges, eight at a time from a store that still took 200 ms a turn, were not copied in 30 s |
+| 6008112 | A range needed `hence storage recover`, which the simulation did not yet run there |
+| 6009000, 6014125 | The model was wrong about salvaged keys' lost records, and about an import whose record was lost. Both pass now |
+
 The series is young, so only its first six seeds are in `scripts/test`.
 
 ## After the reviews of b050f8b
