@@ -18,3 +18,6 @@ Nothing is cached until the frontier has passed where it was.
 **Tests.** `rule_177_…` in the cache and the read path, `rule_178_…`, and `a_recovery_waits_until_the_relays_have_heard_of_it`.
 
 **Cost.** Each recovery that records a loss sends the map to every gateway, agent and cache server. Until a cache server has it, that machine's frontier stands still. `Watch::Subscribe` has a new field, `losses`.
+
+**Still open, by reading only.** Rule 178 compares a cache's map with its relay's, so two that both lack the loss agree. The command waits only for relays that are up, and `Publish::Follow` names no epoch.
+So such a pair is fed on if the same node leads, and keeps a write from a hole behind its frontier until either has the map. The test deafens one role at a time. Nothing was tried.

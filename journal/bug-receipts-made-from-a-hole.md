@@ -9,3 +9,6 @@
 **Test.** `rule_206_receipts_are_not_made_afresh_from_a_hole_in_the_records`.
 
 **Cost.** None.
+
+**Still open.** An independent check found that the holes are known only from the member's `.epoch` file. With that file zeroed too, the test above ends with "the members of ledger 0 differ", as without the fix.
+By reading, that member would apply those keys again if it led. No fix was tried, as it was found too late. A member with no sound epoch could copy its missing receipts, and make none until it has entered one.
