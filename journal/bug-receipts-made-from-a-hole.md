@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Still open.** An independent check found that the holes are known only from the member's `.epoch` file. With that file zeroed too, the test above ends with "the members of ledger 0 differ", as without the fix.
-By reading, that member would apply those keys again if it led. No fix was tried, as it was found too late. A member with no sound epoch could copy its missing receipts, and make none until it has entered one.
+**With no epoch.** An independent check found that the holes were known only from the member's `.epoch` file, so the members still differed if that was damaged too. Such a member now takes the holes from the map, without which it does not start.
+`rule_206_a_member_that_has_lost_its_epoch_too_knows_the_holes_from_the_map` failed before that. By reading, a first map that is older than the recovery would still leave it unaware. That was not tried.

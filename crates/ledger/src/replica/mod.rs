@@ -55,9 +55,10 @@ impl Replica {
         let Marks { saved, horizon, .. } = log.marks;
         let mut replica = Replica { receipts: Receipts::load(names, &log, cx)?, log, ..Replica::default() };
         let needed = Stretch { after: horizon.forgotten, through: saved };
-        let Entered { epoch, is_blank } = cx.files.read_epoch(cx.ledger)?.unwrap_or_default();
+        let entered = cx.files.read_epoch(cx.ledger)?;
         // Rule 206: a hole in the records has been filled with nothing, and other nodes may have its receipts.
-        let holes = epoch.losses.iter().filter(|loss| loss.part == Some(Part::Records));
+        let known = entered.as_ref().map_or(&cx.map.ledgers[cx.ledger as usize], |entered| &entered.epoch);
+        let holes = known.losses.iter().filter(|loss| loss.part == Some(Part::Records));
         let holes = holes.map(|loss| loss.stretch.within(needed)).filter(|hole| !hole.is_empty());
         let mut skipped = Vec::from_iter(replica.receipts.held(needed).chain(holes));
         skipped.sort_unstable_by_key(|stretch| stretch.after);
@@ -65,6 +66,7 @@ impl Replica {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
+        let Entered { epoch, is_blank } = entered.unwrap_or_default();
         replica.entered = epoch;
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.

@@ -198,6 +198,16 @@ fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
 /// The log is filled with nothing there, so receipts that were made from it would pass for all.
 #[test]
 fn rule_206_receipts_are_not_made_afresh_from_a_hole_in_the_records() {
+    lose_files_after_a_hole(&[".receipts"]);
+}
+
+#[test]
+fn rule_206_a_member_that_has_lost_its_epoch_too_knows_the_holes_from_the_map() {
+    lose_files_after_a_hole(&[".receipts", ".epoch"]);
+}
+
+/// A record is given up whose receipt is sound. One member's files with these endings are then zeroed.
+fn lose_files_after_a_hole(endings: &[&str]) {
     let mut script = Script::new(3, Tuning { table_bytes: 1, ..small() });
     let stamps = Vec::from_iter((0..9).map(|key| {
         script.wait(millis(500));
@@ -220,7 +230,7 @@ fn rule_206_receipts_are_not_made_afresh_from_a_hole_in_the_records() {
 
     script.kill(0);
     let mut disk = script.disk(0).clone();
-    for file in disk.list().unwrap().into_iter().filter(is_table) {
+    for file in disk.list().unwrap().into_iter().filter(|file| endings.iter().any(|it| file.ends_with(it))) {
         let length = disk.read(&file, 0, usize::MAX).unwrap().len();
         disk.commit(&file, 0, &vec![0; length]).unwrap();
     }
