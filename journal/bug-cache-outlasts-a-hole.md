@@ -19,5 +19,5 @@ Nothing is cached until the frontier has passed where it was.
 
 **Cost.** Each recovery that records a loss sends the map to every gateway, agent and cache server. Until a cache server has it, that machine's frontier stands still. `Watch::Subscribe` has a new field, `losses`.
 
-**Still open, by reading only.** Rule 178 compares a cache's map with its relay's, so two that both lack the loss agree. The command waits only for relays that are up, and `Publish::Follow` names no epoch.
-So such a pair is fed on if the same node leads, and keeps a write from a hole behind its frontier until either has the map. The test deafens one role at a time. Nothing was tried.
+**Still open.** Rule 178 compares a cache's map with its relay's, so two that both lack the loss agree. The command waits only for relays that are up, and `Publish::Follow` names no epoch.
+So such a pair is fed on if the same node leads, and keeps a write from a hole behind its frontier until either has the map. `known_issue_a_cache_and_a_relay_that_both_miss_a_loss_keep_its_write` shows it. No fix was tried: the leader would have to know its followers' maps, which changes a message.

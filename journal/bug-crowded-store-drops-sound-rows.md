@@ -10,5 +10,5 @@
 
 **Cost.** Where the damage is lasting and a copy does not fit beside it, the repair begins `--repair-after-s` later.
 
-**Still open.** An error that outlasts that time, 10 s by default, still costs the copy. And by reading, `failing_since` is one time for the whole store, so while older damage is unrepaired, a new error counts as lasting at once.
-Either way two other replicas are whole when the rows go. Nothing was tried.
+**Still open.** An error that outlasts that time, 10 s by default, still costs the copy. And `failing_since` is one time for the whole store, so while older damage is unrepaired, a new error counts as lasting at once.
+Either way two other replicas are whole when the rows go. The two tests `known_issue_a_long_read_error_…` show them. No fix was tried.

@@ -295,7 +295,7 @@ The last fixes were read too.
 
 | Rule | Found |
 |---|---|
-| 178 | A cache and a relay that [both lack the map](../bug-cache-outlasts-a-hole.md) pass it. By reading |
+| 178 | A cache and a relay that [both lack the map](../bug-cache-outlasts-a-hole.md) pass it. By reading, and since reproduced |
 | 179 | Nothing |
-| 205 | [One timer serves the whole store](../bug-crowded-store-drops-sound-rows.md). By reading |
-| 206 (`2f61591`) | It [fails if the epoch's file is damaged too](../bug-receipts-made-from-a-hole.md). Reproduced |
+| 205 | [One timer serves the whole store](../bug-crowded-store-drops-sound-rows.md). By reading, and since reproduced |
+| 206 (`2f61591`) | It [fails if the epoch's file is damaged too](../bug-receipts-made-from-a-hole.md). Reproduced, and since fixed |

@@ -137,8 +137,8 @@ fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
     assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(2)))]));
 }
 
-/// Caches a register, and then has the map say that its record lay in a hole. The map does not reach the `deaf` role.
-fn give_up_a_cached_write(deaf: Option<Role>) -> (Cluster, Key) {
+/// Caches a register, and then has the map say that its record lay in a hole. The map does not reach the `deaf` roles.
+fn give_up_a_cached_write(deaf: &[Role]) -> (Cluster, Key) {
     let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
     let post = key("posts", Kind::Register, "id");
     let written = cluster.write(vec![(post.clone(), Op::Assign(Some("1".into())))]);
@@ -147,7 +147,7 @@ fn give_up_a_cached_write(deaf: Option<Role>) -> (Cluster, Key) {
     cluster.read(&[(&post, Selector::Whole)]).unwrap();
     assert!(is_cached(&mut cluster, &post));
 
-    let deaf = Vec::from_iter(deaf.into_iter().flat_map(|role| cluster.map.with_role(role)).map(|it| it.1));
+    let deaf = Vec::from_iter(deaf.iter().flat_map(|&role| cluster.map.with_role(role)).map(|it| it.1));
     cluster.world.set_filter(move |it| match it.message {
         Message::Control(Control::Map(_)) if deaf.contains(&it.to) => Fate::Hold,
         _ => Fate::Deliver,
@@ -171,7 +171,7 @@ fn is_cached(cluster: &mut Cluster, key: &Key) -> bool {
 /// Relays start again too, but can replay from the cache's frontier, which is past the hole.
 #[test]
 fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
-    let (mut cluster, post) = give_up_a_cached_write(None);
+    let (mut cluster, post) = give_up_a_cached_write(&[]);
     let before =
         (0..40).find_map(|_| Some(cluster.reader.frontier()).filter(|_| !is_cached(&mut cluster, &post)));
     let before = before.expect("it has a write that the stores may have lost");
@@ -186,7 +186,7 @@ fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
 #[test]
 fn rule_178_a_cache_is_not_fed_while_it_or_its_relay_has_yet_to_hear_of_a_loss() {
     for deaf in [Role::Cache, Role::Relay] {
-        let (mut cluster, post) = give_up_a_cached_write(Some(deaf));
+        let (mut cluster, post) = give_up_a_cached_write(&[deaf]);
         cluster.world.run_for(Duration::from_secs(2));
         let later = cluster.write(vec![(key("posts", Kind::Register, "other"), Op::Assign(None))]);
         cluster.world.run_for(Duration::from_secs(1));
@@ -196,6 +196,18 @@ fn rule_178_a_cache_is_not_fed_while_it_or_its_relay_has_yet_to_hear_of_a_loss()
         cluster.world.run_for(Duration::from_secs(1));
         assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post), "{deaf:?}");
     }
+}
+
+/// Their maps agree, and the leader does not ask which map a follower has.
+#[test]
+#[should_panic(expected = "the write is carried past the loss")]
+fn known_issue_a_cache_and_a_relay_that_both_miss_a_loss_keep_its_write() {
+    let (mut cluster, post) = give_up_a_cached_write(&[Role::Cache, Role::Relay]);
+    cluster.world.run_for(Duration::from_secs(2));
+    let later = cluster.write(vec![(key("posts", Kind::Register, "other"), Op::Assign(None))]);
+    cluster.world.run_for(Duration::from_secs(1));
+    let is_carried = cluster.reader.frontier() >= later && is_cached(&mut cluster, &post);
+    assert!(!is_carried, "the write is carried past the loss");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use causal::Time;
 use lattice::spans::Spans;
-use lattice::{Family, Kind, Op, Place, Span, Write};
+use lattice::{Family, Kind, Op, Place, Span, Value, Write};
 use wire::loss::{Kept, Prefix, Settlement};
 use wire::map::{MAX_KEPT_SPANS, Map};
 use wire::message::replicate::Stretch;
@@ -12,6 +12,7 @@ use wire::message::replicate::Stretch;
 use super::cluster::Cluster;
 use super::damage::{
     assert_whole, corrupt, has_value, prepare_deletion, put_extra, recover, restart, seconds, start_all,
+    value,
 };
 use super::rows::open;
 use crate::{Lost, MemoryDisk};
@@ -489,4 +490,64 @@ fn rule_142_a_loss_that_the_map_has_no_room_to_settle_costs_only_what_no_store_h
     assert!(!recover(&mut cluster), "no flag is needed");
     cluster.run(seconds(8));
     assert_whole(&mut cluster);
+}
+
+/// The stores take in and fold this write, in a record of its own. The ledger then loses just that record.
+fn keep_a_lost_write(cluster: &mut Cluster, write: Write) {
+    let after = cluster.ledger().closed;
+    cluster.with_ledger(|ledger| {
+        (ledger.trims, ledger.is_idle) = (false, true);
+        ledger.extra_writes = vec![write];
+    });
+    cluster.run(seconds(4));
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: after + seconds(1) }));
+    cluster.run(seconds(3));
+}
+
+/// The id's rows are set aside when the write comes, so only a replay could bring it to them.
+#[test]
+#[should_panic(expected = "the sound key lacks the write")]
+fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let counter = Family::new("test", "another", Kind::Counter);
+    let add = |ids: &[&str]| Write {
+        family: counter,
+        op: Op::Add(lattice::Count(1)),
+        ids: ids.iter().map(|&id| id.into()).collect(),
+    };
+    let op = Op::Assign(Some(format!("\"value of large.{}\"", " ".repeat(20_000)).as_str().into()));
+    let large =
+        Write { family: Family::new("test", "large", Kind::Register), op, ids: ["lost".into()].into() };
+    for write in [large, add(&["lost", "whole"])] {
+        cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
+        cluster.run(seconds(4));
+    }
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "large"));
+    cluster.run(seconds(4));
+    keep_a_lost_write(&mut cluster, add(&["lost", "whole"]));
+    recover(&mut cluster);
+    cluster.run(seconds(4));
+    let [sound, whole] = ["lost", "whole"].map(|id| value(&mut cluster, counter, id).unwrap());
+    assert_eq!(whole, Value::Counter(lattice::Count(2)));
+    assert_ne!(sound, Value::Counter(lattice::Count(0)));
+    assert_eq!(sound, whole, "the sound key lacks the write");
+}
+
+/// A replay knows of an import only by its record.
+#[test]
+#[should_panic(expected = "the write is back")]
+fn known_issue_a_discard_undoes_an_import_that_stores_had_kept_of_a_loss() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.with_ledger(|ledger| ledger.trims = false);
+    put_extra(&mut cluster, &["deleted"]);
+    let (id, place) = (cluster.ledger().closed, Place::of("deleted"));
+    (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+    cluster.run(seconds(1));
+    keep_a_lost_write(&mut cluster, Write::import(id));
+    assert_eq!(has_value(&mut cluster, "deleted"), Some(false));
+    let discard =
+        Write::discard_through(cluster.ledger().trimmed, [Span { first: place, last: place }].into());
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![discard]);
+    cluster.run(seconds(4));
+    assert!(!has_value(&mut cluster, "deleted").unwrap(), "the write is back");
 }

@@ -11,7 +11,9 @@ use wire::{Message, Settings};
 use world::Fate;
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, has_value, put_extra, recover, restart, seconds, start_all, value};
+use super::damage::{
+    assert_whole, corrupt, has_value, put_extra, recover, restart, seconds, start_all, value,
+};
 use super::model::family;
 use super::rows::open;
 use crate::MemoryDisk;
@@ -55,20 +57,57 @@ fn read_errors_on_every_store_need_no_room_for_a_second_copy() {
     assert_whole(&mut cluster);
 }
 
-/// The other two are whole meanwhile, and are then lost.
-#[test]
-fn rule_205_a_read_error_that_passes_costs_a_crowded_store_no_rows() {
+/// Damage counts as lasting after 5 s, and no store can copy from another.
+fn crowded_without_copies() -> Cluster {
     let mut cluster = with_large_values(70);
     cluster.set(Settings { repair_after: seconds(5), ..cluster.map().settings });
     cluster
         .world
         .set_filter(|it| if matches!(it.message, Message::Survey(_)) { Fate::Break } else { Fate::Deliver });
+    cluster
+}
+
+/// Whether a crowded store's rows outlast a read error of this length. The other two are whole meanwhile, and are then lost.
+fn outlasts_a_read_error(length: Duration) -> bool {
+    let mut cluster = crowded_without_copies();
     restart(&mut cluster, 0, |disk| disk.fail_opens(true));
-    cluster.run(seconds(3));
+    cluster.run(length);
     (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
     cluster.stores[0].1.fail_opens(false);
     cluster.run(seconds(10));
-    assert_eq!(has_value(&mut cluster, "recent"), Some(true));
+    has_value(&mut cluster, "recent") == Some(true)
+}
+
+#[test]
+fn rule_205_a_read_error_that_passes_costs_a_crowded_store_no_rows() {
+    assert!(outlasts_a_read_error(seconds(3)));
+}
+
+#[test]
+#[should_panic(expected = "the rows are gone")]
+fn known_issue_a_long_read_error_costs_a_crowded_store_its_rows() {
+    assert!(outlasts_a_read_error(seconds(10)), "the rows are gone");
+}
+
+/// One timer serves the whole store, so the new error counts as lasting at once.
+#[test]
+#[should_panic(expected = "the rows are gone")]
+fn known_issue_a_long_read_error_makes_a_crowded_store_drop_rows_for_a_short_one() {
+    let mut cluster = crowded_without_copies();
+    let family = lattice::Family::new("test", "large", Kind::Register);
+    let is_read = |cluster: &mut Cluster| (0..20).all(|id| value(cluster, family, &id.to_string()).is_some());
+    corrupt(&mut cluster, 0, "last");
+    cluster.run(seconds(10));
+    (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    assert!(is_read(&mut cluster), "the old damage alone costs none of these");
+    start_all(&mut cluster);
+    cluster.run(seconds(3));
+    cluster.stores[0].1.fail_reads(u64::MAX);
+    cluster.run(seconds(3));
+    (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    cluster.stores[0].1.fail_reads(0);
+    cluster.run(seconds(10));
+    assert!(is_read(&mut cluster), "the rows are gone");
 }
 
 #[test]
