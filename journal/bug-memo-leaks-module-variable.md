@@ -36,10 +36,24 @@ results are named by their epoch. A package that fills a cache thus costs one mo
 **Cost.** Murmurline's warm `timeline` went from 13.5 to 14.1 µs of CPU, and its `thread` from 5.3 to 6.5. In a debug build each `get`, each 32 arguments of a `getMany`
 and each turn of a run take 20 µs more if memos reach zod 3 or marked, and 150 µs with zod 4. [That is not billed](bug-watching-memos-breaks-limits.md). All kept their results after four runs at most.
 State that is too large to compare, that keeps changing, or that cannot be
-compared turns an engine's memos into plain calls. [The guarantees](../docs/guarantees.md#not-promised) list what is not watched.
-
-**Still open.** A memo that depends on such a change, as to a built-in prototype that it does not name, can give one user another's result:
-`known_issue_a_memo_misses_a_change_to_a_prototype_that_it_does_not_name`. Comparing every built-in at each lookup would close that form, and has not been tried.
+compared turns an engine's memos into plain calls.
 
 **A second check** ran 12,000 random calls with the C under AddressSanitizer. Their memos reached proxies, getters, cycles, resized and detached buffers, weak maps, promises and generators, amid
 collections. It also refused each of the first 200 allocations of a listing. There was no report, and no stale result.
+
+## Built-ins, and `eval`
+
+A memo that read `[].who` still gave the first user's result after a call had set `Array.prototype.who`, as did one that read a global through `eval`.
+Code reaches built-ins without naming them, and code that is compiled in a run was never searched.
+
+**The fix** (rule 250). There are over 500 built-in objects, too many to compare at each lookup, so they have a write barrier after all (`runtime/engine/built_ins.c`).
+Only an ordinary object's properties, prototype and extensibility need it, which the engine writes in seven places. The first write to a built-in begins a new epoch, and from then on
+it is compared like any object that a memo reaches, with all that it holds. So a polyfill's own state is watched, and one that is installed at load costs no results. A run that compiles code is not kept.
+
+Reading the comparison again found more that it missed, each of which gave a stale result: a property's attributes and setter, `RegExp.prototype.compile`, a revoked proxy,
+a property of one of Hence's own functions, and the global object's prototype. Those are compared now.
+
+**Tests.** `a_result_follows_changes_to_what_its_code_does_not_name`; `a_change_to_any_built_in_has_a_memo_run_again`, which walks them all, and found five that the first version of the barrier missed; and
+`results_are_kept_beside_polyfills_and_built_ins_that_are_put_back`.
+
+**Cost.** One test of a bit at each write to a property. A memo that calls `eval` or `new Function` in every run is never kept. Not measured in a release build.

@@ -1,6 +1,7 @@
 /* The state that memos can reach. See rule 160.
 
-   It follows what the collector follows, and the globals that code names. It runs no code. */
+   It follows what the collector follows, the globals that code names, and the built-ins that have been written to.
+   It runs no code. */
 
 /* The collector's callback takes no argument of ours. What is in it has its mark set. */
 static _Thread_local struct State *reaching;
@@ -10,9 +11,8 @@ static void reach_holder(JSRuntime *rt, JSGCObjectHeader *holder) {
         return mark_children(rt, holder, reach_holder);
     if (JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_JS_CONTEXT || JS_GC_MARK(holder))
         return;
-    /* Natives are many, and of those only constructors hold anything. */
     JSObject *object = JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_JS_OBJECT ? (JSObject *)holder : NULL;
-    if (object && object->class_id == JS_CLASS_C_FUNCTION && !object->is_constructor)
+    if (object && object->is_pristine)
         return;
     JS_GC_MARK(holder) = !dbuf_put(&reaching->holders, (uint8_t *)&holder, sizeof(holder));
 }
@@ -35,9 +35,7 @@ static bool reach_global(JSContext *ctx, JSAtom name) {
     JSObject *global = JS_VALUE_GET_OBJ(ctx->global_obj);
     JSProperty *property;
     JSShapeProperty *key = find_own_property(&property, global, name);
-    if (!key)
-        return true;
-    if (!make_property(ctx, global, key, property))
+    if (key && !make_property(ctx, global, key, property))
         return false;
     JSValue value = peek(global, name);
     JS_MarkValue(ctx->rt, JS_IsException(value) ? ctx->global_obj : value, reach_holder);
@@ -46,7 +44,7 @@ static bool reach_global(JSContext *ctx, JSAtom name) {
 
 static bool reach_from_code(JSContext *ctx, JSFunctionBytecode *code) {
     FOR_EACH_INSTRUCTION(at, code) {
-        bool names_global = *at == OP_get_var || *at == OP_get_var_undef || *at == OP_make_var_ref;
+        bool names_global = *at == OP_get_var || *at == OP_get_var_undef || *at == OP_put_var || *at == OP_make_var_ref;
         bool imports = *at == OP_import || (*at == OP_special_object && at[1] == OP_SPECIAL_OBJECT_IMPORT_META);
         if (imports || (names_global && !reach_global(ctx, get_u32(at + 1))))
             return false;
@@ -75,6 +73,16 @@ static bool is_frozen(JSObject *object) {
     for (int index = 0; is_frozen && index < object->shape->prop_count; index++)
         is_frozen = !(get_shape_prop(object->shape)[index].flags & (JS_PROP_WRITABLE | JS_PROP_CONFIGURABLE));
     return is_frozen;
+}
+
+static void reach_built_ins(JSContext *ctx) {
+    JSObject *inherited = JS_VALUE_GET_OBJ(ctx->global_obj)->shape->proto;
+    struct list_head *link;
+    list_for_each(link, &ctx->rt->gc_obj_list) {
+        JSObject *object = (JSObject *)list_entry(link, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(object) == JS_GC_OBJ_TYPE_JS_OBJECT && (object->is_built_in || object == inherited))
+            reach_holder(ctx->rt, &object->header);
+    }
 }
 
 /* Leaves in `reaching` the objects and variables that could change. */
@@ -130,6 +138,8 @@ struct State *hence_note_reach(JSContext *ctx, struct State *earlier, size_t mos
         return NULL;
     for (size_t index = 0; index < count; index++)
         JS_MarkValue(ctx->rt, roots[index], reach_holder);
+    if (count)
+        reach_built_ins(ctx);
     struct Listing list = {ctx, &state->contents, .most = most};
     if (reach_all(ctx) && list_contents(&list, state) && list.count + list.bytes <= most)
         return state;

@@ -44,18 +44,24 @@ static INLINE void list_value(struct Listing *list, JSValue value) {
         js_dup(value);
 }
 
-static void list_address(struct Listing *list, void *address) {
-    list_value(list, js_float64((uintptr_t)address));
+static void list_reference(struct Listing *list, JSObject *object) {
+    list_value(list, object ? JS_MKPTR(JS_TAG_OBJECT, object) : JS_NULL);
 }
 
-/* By their FNV-1a hash. */
+/* FNV-1a. */
+#define EMPTY_HASH 0xcbf29ce484222325
+#define MIX(hash, byte) (((hash) ^ (byte)) * 0x100000001b3)
+
+static void list_hash(struct Listing *list, uint64_t hash) {
+    list_value(list, js_float64(uint64_as_float64(hash)));
+}
+
 static void list_bytes(struct Listing *list, JSArrayBuffer *buffer) {
-    uint64_t hash = 0xcbf29ce484222325;
+    uint64_t hash = MIX(EMPTY_HASH, buffer->detached);
     for (int index = 0; index < buffer->byte_length; index++)
-        hash = (hash ^ buffer->data[index]) * 0x100000001b3;
+        hash = MIX(hash, buffer->data[index]);
     list->bytes += buffer->byte_length;
-    list_value(list, js_int32(hash));
-    list_value(list, js_int32(hash >> 32));
+    list_hash(list, hash);
 }
 
 static INLINE void list_property(struct Listing *list, JSShapeProperty *key, JSProperty *property) {
@@ -67,18 +73,24 @@ static INLINE void list_property(struct Listing *list, JSShapeProperty *key, JSP
         return list_value(list, property->u.value);
     case JS_PROP_AUTOINIT:
         return list_value(list, NOT_YET_MADE);
+    case JS_PROP_GETSET:
+        list_reference(list, property->u.getset.getter);
+        return list_reference(list, property->u.getset.setter);
     default:
-        return list_address(list, property->u.getset.getter);
+        return list_value(list, js_float64((uintptr_t)property->u.var_ref));
     }
 }
 
 /* False if it cannot tell. */
 static bool list_object(struct Listing *list, JSObject *object) {
     JSShapeProperty *keys = get_shape_prop(object->shape);
-    list_address(list, object->shape->proto);
-    list_value(list, js_int32(object->shape->prop_count * 2 + object->extensible));
-    for (int index = 0; index < object->shape->prop_count; index++)
+    list_reference(list, object->shape->proto);
+    uint64_t attributes = MIX(EMPTY_HASH, object->extensible);
+    for (int index = 0; index < object->shape->prop_count; index++) {
         list_property(list, &keys[index], &object->prop[index]);
+        attributes = MIX(attributes, keys[index].flags & JS_PROP_C_W_E);
+    }
+    list_hash(list, attributes);
     struct list_head *link;
     switch (object->class_id) {
     case JS_CLASS_ARRAY:
@@ -100,6 +112,13 @@ static bool list_object(struct Listing *list, JSObject *object) {
     case JS_CLASS_DATE:
         list_value(list, object->u.object_data);
         return true;
+    case JS_CLASS_REGEXP:
+        list_value(list, object->u.regexp.pattern ? JS_MKPTR(JS_TAG_STRING, object->u.regexp.pattern) : JS_NULL);
+        list_value(list, object->u.regexp.bytecode ? JS_MKPTR(JS_TAG_STRING, object->u.regexp.bytecode) : JS_NULL);
+        return true;
+    case JS_CLASS_PROXY:
+        list_value(list, js_int32(object->u.proxy_data->is_revoked));
+        return true;
     case JS_CLASS_PROMISE:
         list_value(list, js_int32(object->u.promise_data->promise_state));
         return true;
@@ -112,6 +131,9 @@ static bool list_object(struct Listing *list, JSObject *object) {
 }
 
 static bool list_contents(struct Listing *list, struct State *state) {
+    JSObject *global = JS_VALUE_GET_OBJ(list->ctx->global_obj);
+    list_reference(list, global->shape->proto);
+    list_value(list, js_int32(list->ctx->rt->extras.first_writes));
     FOR_EACH_IN(JSGCObjectHeader *, holder, state->holders) {
         if (JS_GC_TYPE(*holder) == JS_GC_OBJ_TYPE_VAR_REF)
             list_value(list, *((JSVarRef *)*holder)->pvalue);
@@ -120,7 +142,7 @@ static bool list_contents(struct Listing *list, struct State *state) {
     }
     FOR_EACH_IN(JSAtom, name, state->globals) {
         JSProperty *property;
-        JSShapeProperty *key = find_own_property(&property, JS_VALUE_GET_OBJ(list->ctx->global_obj), *name);
+        JSShapeProperty *key = find_own_property(&property, global, *name);
         if (key)
             list_property(list, key, property);
     }

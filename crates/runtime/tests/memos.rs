@@ -124,15 +124,83 @@ fn a_result_is_good_only_while_all_that_memos_can_reach_is_the_same() {
 }
 
 #[test]
-#[should_panic(expected = "got another's result")]
-fn known_issue_a_memo_misses_a_change_to_a_prototype_that_it_does_not_name() {
-    let mut app = App::new(
-        "const it = memo(() => [].who);
-         export const view = query((ctx, who) => { Array.prototype.who = who; return it.get(ctx) });",
-    );
-    for who in ["1", "2", "3"] {
-        assert_eq!(app.call("view", who), who, "got another's result");
+fn a_result_follows_changes_to_what_its_code_does_not_name() {
+    for (state, write, read) in [
+        ("", "Array.prototype.who = who", "[].who"),
+        ("", "Array.prototype[0] = who", "[][0]"),
+        ("", "String.prototype.trim = () => who", "''.trim()"),
+        ("", "String.prototype['tr' + 'im'] = () => who", "''.trim()"),
+        ("", "Object.defineProperty(Number.prototype, 'toFixed', { value: () => who })", "1..toFixed()"),
+        ("", "who == 2 && delete String.prototype.at", "''.at ? 1 : 2"),
+        ("", "who == 2 && Object.preventExtensions(Math.max)", "Object.isExtensible(Math.max) ? 1 : 2"),
+        ("", "Object.setPrototypeOf(RegExp.prototype, { who })", "/a/.who"),
+        ("", "Object.getPrototypeOf(ctx).who = who", "ctx.who"),
+        ("", "counters.get.who = who", "counters.get.who"),
+        ("const s = {}; String.prototype.who = () => s.who", "s.who = who", "''.who()"),
+        ("", "globalThis.s = who", "eval('s')"),
+        ("", "globalThis.s = who", "(0, eval)('s')"),
+        ("", "globalThis.s = who", "(() => {}).constructor('return this.s')()"),
+        ("", "Object.setPrototypeOf(globalThis, { s: who })", "s"),
+        ("Object.prototype.__defineGetter__('s', function () { return this.t })", "globalThis.t = who", "s"),
+        ("const s = /a/", "s.compile(who)", "+s.source"),
+        (
+            "const s = { a: 0 }",
+            "Object.defineProperty(s, 'a', { enumerable: who == 2 })",
+            "1 + Object.keys(s).length",
+        ),
+        ("const s = { set a(_) {} }", "s.__defineSetter__('a', (it) => it.push(who))", "(s.a = [])[0]"),
+        (
+            "const s = Proxy.revocable({}, {})",
+            "who == 2 && s.revoke()",
+            "{ try { return s.proxy.a ?? 1 } catch { return 2 } }",
+        ),
+    ] {
+        let mut app = App::new(&format!(
+            "{state}; const it = memo((ctx) => {read});
+             export const view = query((ctx, who) => {{ {write}; return it.get(ctx) }});"
+        ));
+        assert_eq!(["1", "2"].map(|who| app.call("view", who)), ["1", "2"], "{write}; {read}");
     }
+}
+
+#[test]
+fn a_change_to_any_built_in_has_a_memo_run_again() {
+    let code = "const it = memo(() => console.log('ran'));
+        export const change = query(async (ctx, first) => {
+            const made = [ctx, function* () {}, async () => {}, async function* () {}, [].values(), ''[Symbol.iterator](),
+                new Map().keys(), new Set().keys(), 'a'.matchAll(/a/g), [].values().drop(0), Iterator.from({})];
+            const all = new Set([globalThis, ...made.map(Object.getPrototypeOf)]);
+            for (const one of all) {
+                const properties = Reflect.ownKeys(one).map((key) => Object.getOwnPropertyDescriptor(one, key));
+                const parts = [Object.getPrototypeOf(one), ...properties.flatMap(Object.values)];
+                parts.filter((part) => Object(part) === part).forEach((part) => all.add(part));
+            }
+            const some = [...all].slice(1).filter(Object.isExtensible).slice(first, first + 100);
+            await it.get(ctx);
+            for (const one of some) Object.defineProperty(one, Symbol(), {}), await it.get(ctx);
+            return some.length;
+        });";
+    let mut total = 0;
+    loop {
+        let mut app = App::new(code);
+        let count: usize = app.call("change", &total.to_string()).parse().unwrap();
+        assert_eq!(app.host.logs.len(), 1 + count, "after {total}");
+        total += count;
+        if count == 0 {
+            break assert!(total > 500);
+        }
+    }
+}
+
+#[test]
+fn results_are_kept_beside_polyfills_and_built_ins_that_are_put_back() {
+    let mut app = App::new(
+        "Array.prototype.last = new Function('it', 'return it.at(-1)'); Object.hasOwn = () => true;
+         const it = memo(() => { console.log('ran'); return [].last([7]) });
+         export const view = query((ctx) => { const { max } = Math; Math.max = 0; Math.max = max; return it.get(ctx) });",
+    );
+    (0..10).for_each(|_| assert_eq!(app.call("view", "{}"), "7"));
+    assert_eq!(runs(&mut app), "ran");
 }
 
 #[test]
