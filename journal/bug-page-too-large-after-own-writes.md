@@ -20,5 +20,6 @@ which costs a trip for each. The test is `a_page_is_not_too_large_for_its_reques
 It did find that two pages of one key, begun side by side with a write between them, got a 504 if they had to pass over 64 MiB of deleted fields: the later took the
 earlier's progress at each step. Each now keeps its own. The test is `pages_side_by_side_each_get_past_more_deleted_fields_than_a_job_keeps`.
 
-**What is left.** Each step folds all the writes again. Past 9,500 deleted fields of 4 KB a page of 20 took a second, but a page of one got a 422 for CPU time, where it had been too large.
-Longer steps could be too large again, and were not tried. `known_issue_a_short_page_past_many_deleted_fields_takes_a_trip_for_each_of_its_lengths` counts the trips.
+**A third form.** Each step folds all the writes again. Past 9,500 deleted fields of 4 KB a page of 20 took a second, but a page of one got a 422 for CPU time.
+Steps now double, up to the number of writes, and fall to a quarter after one that is too large. Only a step of the page's own length can fail the call.
+The test is `a_short_page_past_many_deleted_fields_takes_few_trips`. The cost is a read of 32 MiB in vain for every two or three that succeed, once steps have grown that long.

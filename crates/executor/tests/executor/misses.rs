@@ -450,8 +450,7 @@ fn pages_side_by_side_each_get_past_more_deleted_fields_than_a_job_keeps() {
 
 /// Each trip folds all the deletes again, so thousands of them use up the function's CPU time.
 #[test]
-#[should_panic(expected = "trips")]
-fn known_issue_a_short_page_past_many_deleted_fields_takes_a_trip_for_each_of_its_lengths() {
+fn a_short_page_past_many_deleted_fields_takes_few_trips() {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
     let stored = Elements::all((100..210).map(|name| (name.to_string().into(), "0".into())));
@@ -459,6 +458,8 @@ fn known_issue_a_short_page_past_many_deleted_fields_takes_a_trip_for_each_of_it
     connect_cache(&mut executor, io);
     let trips = (0..100).take_while(|_| serve_map(&mut executor, &stored, 100, io)).count();
     assert!(trips < 20, "it took {trips} trips");
+    let Some((_, Invoke::Return { returned: Ok(it), .. })) = io.sent.pop() else { panic!("no answer") };
+    assert!(format!("{:?}", it.outcome).contains("150,200"), "{:?}", it.outcome);
 }
 
 #[test]
