@@ -36,10 +36,13 @@ An enum's `-0` keeps the sign that `tsc` computes with and then does not print. 
   and a CommonJS export after a spread is found, where Node's scan misses it.
 - Not bugs either: there is no `process`, `__dirname` or `module.id`, as in a browser; a result of `undefined` is sent as `null`; and an enum's member with no value after a computed one is an error to `tsc`.
 
-**Still open** (`known_issue_a_catch_hides_two_rare…`). Both throw a `TypeError` that does not name the cause, and that a `catch` can hide.
+**Two that a `catch` could hide** were fixed last.
 
-- `require.resolve` is absent. A bundle has no paths for it to give, and failing in spite of the `catch` would refuse packages that do without it. No fix was tried.
-- A getter that a namespace's pattern runs cannot call a name from earlier in that pattern, and the declaration's other uses of such a name miss a later assignment to the member.
-  Refusing such calls was tried, and refused ordinary callbacks too. The fix is to assign to the members in the pattern itself, as `tsc` does.
+- `require.resolve` was absent, so a file that was there was taken for missing. With a literal name it now gives a path, and any other name is checked like that of a computed `require`.
+  To require such a path fails loudly (`require_resolve_finds_what_is_there…`).
+- A getter that a namespace's pattern ran could not call a name from earlier in that pattern, and the pattern's default functions had names. The pattern now assigns the members
+  itself, as under `tsc` (`bundler/src/patterns.rs`). That replaced the refusal of a call within the pattern (`a_namespaces_constant_is_its_member_as_soon_as…`).
+
+`(f!) = () => {}` names its function, as `(f as any) = () => {}` does. `tsc` keeps the parentheses of only the first, which is an accident of its printer.
 
 The engine itself agreed with Node on 84,000 generated expressions of big integers, numbers, arrays, strings, dates and regular expressions, but for 36 of the last. In the four of those that were read, Node splits a character in two.

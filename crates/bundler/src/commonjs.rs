@@ -24,6 +24,7 @@ pub fn required(name: &str) -> String {
 
 /// The code runs when it is first required, and again if it threw. Only hoisted declarations are used, so that holds
 /// even in the middle of a cycle. A file that may compute a name has a [`checker`](crate::unbundled).
+/// A `require.resolve` that finds a file has been replaced with its path by now.
 pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
     let Module { name, code, mappings } = &file.module;
     let script = Module {
@@ -38,21 +39,27 @@ pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
         imports += &format!("import {{ load as load{index} }} from {};\n", quote(&required(module)));
         cases += &format!("case {}: return load{index}();\n", quote(specifier));
     }
+    let mut check = String::new();
     if let Some(checker) = checker {
         imports += &format!("import {{ check }} from {};\n", quote(&checker.name));
-        cases += &format!("default: check({}, name);\n", quote(name));
+        check = format!("check({}, name);", quote(name));
     }
     let code = format!(
         r#"import {{ __script }} from "hence";
 {imports}
 function require(name) {{
   switch (name) {{ {cases} }}
+  resolve(name);
+}}
+function resolve(name) {{
+  {check}
   throw Object.assign(new Error(`cannot find module "${{name}}"`), {{ code: "MODULE_NOT_FOUND" }});
 }}
 var module;
 export function load() {{
   if (!module) {{
     const {{ exports }} = (module = {{ exports: {{}} }});
+    require.resolve = resolve;
     let hasRun = false;
     try {{
       __script({})(module, exports, require, globalThis).call(exports);

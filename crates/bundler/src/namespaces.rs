@@ -10,18 +10,17 @@ use std::collections::HashMap;
 
 use oxc::allocator::{Allocator, CloneIn, TakeIn};
 use oxc::ast::ast::{
-    CallExpression, Declaration, Expression, Function, IdentifierReference, Program, Statement,
-    TSModuleBlock, TSNamespaceDeclaration, TSNamespaceDeclarationBody, TaggedTemplateExpression,
-    VariableDeclaration,
+    Declaration, Expression, Function, FunctionBody, IdentifierReference, Program, Statement, TSModuleBlock,
+    TSNamespaceDeclaration, TSNamespaceDeclarationBody, VariableDeclaration,
 };
 use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
 use oxc::semantic::{ScopeFlags, ScopeId, Scoping, SymbolId};
 use oxc::span::{GetSpan, Span};
 
-use crate::Error;
 use crate::compile::{Source, snippet};
+use crate::{Error, patterns};
 
-/// oxc makes no member until the end of a declaration that has a pattern. So each part of an export gets its own.
+/// Gives each part of an export its own declaration, so that one with a pattern can be replaced whole.
 pub fn split_declarations<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
     Splitter { allocator }.visit_program(program);
 }
@@ -79,25 +78,17 @@ struct Finder<'b> {
     path: Vec<String>,
     blocks: Vec<Block>,
     uses: Vec<Use>,
-    /// What is called, and so may be given a `this`.
-    callees: Vec<Span>,
-    constants: Vec<Constant>,
+    /// From each variable that a block exports to that block.
+    constants: HashMap<SymbolId, ScopeId>,
+    members: Members,
 }
 
-/// A variable that a block exports.
-struct Constant {
-    symbol: SymbolId,
-    block: ScopeId,
-    /// Its pattern, if it has one, and the whole declaration: it becomes a member only after that.
-    too_early: Option<(Span, Span)>,
-}
-
-/// From each use of a [`Constant`] to its block.
+/// From each use of a variable that a block exports, and each pattern that declares some, to that block.
 pub type Members = HashMap<Span, ScopeId>;
 
 pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<Members, Error> {
-    let (path, blocks, uses, callees, constants) = Default::default();
-    let mut finder = Finder { scoping, path, blocks, uses, callees, constants };
+    let (path, blocks, uses, constants, members) = Default::default();
+    let mut finder = Finder { scoping, path, blocks, uses, constants, members };
     finder.visit_program(program);
     for block in &finder.blocks {
         let is_inside = |span| block.span.contains_inclusive(span);
@@ -126,34 +117,19 @@ pub fn check(program: &Program, scoping: &Scoping, source: &Source) -> Result<Me
             return Err(source.error(block.span.start, &problem));
         }
     }
-    members(&finder, source)
+    let uses = finder.uses.iter().filter_map(|it| Some((it.span, *finder.constants.get(&it.symbol?)?)));
+    Ok(uses.chain(finder.members).collect())
 }
 
-fn members(finder: &Finder, source: &Source) -> Result<Members, Error> {
-    let mut members = Members::new();
-    for Use { name, span, symbol } in &finder.uses {
-        let Some(constant) = finder.constants.iter().find(|it| *symbol == Some(it.symbol)) else { continue };
-        let is_called = constant.too_early.is_some() && finder.callees.contains(span);
-        // A call in the initialiser is left for later, or finds nothing under `tsc` either.
-        let too_early = constant.too_early.map(|(pattern, whole)| if is_called { pattern } else { whole });
-        if !too_early.is_some_and(|it| it.contains_inclusive(*span)) {
-            members.insert(*span, constant.block);
-        } else if is_called {
-            let problem =
-                format!("`{name}` is called within the declaration that exports it: export it by itself");
-            return Err(source.error(span.start, &problem));
+impl Finder<'_> {
+    fn note_constants(&mut self, statement: &Statement, block: ScopeId) {
+        let Statement::ExportDeclaration(export) = statement else { return };
+        let Declaration::VariableDeclaration(all) = &export.declaration else { return };
+        for pattern in all.declarations.iter().map(|it| &it.id).filter(|_| !all.declare) {
+            self.constants.extend(pattern.get_binding_identifiers().iter().map(|it| (it.symbol_id(), block)));
+            self.members.extend((!pattern.is_binding_identifier()).then(|| (pattern.span(), block)));
         }
     }
-    Ok(members)
-}
-
-fn constants(statement: &Statement, block: ScopeId) -> Vec<Constant> {
-    let Statement::ExportDeclaration(export) = statement else { return Vec::new() };
-    let Declaration::VariableDeclaration(all) = &export.declaration else { return Vec::new() };
-    let destructured = all.declarations.iter().find(|it| !it.id.is_binding_identifier());
-    let too_early = destructured.map(|it| (it.id.span(), it.span));
-    let names = all.declarations.iter().flat_map(|it| it.id.get_binding_identifiers());
-    names.filter(|_| !all.declare).map(|it| Constant { symbol: it.symbol_id(), block, too_early }).collect()
 }
 
 fn exports(statement: &Statement) -> Vec<Export> {
@@ -180,7 +156,7 @@ impl<'a> Visit<'a> for Finder<'_> {
         self.path.push(namespace.id.name.to_string());
         let exports = match &namespace.body {
             TSNamespaceDeclarationBody::TSModuleBlock(block) => {
-                self.constants.extend(block.body.iter().flat_map(|it| constants(it, namespace.scope_id())));
+                block.body.iter().for_each(|it| self.note_constants(it, namespace.scope_id()));
                 block.body.iter().flat_map(exports).collect()
             }
             TSNamespaceDeclarationBody::TSNamespaceDeclaration(inner) => {
@@ -190,16 +166,6 @@ impl<'a> Visit<'a> for Finder<'_> {
         self.blocks.push(Block { path: self.path.clone(), span: namespace.span, exports });
         walk::walk_ts_namespace_declaration(self, namespace);
         self.path.pop();
-    }
-
-    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
-        self.callees.push(call.callee.get_inner_expression().span());
-        walk::walk_call_expression(self, call);
-    }
-
-    fn visit_tagged_template_expression(&mut self, call: &TaggedTemplateExpression<'a>) {
-        self.callees.push(call.tag.get_inner_expression().span());
-        walk::walk_tagged_template_expression(self, call);
     }
 
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
@@ -223,6 +189,12 @@ struct Qualifier<'a> {
     parameters: HashMap<ScopeId, String>,
 }
 
+impl Qualifier<'_> {
+    fn namespace_at(&self, span: Span) -> Option<&String> {
+        self.parameters.get(self.members.get(&span)?)
+    }
+}
+
 impl<'a> VisitMut<'a> for Qualifier<'a> {
     fn visit_function(&mut self, function: &mut Function<'a>, flags: ScopeFlags) {
         let name = function.params.items.first().and_then(|it| it.pattern.get_identifier_name());
@@ -230,10 +202,25 @@ impl<'a> VisitMut<'a> for Qualifier<'a> {
         walk_mut::walk_function(self, function, flags);
     }
 
+    fn visit_function_body(&mut self, body: &mut FunctionBody<'a>) {
+        walk_mut::walk_function_body(self, body);
+        let mut statements = body.statements.take_in(&self.allocator).into_iter();
+        while let Some(mut statement) = statements.next() {
+            if let Statement::VariableDeclaration(all) = &mut statement
+                && let Some(namespace) = self.namespace_at(all.declarations[0].id.span())
+            {
+                statement = patterns::assign_members(self.allocator, namespace, all.declarations.remove(0));
+                // With this oxc copied the variables to the namespace.
+                statements.next();
+            }
+            body.statements.push(statement);
+        }
+    }
+
     fn visit_expression(&mut self, expression: &mut Expression<'a>) {
         walk_mut::walk_expression(self, expression);
         if let Expression::Identifier(it) = expression
-            && let Some(namespace) = self.members.get(&it.span).and_then(|block| self.parameters.get(block))
+            && let Some(namespace) = self.namespace_at(it.span)
         {
             *expression = snippet(self.allocator, &format!("{namespace}.{}", it.name), it.span, []);
         }

@@ -137,6 +137,17 @@ impl<'a> Scanner<'a, '_> {
         self.links.reexports.extend(self.required(expression));
     }
 
+    /// The path that `expression` gives, if it is a `require.resolve` of a literal name that means a file.
+    fn resolved(&self, expression: &Expression) -> Option<String> {
+        let Expression::CallExpression(call) = expression else { return None };
+        let [name] = &call.arguments[..] else { return None };
+        if self.format == Format::Module || !self.is_global_member(&call.callee, "require", "resolve") {
+            return None;
+        }
+        let module = self.resolver.require(self.source.name, literal(name.as_expression()?)?).ok()?;
+        Some(format!("/{module}"))
+    }
+
     /// Like a `require`, it may be on a path that is never taken, and fails only if it runs.
     fn dynamic_import(&mut self, expression: &mut Expression<'a>) {
         let Expression::ImportExpression(import) = expression else { return };
@@ -224,6 +235,9 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
 
     /// Packages ask this without checking that there is a `process`.
     fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        if let Some(path) = self.resolved(expression) {
+            *expression = snippet(self.allocator, &quote(&path), expression.span(), []);
+        }
         self.links.other_requires += match &*expression {
             Expression::Identifier(it) if it.name == "require" => 1,
             Expression::UnaryExpression(it) if it.argument.is_specific_id("require") => -1,

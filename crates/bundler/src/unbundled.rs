@@ -24,7 +24,7 @@ pub fn checker(resolver: &Resolver, root: &Path) -> Module {
 export function check(file, name, verb = "requires") {{
   const parts = `${{name}}`.split("/");
   const mayExist = /^\.*$/.test(parts[0])
-    ? {}.includes(`/${{parts.at(-1).split(".")[0]}}/`)
+    ? parts.includes("node_modules") || {}.includes(`/${{parts.at(-1).split(".")[0]}}/`)
     : {}.includes(`/${{parts[0]}}/`);
   if (mayExist) __fail(`${{file}} ${{verb}} "${{name}}" by a computed name, so that was not bundled: use a literal name`);
 }}"#,
