@@ -19,5 +19,8 @@ Nothing is cached until the frontier has passed where it was.
 
 **Cost.** Each recovery that records a loss sends the map to every gateway, agent and cache server. Until a cache server has it, that machine's frontier stands still. `Watch::Subscribe` has a new field, `losses`.
 
-**Still open.** Rule 178 compares a cache's map with its relay's, so two that both lack the loss agree. The command waits only for relays that are up, and `Publish::Follow` names no epoch.
-So such a pair is fed on if the same node leads, and keeps a write from a hole behind its frontier until either has the map. `known_issue_a_cache_and_a_relay_that_both_miss_a_loss_keep_its_write` shows it. No fix was tried: the leader would have to know its followers' maps, which changes a message.
+**A pair that both lack the map.** Rule 178 compares a cache's map with its relay's, so two that both lacked the loss agreed. If the same node led they were fed on, and kept a write from a hole
+behind their frontier. Now (rule 211) a follower says how many of the ledger's losses it knows of, and the leader ends the streams of those that know of fewer. Such a cache stays
+below the new epoch's start, and the command waits until most controllers have cleared that. `rule_211_a_cache_and_a_relay_that_both_miss_a_loss_are_not_fed` failed before.
+
+That cost a field in `Publish::Follow` and `Publish::Detour`, and a store or relay that lacks the map now stands still after a loss. The command's extra wait was not measured.

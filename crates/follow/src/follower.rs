@@ -82,10 +82,11 @@ impl Stream {
         let epoch = &map.ledgers[usize::from(ledger)];
         let backup = epoch.members.get(1 + self.detours_tried % 2);
         let Some(member) = backup.and_then(|backup| map.address(backup.node, Role::Ledger)) else { return };
+        let losses = epoch.lost_records().count();
         let (epoch, id, after) = (epoch.number, io.random(), self.closed);
         io.send(
             Peer::At(member),
-            Publish::Detour { ledger, epoch, stream: id, after, spans: spans.into() }.into(),
+            Publish::Detour { ledger, epoch, stream: id, after, spans: spans.into(), losses }.into(),
         );
         self.detour = Some(Way { member, epoch, id, at: after });
     }
@@ -281,10 +282,10 @@ impl Follower {
             if is_due {
                 let Some(leader) = map.leader(ledger) else { continue };
                 let id = io.random();
-                let spans = self.spans.clone();
+                let (spans, losses) = (self.spans.clone(), epoch.lost_records().count());
                 let follow = match stream.closed {
                     Some(after) if self.is_replay => Publish::Replay { ledger, stream: id, after, spans },
-                    after => Publish::Follow { ledger, stream: id, after, spans },
+                    after => Publish::Follow { ledger, stream: id, after, spans, losses },
                 };
                 io.send(Peer::At(leader), follow.into());
                 stream.direct = Some(Way { member: leader, epoch: epoch.number, id, at: stream.closed });

@@ -206,10 +206,10 @@ impl LedgerNode {
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
         let Some(message) = self.detours.forward(from, message, io) else { return };
         match message {
-            Publish::Follow { ledger, stream, after, spans } => {
+            Publish::Follow { ledger, stream, after, spans, losses } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 let taken = self.with_participant(ledger, io, |participant, _| {
-                    Ok(participant.leader().map(|it| it.publisher.follow(from, stream, after, spans)))
+                    Ok(participant.leader().map(|it| it.publisher.follow(from, stream, after, spans, losses)))
                 });
                 if taken.flatten().is_none() {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
@@ -223,11 +223,11 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Detour { ledger, epoch, stream, after, ref spans } => {
+            Publish::Detour { ledger, epoch, stream, after, ref spans, losses } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 let leader = self.with_participant(ledger, io, |participant, cx| {
                     if let Some(leader) = participant.leader() {
-                        leader.publisher.detour(from, stream, after, spans.clone(), cx.now());
+                        leader.publisher.detour(from, stream, after, spans.clone(), losses, cx.now());
                     }
                     Ok(participant.backed_leader(epoch, cx))
                 });

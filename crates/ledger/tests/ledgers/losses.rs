@@ -18,7 +18,13 @@ fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
 }
 
 fn replay_after(script: &mut Script, after: Time) -> Published {
-    let follow = Publish::Follow { ledger: 0, stream: 0, after: Some(after), spans: vec![Span::ALL] };
+    let follow = Publish::Follow {
+        ledger: 0,
+        stream: 0,
+        after: Some(after),
+        spans: vec![Span::ALL],
+        losses: usize::MAX,
+    };
     script.tell(script.members()[0], follow);
     script.wait(millis(100));
     script.published()

@@ -189,7 +189,7 @@ impl Script {
     pub fn follow(&mut self, spans: Vec<Span>) {
         self.tell(
             self.members()[0],
-            Publish::Follow { ledger: 0, stream: 0, after: Some(Time::ZERO), spans },
+            Publish::Follow { ledger: 0, stream: 0, after: Some(Time::ZERO), spans, losses: usize::MAX },
         );
     }
 

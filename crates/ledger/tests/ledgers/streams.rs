@@ -19,7 +19,13 @@ struct Listener {
 impl Listener {
     fn new(script: &mut Script, name: &str, spans: &[Span]) -> Listener {
         let (address, leader) = (script.world.add_probe(name), script.address(script.members()[0]));
-        let follow = Publish::Follow { ledger: 0, stream: 0, after: Some(Time::ZERO), spans: spans.to_vec() };
+        let follow = Publish::Follow {
+            ledger: 0,
+            stream: 0,
+            after: Some(Time::ZERO),
+            spans: spans.to_vec(),
+            losses: 0,
+        };
         script.world.send(address, Peer::At(leader), follow);
         Listener { address, closed: Time::ZERO, records: 0 }
     }

@@ -198,16 +198,19 @@ fn rule_178_a_cache_is_not_fed_while_it_or_its_relay_has_yet_to_hear_of_a_loss()
     }
 }
 
-/// Their maps agree, and the leader does not ask which map a follower has.
+/// Their maps agree, so only the leader can tell.
 #[test]
-#[should_panic(expected = "the write is carried past the loss")]
-fn known_issue_a_cache_and_a_relay_that_both_miss_a_loss_keep_its_write() {
+fn rule_211_a_cache_and_a_relay_that_both_miss_a_loss_are_not_fed() {
     let (mut cluster, post) = give_up_a_cached_write(&[Role::Cache, Role::Relay]);
     cluster.world.run_for(Duration::from_secs(2));
     let later = cluster.write(vec![(key("posts", Kind::Register, "other"), Op::Assign(None))]);
     cluster.world.run_for(Duration::from_secs(1));
     let is_carried = cluster.reader.frontier() >= later && is_cached(&mut cluster, &post);
     assert!(!is_carried, "the write is carried past the loss");
+
+    cluster.world.set_filter(|_| Fate::Deliver);
+    cluster.world.run_for(Duration::from_secs(1));
+    assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post));
 }
 
 #[test]

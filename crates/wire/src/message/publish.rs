@@ -17,21 +17,22 @@ pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
-    /// The follower gets the parts of records that lie in `spans`, which are sorted.
-    Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span> },
+    /// The follower gets the parts of records that lie in `spans`, which are sorted. `losses` is how many
+    /// stretches of the ledger's records are lost, by its map.
+    Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span>, losses: usize },
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
     Replay { ledger: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
     /// The same for a stream that goes by way of a backup of `epoch`, which passes on all that is said of it. It
     /// replaces no other, and no commit waits for it.
-    Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span> },
+    Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span>, losses: usize },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved.
     Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
     /// The follower has used the records up to `through`. `clock` is the highest time that it has
     /// heard from any ledger: this is how ledgers keep their clocks together.
     Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time },
-    /// This node does not lead the ledger, or no longer.
+    /// This node does not lead the ledger, or no longer, or the follower's map lacks one of the ledger's losses.
     NotLeader { ledger: LedgerId, stream: u64 },
     /// The records that the follower needs next are gone.
     Trimmed { ledger: LedgerId, stream: u64 },
