@@ -7,11 +7,11 @@ expired, and a controller sent it every 200 ms for as long as the registry was d
 
 **Fix.** A controller that knows the record to be saved does not send it again. A replay passes over the repeat of a record that it has met.
 
-**Still open:** the first record has been trimmed, and the repeat has not. That needs the import to stay uncommitted in the map for `--receipt-life-s`, and then another controller or process to lead.
-A replica that has lost its disk since is sent the same records whether the import took effect earlier or only now, and every replica must replay alike. So the others cannot go by what they remember.
-The map's time of the import is no help, as in just this case it is that of the repeat. One store would have to replay for all, as in a salvage, and that was not built.
+**If the first record has been trimmed** and the repeat has not, the replay could not tell. Nor may replicas go by what they remember, since one that has lost its disk must replay alike.
+Now (rule 210) stores report the last import that they know of, and the operator's record names it. Each replica keeps that with the rows that it gives up, and passes over the records of that
+import and of earlier ones. Only if every store that saw the first record is down or has lost its disk does a repeat pass for it: the disks that are left are then as they would be had it been the first.
 
-**Tests.** `a_discard_keeps_the_writes_between_an_imports_record_and_its_repeat`, `an_imports_record_is_not_sent_again_while_the_registry_is_down`, and
-`known_issue_a_discard_takes_a_repeat_for_an_import_once_that_is_trimmed`.
+**Tests.** `a_discard_keeps_the_writes_between_an_imports_record_and_its_repeat`, `an_imports_record_is_not_sent_again_while_the_registry_is_down`,
+`rule_210_a_discard_knows_a_repeat_though_the_imports_record_is_trimmed` and `rule_210_replicas_that_never_saw_an_import_know_its_repeat_through_restarts`.
 
-**Cost.** None.
+**Cost.** A new op, `DiscardAfterImport`, and a field in stores' reports. The manifest has a third appendix, and one without it is read as before.

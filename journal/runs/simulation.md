@@ -31,7 +31,7 @@ The builds from 72d0a22 to b7bf7b6 also ran 6,800 of its seeds, the first 400 of
 | 6000078 | A misread at 72d0a22, not traced. It passes with the fix for memos |
 | 6001011 | [A leaving replica dropped the best rows](../bug-leaving-replica-drops-the-best-rows.md) |
 | 6015140 | [Receipts were made from a hole](../bug-receipts-made-from-a-hole.md) |
-| 6015293 | Open: [a salvage that finds damage is waited for in vain](../bug-salvage-finds-damage.md) |
+| 6015293 | [A salvage that found damage was waited for in vain](../bug-salvage-finds-damage.md) |
 | 6001222 | Open: 1,010 tiny ranges, eight at a time from a store that still took 200 ms a turn, were not copied in 30 s |
 | 6008112 | A range needed `hence storage recover`, which the simulation did not yet run there |
 | 6009000, 6014125 | The model was wrong about salvaged keys' lost records, and about an import whose record was lost. Both pass now |

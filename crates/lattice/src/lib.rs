@@ -35,7 +35,7 @@ pub use key::{Family, Key, Kind, Place, Span, Tag};
 pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_WRITE_BYTES, max_value_bytes};
 pub use part::{Items, Part};
 pub use prefetch::prefetch;
-pub use record::{Op, Origin, Record, Salvage, Write};
+pub use record::{Discard, Op, Origin, Record, Salvage, Write};
 pub use set::Adds;
 pub use value::{Selector, Value};
 pub use versions::Versions;

@@ -35,6 +35,18 @@ pub enum Op {
     DiscardThrough(Time, Box<[Span]>),
     /// An operator makes some spans go on from rows that stores have set aside. No two overlap.
     Salvage(Box<[Salvage]>),
+    /// A [`Op::DiscardThrough`] by whose time `import` had taken effect. Any later record of that or of an earlier
+    /// import is a repeat.
+    DiscardAfterImport { import: Time, through: Time, spans: Box<[Span]> },
+}
+
+/// What a record gives up: all that was written to some spans until a time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Discard<'a> {
+    pub spans: &'a [Span],
+    pub through: Time,
+    /// The id of the last import that is known to have taken effect by then.
+    pub last_import: Option<Time>,
 }
 
 /// One store's rows take the place of whatever any other has in some spans. Ledgers have the later records.
@@ -105,7 +117,9 @@ impl Op {
             | Op::ReviseSeen(json, _)
             | Op::AssignField(_, Some(json)) => json.len(),
             Op::Append { entry, .. } => entry.len(),
-            Op::Discard(spans) | Op::DiscardThrough(_, spans) => size_of_val(&**spans),
+            Op::Discard(spans) | Op::DiscardThrough(_, spans) | Op::DiscardAfterImport { spans, .. } => {
+                size_of_val(&**spans)
+            }
             Op::Salvage(salvages) => salvages.iter().map(|it| 24 + size_of_val(&*it.spans)).sum(),
             _ => 0,
         };
@@ -136,6 +150,15 @@ impl Write {
     /// The one write of a record that gives up what was written to some spans until `through`.
     pub fn discard_through(through: Time, spans: Box<[Span]>) -> Write {
         Write { family: Family(0), op: Op::DiscardThrough(through, spans), ids: SmallVec::new() }
+    }
+
+    /// The same, if `import` is the id of the last import that had taken effect by then.
+    pub fn discard_after_import(import: Time, through: Time, spans: Box<[Span]>) -> Write {
+        Write {
+            family: Family(0),
+            op: Op::DiscardAfterImport { import, through, spans },
+            ids: SmallVec::new(),
+        }
     }
 
     /// The one write of a record that makes some spans go on from rows that are set aside.
@@ -200,14 +223,17 @@ impl Record {
         }
     }
 
-    /// The spans that this record gives up, and the time up to which it does, if it is such a record.
-    pub fn discarded(&self) -> Option<(&[Span], Time)> {
-        let time = self.stamp().time();
-        match &self.writes[..] {
-            [Write { op: Op::Discard(spans), .. }] => Some((spans, time)),
-            [Write { op: Op::DiscardThrough(through, spans), .. }] => Some((spans, time.min(*through))),
-            _ => None,
-        }
+    /// What this record gives up, if it is such a record.
+    pub fn discarded(&self) -> Option<Discard<'_>> {
+        let (spans, through, last_import) = match &self.writes[..] {
+            [Write { op: Op::Discard(spans), .. }] => (spans, Time::MAX, None),
+            [Write { op: Op::DiscardThrough(through, spans), .. }] => (spans, *through, None),
+            [Write { op: Op::DiscardAfterImport { import, through, spans }, .. }] => {
+                (spans, *through, Some(*import))
+            }
+            _ => return None,
+        };
+        Some(Discard { spans, through: through.min(self.stamp().time()), last_import })
     }
 
     /// The rows that this record salvages, if it is such a record.

@@ -285,7 +285,7 @@ impl History {
         if let Some(id) = record.import() {
             return self.note_import(id, record.stamp().time());
         }
-        if let Some((spans, through)) = record.discarded() {
+        if let Some(lattice::Discard { spans, through, .. }) = record.discarded() {
             return self.losses.note_discard(spans, through, record.stamp().time());
         }
         if let Some(salvages) = record.salvaged() {

@@ -70,7 +70,13 @@ impl Room {
             // Ledgers do not trim until what is lost has been given up.
             _ if matches!(
                 writes,
-                [Write { op: Op::Discard(_) | Op::DiscardThrough(..) | Op::Salvage(_), .. }]
+                [Write {
+                    op: Op::Discard(_)
+                        | Op::DiscardThrough(..)
+                        | Op::DiscardAfterImport { .. }
+                        | Op::Salvage(_),
+                    ..
+                }]
             ) =>
             {
                 true

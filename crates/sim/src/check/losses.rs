@@ -24,8 +24,8 @@ pub fn check(model: &Model) -> Verdict {
             if let Some(other) = other.filter(|_| key.as_deref().is_none_or(is_rightly_dated)) {
                 return Err(format!("request {request} is applied at {other:?} and at {stamp:?}"));
             }
-        } else if let Some(copy) = losses.copies.iter().find(|copy| copy.contains(stamp, id)) {
-            return Err(format!("{id} has lost {}, in spite of {copy:?}", model.describe(record)));
+        } else if let Some(copy) = losses.copy_of(stamp, family.stored(), id) {
+            return Err(format!("{family:?} {id} has lost {}, in spite of {copy:?}", model.describe(record)));
         }
     }
     // A record that no follower was sent before the harm has no known stamp.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use causal::{LedgerId, Stamp, Time};
 use lattice::spans::Spans;
-use lattice::{Place, Salvage, Span};
+use lattice::{Family, Place, Salvage, Span};
+use store::Unreadable;
 use wire::map::Map;
 use wire::message::replicate::Stretch;
 
@@ -17,6 +18,8 @@ pub struct Losses {
     pub clocks_set: Duration,
     /// What some disk is known to have had after the harm.
     pub copies: Vec<Portion>,
+    /// The same for the sound keys of damaged ids, each with its family.
+    pub sound_keys: Vec<(Family, Portion)>,
     given_up: Vec<Portion>,
     /// The records that ledgers have lost, whatever stores kept of them.
     lost: Vec<Portion>,
@@ -64,6 +67,25 @@ impl Losses {
         }
     }
 
+    /// A copy that some disk had of a record's writes to a key.
+    pub fn copy_of(&self, stamp: Stamp, family: Family, id: &str) -> Option<&Portion> {
+        let keys = self.sound_keys.iter().filter(|(its, _)| *its == family).map(|(_, copy)| copy);
+        self.copies.iter().chain(keys).find(|copy| copy.contains(stamp, id))
+    }
+
+    /// Notes the copies in one store's `rows`, but for what is damaged there.
+    pub fn note_copies(&mut self, rows: Vec<Portion>, damage: &Unreadable) {
+        for row in rows {
+            for &(place, _, family) in
+                damage.sound_keys.iter().filter(|(place, ..)| row.spans.contains(*place))
+            {
+                let spans = Span { first: place, last: place }.into();
+                self.sound_keys.push((family, Portion { spans, ..row.clone() }));
+            }
+            self.copies.push(Portion { spans: row.spans.difference(&damage.spans), ..row });
+        }
+    }
+
     pub fn has_salvages(&self) -> bool {
         !self.salvages.is_empty()
     }
@@ -89,18 +111,15 @@ impl Losses {
         self.settled = self.settled.max(time);
     }
 
-    /// When the last import took effect, to one who knows only of some of the records. Keys that are given up
-    /// keep nothing older.
-    fn last_import(&self, is_known: impl Fn(Time) -> bool) -> Time {
-        let firsts = self.imports.values().filter_map(|records| records.iter().find(|&&it| is_known(it)));
-        firsts.copied().max().unwrap_or_default()
+    /// When the last import took effect. Keys that are given up keep nothing older.
+    fn last_import(&self) -> Time {
+        self.imports.values().filter_map(BTreeSet::first).copied().max().unwrap_or_default()
     }
 
     /// Notes a record at `time` that gives up some spans.
     pub(super) fn note_discard(&mut self, spans: &[Span], through: Time, time: Time) {
-        let is_lost = |time| self.lost.iter().any(|it| it.ledger == Some(0) && it.stretch.contains(time));
-        let older = Portion::until(through.max(self.last_import(|time| time > through && !is_lost(time))));
-        // What the ledgers have lost cannot be replayed, though the rows had kept it.
+        let older = Portion::until(through.max(self.last_import()));
+        // What the ledgers have lost cannot be replayed. No disk may have had it, which is checked.
         for portion in self.lost.clone().into_iter().chain([older]) {
             self.give_up(Portion { spans: spans.iter().copied().collect(), ..portion }, time);
         }
@@ -108,8 +127,7 @@ impl Losses {
 
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
         for salvage in salvages {
-            let discard_through =
-                salvage.discard_through.map(|through| through.max(self.last_import(|_| true)));
+            let discard_through = salvage.discard_through.map(|through| through.max(self.last_import()));
             let salvage = Salvage { discard_through, ..salvage.clone() };
             if !self.salvages.contains(&salvage) {
                 self.salvages.push(salvage);

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Time, View};
+use lattice::spans::Spans;
 use lattice::{Span, Write};
-use store::Lost;
+use store::{Lost, Unreadable};
 use wire::loss::Settlement;
 use wire::map::{Map, Role};
 use wire::message::admin::{Admin, Command, Reply, Status};
@@ -109,7 +110,10 @@ impl Simulation {
 
         // A store that is down while a loss is settled gives way to those that are up.
         let is_rough = self.random.one_in(3);
-        let mut copies = self.cluster.synced_rows(|node| !is_rough && !victims.contains(&node));
+        let rows_of =
+            |store| self.cluster.synced_rows(|node| node == store && !is_rough && !victims.contains(&node));
+        let (rows, mut copies) =
+            (Vec::from_iter(stores.iter().map(|&store| (store, rows_of(store)))), Vec::new());
         for (ledger, members) in (0..).zip(&members) {
             if members.iter().any(|node| !victims.contains(node) && !others.contains(node)) {
                 copies.push(Portion { ledger: Some(ledger), ..Portion::until(Time::MAX) });
@@ -133,10 +137,13 @@ impl Simulation {
             }
         }
         let has_damage = self.random.one_in(4);
-        match has_damage {
-            true => self.damage_a_value(&stores),
-            false => self.cluster.history.borrow_mut().losses.copies.extend(copies),
+        if has_damage {
+            self.damage_a_value(&stores);
         }
+        // Ledgers have trimmed the older writes of the ids that are damaged.
+        let damaged = self.note_copies(rows);
+        let copies = copies.into_iter().map(|it| Portion { spans: it.spans.difference(&damaged), ..it });
+        self.cluster.history.borrow_mut().losses.copies.extend(copies);
 
         self.wait(OPERATOR_ARRIVES);
         self.cluster.recover_as_advised();
@@ -179,7 +186,9 @@ impl Simulation {
         self.cluster.world.note(format_args!("a loss: the store of node {store}"));
         self.cluster.kill(store);
         self.cluster.nodes[store].disks.iter().for_each(|disks| disks.store.wipe());
-        self.cluster.history.borrow_mut().losses.copies.clear();
+        let losses = &mut self.cluster.history.borrow_mut().losses;
+        losses.copies.clear();
+        losses.sound_keys.clear();
         true
     }
 
@@ -188,19 +197,35 @@ impl Simulation {
         let length = self.random.millis(100..2500);
         self.pass(length);
         self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
-        let mut harmed = self.cluster.nodes_with(Role::Store);
+        let stores = self.cluster.nodes_with(Role::Store);
+        let mut harmed = stores.clone();
         self.random.shuffle(&mut harmed);
         harmed.truncate(harmed.len() - self.random.pick(&[0, 0, 1, 2]));
-        let intact = self.cluster.synced_rows(|node| !harmed.contains(&node));
-        let intact = intact.into_iter().map(|it| Portion { spans: it.spans, ..Portion::until(Time::MAX) });
-        self.cluster.history.borrow_mut().losses.copies.extend(intact);
+        // The ledgers have whatever the rows lack.
+        let rows_of = |store| {
+            let rows = self.cluster.synced_rows(|node| node == store).into_iter();
+            rows.map(|it| Portion { spans: it.spans, ..Portion::until(Time::MAX) }).collect()
+        };
+        let rows = Vec::from_iter(stores.iter().map(|&store| (store, rows_of(store))));
         self.damage_a_value(&harmed);
+        self.note_copies(rows);
 
         if self.random.one_in(2) {
             self.wait(AFTERMATH);
             self.disturb(|this| drop(this.give_up_rows()));
         }
         self.give_up_all_damage()
+    }
+
+    /// Notes what each store's disk can still give of its `rows`. Returns the places at which any is damaged.
+    fn note_copies(&mut self, rows: Vec<(usize, Vec<Portion>)>) -> Spans {
+        let mut damaged = Spans::default();
+        for (node, rows) in rows {
+            let damage = Unreadable::on(&self.cluster.nodes[node].disks.as_ref().expect("it stores").store);
+            self.cluster.history.borrow_mut().losses.note_copies(rows, &damage);
+            damaged = damaged.union(&damage.spans);
+        }
+        damaged
     }
 
     /// Flips a bit of one value on each of these stores, and sometimes more.
@@ -282,7 +307,7 @@ impl Simulation {
         for write in lost.remedy(through).writes {
             time = self.append(write, time)?;
         }
-        while !lost.is_over(&self.status()?, time) {
+        while lost.left_by_remedy(&self.status()?, time).is_none() {
             if self.now() > deadline + TO_REPAIR {
                 return Err("the stores do not empty what was given up".into());
             }

@@ -1,12 +1,13 @@
 //! Which keys have no good copy, by what the stores last told a controller.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use causal::Time;
 use lattice::{Place, Salvage, Span, Write};
 use wire::map::{NodeId, Role};
 use wire::message::admin::Status;
-use wire::message::control::{Detail, Flaw, Salvageable};
+use wire::message::control::{Detail, Flaw, Imported, Salvageable};
 
 use lattice::spans::Spans;
 
@@ -30,6 +31,10 @@ pub struct Lost {
     in_pieces: Spans,
     /// The rows that can be salvaged, by store. The best come first.
     salvageable: Vec<(NodeId, Salvageable)>,
+    /// The last import that some store knows to have taken effect, and whether a ledger has lost its record.
+    last_import: Option<(Imported, bool)>,
+    /// Every store that lacks anything has heeded the remedies up to this time.
+    frontier: Time,
 }
 
 /// How the cluster can go on without what is lost.
@@ -46,7 +51,7 @@ impl Lost {
         let (mut missing, mut rereads, mut whole) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let (mut files, mut unusable, mut in_pieces, mut salvageable) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let mut untold = Vec::new();
+        let (mut untold, mut imports, mut frontier) = (Vec::new(), Vec::new(), Time::MAX);
         for store in status.roles.iter().filter(|role| role.role == Role::Store && role.up) {
             if let (Some(report), Detail::Store(ranges)) = (&store.report.missing, &store.report.detail) {
                 missing.insert(store.node, Spans::from_iter(report.spans.iter().copied()));
@@ -59,6 +64,10 @@ impl Lost {
                 in_pieces
                     .extend(Spans::from_iter(report.unusable.iter().copied()).difference(&complete).iter());
                 untold.extend(&report.untold);
+                imports.extend(report.last_import);
+                if !report.spans.is_empty() {
+                    frontier = frontier.min(report.frontier);
+                }
                 whole.extend(&report.strays);
                 whole.extend(ranges.iter().filter(|range| range.durable.is_some()).map(|range| range.span));
             }
@@ -77,8 +86,14 @@ impl Lost {
         // Newer rows have more of what a ledger lost. After a fork they lack more of the branch that goes on.
         salvageable
             .sort_by_key(|(_, it)| (it.flaw, if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 }));
+        // A store that began with nothing after an import's record has taken a repeat for that.
+        let last_import = imports.into_iter().max_by_key(|import| (import.id, Reverse(import.time)));
+        let is_lost =
+            |time| status.map.lost_records().any(|(ledger, loss)| ledger == 0 && loss.contains(time));
         Lost {
             spans,
+            last_import: last_import.map(|import| (import, is_lost(import.time))),
+            frontier,
             untold: untold.into_iter().collect(),
             salvageable,
             in_pieces: in_pieces.into_iter().collect(),
@@ -117,8 +132,17 @@ impl Lost {
             || !self.in_pieces.intersection(&self.spans).is_empty()
             || self.salvageable.iter().any(is_too_old);
         let salvage = (!salvages.is_empty()).then(|| Write::salvage(salvages.into()));
-        let discard = (!rest.is_empty()).then(|| Write::discard_through(trimmed, rest.iter().collect()));
+        let discard = (!rest.is_empty()).then(|| self.discard(trimmed, rest.iter().collect()));
         Remedy { writes: salvage.into_iter().chain(discard).collect(), may_erase_sound_rows }
+    }
+
+    /// Gives up `spans`, but for the records after `trimmed`. Their replay must begin afresh at the last import, and at
+    /// no repeat of it. So the record names an import that the replay would not meet (rule 210).
+    pub(crate) fn discard(&self, trimmed: Time, spans: Box<[Span]>) -> Write {
+        match self.last_import.filter(|&(import, is_lost)| is_lost || import.time <= trimmed) {
+            Some((import, _)) => Write::discard_after_import(import.id, trimmed.max(import.time), spans),
+            None => Write::discard_through(trimmed, spans),
+        }
     }
 
     /// The places that a remedy is for.
@@ -151,8 +175,9 @@ impl Lost {
         self.spans.iter().map(Span::fraction).sum()
     }
 
-    /// Whether these places can be read again, by a `status` from after the last record of their remedy, at `time`.
-    pub fn is_over(&self, status: &Status, time: Time) -> bool {
+    /// What has come of the remedy for these places, whose last record was at `time`: those that are lost still, as the
+    /// rows that it chose have proved damaged or too old. It is `None` until the others can be read again (rule 212).
+    pub fn left_by_remedy(&self, status: &Status, time: Time) -> Option<Spans> {
         let reports =
             status.roles.iter().filter(|role| role.up).filter_map(|role| match &role.report.detail {
                 Detail::Store(ranges) => Some(ranges),
@@ -160,10 +185,14 @@ impl Lost {
             });
         let whole = reports.flatten().filter(|range| range.durable >= Some(time)).map(|range| range.span);
         // A range with other damage is not whole, and its replicas then say only that these are not missing.
-        let lost = Lost::of(status).spans;
+        let Lost { spans: lost, frontier, unheard, .. } = Lost::of(status);
         let damaged = status.map.ranges.iter().map(|range| range.span).filter(|&span| lost.overlaps(span));
         let told = self.told();
-        told.intersection(&lost).is_empty() && told.difference(&whole.chain(damaged).collect()).is_empty()
+        let left = told.intersection(&lost);
+        // A store that has stopped since may be the one whose rows were chosen.
+        let is_current =
+            left.is_empty() || frontier >= time && unheard.iter().all(|it| self.unheard.contains(it));
+        (is_current && told.difference(&whole.chain(damaged).collect()).is_empty()).then_some(left)
     }
 
     /// Narrows both to what has been lost in every report since this one, as only that has been read again. Returns

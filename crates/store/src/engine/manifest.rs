@@ -77,6 +77,13 @@ struct SecondAppendix {
     roster_checksums: BTreeMap<u64, u64>,
 }
 
+/// It follows the second in the same way.
+#[derive(Default, Serialize, Deserialize)]
+struct ThirdAppendix {
+    /// For each entry of `set_aside`.
+    last_imports: Vec<Option<Time>>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct ListedSetAside {
     spans: Spans,
@@ -150,8 +157,10 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
             .filter_map(|it| Some((it.number, it.roster_checksum?)))
             .collect(),
     };
+    let third =
+        ThirdAppendix { last_imports: version.set_aside.iter().map(|kept| kept.last_import).collect() };
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest, appendix, second), 0, shared.sector);
+    put_twice(&mut bytes, &(FORMAT, manifest, appendix, second, third), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -198,7 +207,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
     }
     let ((_, mut manifest), is_sound) = take_either::<(Format, Manifest)>(bytes.clone()).ok_or(failure)?;
-    let (mut appendix, SecondAppendix { standings, unproven, roster_checksums }) =
+    let (mut appendix, SecondAppendix { standings, unproven, roster_checksums }, third) =
         take_appendices(bytes).unwrap_or_default();
     appendix.lineage.unproven = unproven;
     manifest.addresses().for_each(|it| it.roster_checksum = roster_checksums.get(&it.number).copied());
@@ -238,7 +247,17 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         let newest = appendix.newest_set_aside.get(index).cloned();
         let newest = newest.unwrap_or_else(|| Newest::all(base.unwrap_or_default()));
         let standing = standings.get(index).copied().unwrap_or_default();
-        version.set_aside.push(SetAside { spans, base, given_up, standing, newest, runs, files });
+        let last_import = third.last_imports.get(index).copied().flatten();
+        version.set_aside.push(SetAside {
+            spans,
+            base,
+            given_up,
+            last_import,
+            standing,
+            newest,
+            runs,
+            files,
+        });
     }
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
@@ -286,11 +305,15 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
 }
 
 /// What follows the manifest in its file, as far as the build that wrote it went.
-fn take_appendices(bytes: Bytes) -> Option<(Appendix, SecondAppendix)> {
-    if let Some(((.., appendix, second), _)) = take_either::<(Format, Manifest, _, _)>(bytes.clone()) {
-        return Some((appendix, second));
+fn take_appendices(bytes: Bytes) -> Option<(Appendix, SecondAppendix, ThirdAppendix)> {
+    if let Some(((.., appendices), _)) = take_either::<(Format, Manifest, _)>(bytes.clone()) {
+        return Some(appendices);
     }
-    take_either::<(Format, Manifest, _)>(bytes).map(|((.., appendix), _)| (appendix, Default::default()))
+    if let Some(((.., appendix, second), _)) = take_either::<(Format, Manifest, _, _)>(bytes.clone()) {
+        return Some((appendix, second, Default::default()));
+    }
+    take_either::<(Format, Manifest, _)>(bytes)
+        .map(|((.., appendix), _)| (appendix, Default::default(), Default::default()))
 }
 
 /// The tables that do not open or have lost a piece of their index, of some rows that were set aside.
@@ -453,7 +476,7 @@ mod tests {
     fn a_manifest_that_ends_with_its_first_appendix_is_read_in_full() {
         let (disk, all) = (MemoryDisk::default(), Spans::from(Span::ALL));
         let engine = Engine::open(&disk, 0).unwrap();
-        engine.commit(|version| version.give_up(&all, &all, Time(1), Time(2))).unwrap();
+        engine.commit(|version| version.give_up(&all, &all, Time(1), None, Time(2))).unwrap();
         let folder = &engine.shared.folder;
         let file = folder.open(NAME).unwrap().unwrap();
         let (start, _) = take_either::<(Format, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();

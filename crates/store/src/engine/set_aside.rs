@@ -86,6 +86,8 @@ pub struct SetAside {
     pub base: Option<Time>,
     /// The time of the record that gave up all until `base`, if that is why there are no rows.
     pub given_up: Option<Time>,
+    /// That record's [`lattice::Discard::last_import`].
+    pub last_import: Option<Time>,
     pub standing: Standing,
     pub newest: Newest,
     /// Newest first. Only what lies in `spans` counts.
@@ -106,7 +108,7 @@ impl SetAside {
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
         let newest = Newest::all(base.unwrap_or_default());
         let (standing, files) = (Standing::Agreed, files.into_values().collect());
-        SetAside { spans, base, given_up: None, standing, newest, runs, files }
+        SetAside { spans, base, given_up: None, last_import: None, standing, newest, runs, files }
     }
 
     /// The time after which it needs the ledgers' records, if it can be brought up to date.

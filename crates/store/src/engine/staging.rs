@@ -6,6 +6,7 @@ use std::sync::Arc;
 use causal::{Stamp, Time};
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
+use wire::message::control::Imported;
 
 use super::version::Run;
 use crate::import::Progress;
@@ -89,6 +90,11 @@ impl Imports {
     /// When an import took effect, if it is known to have.
     pub fn time_of(&self, id: Time) -> Option<Time> {
         self.0.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| self.0[at].1)
+    }
+
+    /// The one that began last.
+    pub fn last(&self) -> Option<Imported> {
+        self.0.last().map(|&(id, time)| Imported { id, time })
     }
 
     /// Learns of imports' records. If an import has several, the first counts.

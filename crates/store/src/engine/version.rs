@@ -272,10 +272,17 @@ impl Version {
 
     /// Drops all that it has in `spans`, for a record at `time` that gives up what was written until `through`. In the
     /// part that is `held`, it sets aside no rows as those of that moment. They are brought up to date like any others.
-    pub fn give_up(&mut self, spans: &Spans, held: &Spans, through: Time, time: Time) {
+    pub fn give_up(
+        &mut self,
+        spans: &Spans,
+        held: &Spans,
+        through: Time,
+        last_import: Option<Time>,
+        time: Time,
+    ) {
         self.remove(spans);
         let empty = SetAside::new(spans.intersection(held), Some(through), &[]);
-        self.set_aside.push(SetAside { given_up: Some(time), ..empty });
+        self.set_aside.push(SetAside { given_up: Some(time), last_import, ..empty });
     }
 
     /// Sets aside all its rows, as a branch of a ledger that they follow has been given up.

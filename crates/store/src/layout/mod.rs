@@ -50,9 +50,12 @@ pub fn counts(write: &Write) -> bool {
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
         // The write of a bulk record has no ids.
-        Op::Append { .. } | Op::Import(_) | Op::Discard(_) | Op::DiscardThrough(..) | Op::Salvage(_) => {
-            Kind::Feed
-        }
+        Op::Append { .. }
+        | Op::Import(_)
+        | Op::Discard(_)
+        | Op::DiscardThrough(..)
+        | Op::DiscardAfterImport { .. }
+        | Op::Salvage(_) => Kind::Feed,
     };
     // Executors refuse longer names. One that got through must not stop every replica at once.
     kind == write.family.kind() && write.op.element().is_none_or(|name| fits(name))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causal::{Stamp, Time, View};
 use follow::{Identity, Uplink};
-use lattice::{Origin, Place, Record, Span, Write};
+use lattice::{Discard, Origin, Place, Record, Span, Write};
 use wire::loss::Loss;
 use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
 use wire::message::admin::{Admin, Command, Edit, Reply, Status};
@@ -87,8 +87,8 @@ impl Machine for Ledger {
                 self.records.extend(self.extra_writes.pop().map(|write| {
                     let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
                     let record = Record { origin, writes: vec![write] };
-                    let (discarded, through) = record.discarded().unwrap_or_default();
-                    self.model.discards.extend(discarded.iter().map(|&span| (self.closed, through, span)));
+                    let Discard { spans, through, .. } = record.discarded().unwrap_or_default();
+                    self.model.discards.extend(spans.iter().map(|&span| (self.closed, through, span)));
                     Arc::new(record)
                 }));
             }

@@ -533,10 +533,8 @@ fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
     assert_eq!(sound, whole, "the sound key lacks the write");
 }
 
-/// A replay knows of an import only by its record.
 #[test]
-#[should_panic(expected = "the write is back")]
-fn known_issue_a_discard_undoes_an_import_that_stores_had_kept_of_a_loss() {
+fn rule_210_a_discard_keeps_nothing_from_before_an_import_whose_record_is_lost() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.with_ledger(|ledger| ledger.trims = false);
     put_extra(&mut cluster, &["deleted"]);
@@ -545,9 +543,63 @@ fn known_issue_a_discard_undoes_an_import_that_stores_had_kept_of_a_loss() {
     cluster.run(seconds(1));
     keep_a_lost_write(&mut cluster, Write::import(id));
     assert_eq!(has_value(&mut cluster, "deleted"), Some(false));
-    let discard =
-        Write::discard_through(cluster.ledger().trimmed, [Span { first: place, last: place }].into());
+    let spans = [Span { first: place, last: place }].into();
+    let discard = Lost::of(&cluster.status()).discard(cluster.ledger().trimmed, spans);
     cluster.with_ledger(|ledger| ledger.extra_writes = vec![discard]);
     cluster.run(seconds(4));
     assert!(!has_value(&mut cluster, "deleted").unwrap(), "the write is back");
+}
+
+/// The range's three disks are lost, so only other stores remember the import. Its record is trimmed, and a repeat is not.
+#[test]
+fn rule_210_replicas_that_never_saw_an_import_know_its_repeat_through_restarts() {
+    for seed in super::faults::seeds(4) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 6, 6);
+        let (mut random, id) = (cluster.world.random().fork(), cluster.ledger().closed);
+        (0..6).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+        cluster.with_ledger(|ledger| (ledger.is_idle, ledger.extra_writes) = (true, vec![Write::import(id)]));
+        cluster.world.run_for(seconds(5));
+        cluster.with_ledger(|ledger| ledger.trims = false);
+        put_unread(&mut cluster, &["deleted"]);
+        cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::import(id)]);
+        cluster.world.run_for(seconds(1));
+        let replicas = cluster.map().range_of(Place::of("deleted")).unwrap().replicas.clone();
+        let replicas = Vec::from_iter(replicas.iter().map(|&node| node as usize - 1));
+        replicas.iter().for_each(|&store| restart(&mut cluster, store, MemoryDisk::wipe));
+        cluster.world.run_for(seconds(2));
+        recover(&mut cluster);
+        for &store in &replicas {
+            cluster.world.run_for(random.millis(5..30));
+            restart(&mut cluster, store, |_| {});
+        }
+        for _ in 0..2 {
+            cluster.world.run_for(seconds(4));
+            recover_if_all_are_heard(&mut cluster);
+        }
+        assert_eq!(has_value(&mut cluster, "deleted"), Some(true));
+        assert_eq!(cluster.problems(), [""; 0]);
+    }
+}
+
+/// Nothing reads the rows that are set aside, until they have been chosen.
+#[test]
+fn rule_212_a_remedy_ends_though_the_rows_that_it_chose_prove_damaged() {
+    let mut cluster = with_the_store_ahead_lost();
+    (1..3).for_each(|store| assert!(cluster.stores[store].1.corrupt_text(b"value of old.") > 0));
+    let place = Place::of("old");
+    let mut left = Vec::new();
+    while left.last().is_none_or(|it: &Spans| !it.is_empty()) {
+        assert!(left.len() < 4, "{left:?}");
+        let before = cluster.status();
+        recover(&mut cluster);
+        let time = Time(cluster.ledger().closed.0 + 1);
+        assert_eq!(Lost::of(&before).left_by_remedy(&before, time), None);
+        let outcome = (0..200).find_map(|_| Lost::of(&before).left_by_remedy(&cluster.status(), time));
+        left.push(outcome.expect("`hence storage recover` would wait for ever"));
+        cluster.world.run_for(seconds(3));
+    }
+    assert!(left[0].contains(place));
+    assert_eq!(has_value(&mut cluster, "old"), Some(false));
+    assert_eq!(cluster.problems(), [""; 0]);
 }

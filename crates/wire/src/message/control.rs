@@ -164,6 +164,17 @@ pub struct Missing {
     pub is_settling: bool,
     /// The part of the spans in which it will tell a lost table's ids from the others, once those before are whole.
     pub untold: Vec<Span>,
+    /// It has heeded every discard and salvage up to this time.
+    pub frontier: Time,
+    /// The last import that it knows to have taken effect.
+    pub last_import: Option<Imported>,
+}
+
+/// An import, and when it took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Imported {
+    pub id: Time,
+    pub time: Time,
 }
 
 /// Rows that a store has set aside, as they were at `base`.
