@@ -30,3 +30,9 @@ With a cache of 2 MB the 300,000 reads were answered, and a counter that their m
 
 **What stays.** The last run counts even if it has missed (the two tests named `known_issue_a_call_that_still_misses…`). A function that reads millions of cold keys
 and one that reads new keys for ever are alike for as many runs as fit in a request, and the second must get its 422.
+
+**A second attempt** refused the request, to be retried, whenever the last run had missed and broken a limit. Both of those tests then got a retryable answer, but so did every endless reader
+(`a_function_that_misses_without_end…`, `one_that_gets_further_in_each_run…` and `a_call_cannot_hold_copies_without_bound` failed). One that makes up its keys would be retried for ever, so it was undone.
+No rule can do both: `for (let n = 0; n < last; n++)` around a read or a memo is the same to an executor whether `last` is a million or `Infinity`, until it has got there.
+Only a limit on how many keys and memos a call may read would make the outcome the same when cold and warm, and that would refuse warm calls which work today.
+Slow storage or a crowded executor uses up the 5 s sooner, and so lowers the size at which this shows.

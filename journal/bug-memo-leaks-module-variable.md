@@ -50,7 +50,7 @@ Code reaches built-ins without naming them, and code that is compiled in a run w
 Only an ordinary object's properties, prototype and extensibility need it, which the engine writes in seven places. The first write to a built-in begins a new epoch, and from then on
 it is compared like any object that a memo reaches, with all that it holds. So a polyfill's own state is watched, and one that is installed at load costs no results. A run that compiles code is not kept.
 
-Reading the comparison again found more that it missed, each of which gave a stale result: a property's attributes and setter, `RegExp.prototype.compile`, a revoked proxy,
+Reading the comparison again found more that it missed, each of which gave a stale result: a property's attributes and setter, `RegExp.prototype.compile`, a revoked proxy, a `DisposableStack`,
 a property of one of Hence's own functions, and the global object's prototype. Those are compared now.
 
 **Tests.** `a_result_follows_changes_to_what_its_code_does_not_name`; `a_change_to_any_built_in_has_a_memo_run_again`, which walks them all, and found five that the first version of the barrier missed; and

@@ -26,3 +26,6 @@ Only a guard could tell it: a function sees one snapshot, and in the loser's the
 does not hold the guard, and beside the new function it still won or lost unawares in 11 races of 20. So the race ends only if `archive` is taken away from its callers, and the attempt was dropped.
 
 The authors of replies are taken on the word of whoever holds the app's key. That is no bug: so is `user` in every function, and the same key may `reply` as anyone.
+
+**No fix within the app is left.** A request that saves its writes gets a 200, and without a guard the loser's run is that of a batch with no rival, which must be saved. So the loser can be told only
+by a guard, which a running cluster refuses under this name, or by a second request, which its callers would have to send. They can do that today: the same batch under a new key gets a 422 if another user won.

@@ -119,6 +119,12 @@ static bool list_object(struct Listing *list, JSObject *object) {
     case JS_CLASS_PROXY:
         list_value(list, js_int32(object->u.proxy_data->is_revoked));
         return true;
+    case JS_CLASS_DISPOSABLE_STACK:
+    case JS_CLASS_ASYNC_DISPOSABLE_STACK: {
+        JSDisposableStack *stack = object->u.opaque;
+        list_value(list, js_int32(stack && !stack->disposed ? stack->resource_count : -1));
+        return true;
+    }
     case JS_CLASS_PROMISE:
         list_value(list, js_int32(object->u.promise_data->promise_state));
         return true;

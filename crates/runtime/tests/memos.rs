@@ -142,6 +142,7 @@ fn a_result_follows_changes_to_what_its_code_does_not_name() {
         ("", "globalThis.s = who", "(() => {}).constructor('return this.s')()"),
         ("", "Object.setPrototypeOf(globalThis, { s: who })", "s"),
         ("Object.prototype.__defineGetter__('s', function () { return this.t })", "globalThis.t = who", "s"),
+        ("const s = new DisposableStack", "who == 2 && s.dispose()", "1 + s.disposed"),
         ("const s = /a/", "s.compile(who)", "+s.source"),
         (
             "const s = { a: 0 }",
