@@ -56,4 +56,4 @@ a property of one of Hence's own functions, and the global object's prototype. T
 **Tests.** `a_result_follows_changes_to_what_its_code_does_not_name`; `a_change_to_any_built_in_has_a_memo_run_again`, which walks them all, and found five that the first version of the barrier missed; and
 `results_are_kept_beside_polyfills_and_built_ins_that_are_put_back`.
 
-**Cost.** One test of a bit at each write to a property. A memo that calls `eval` or `new Function` in every run is never kept. Not measured in a release build.
+**Cost.** One test of a bit at each write to a property. A memo that calls `eval` or `new Function` in every run is never kept. In a debug build on a busy host, Murmurline's warm `timeline` went from 15.8 to 16.6 µs, and one whose reads all miss from 185 to 208. Apps that load core-js, es6-shim or reflect-metadata kept their results.

@@ -18,13 +18,18 @@ pub fn quote(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 
+/// The statement that throws as Node does for a module that is absent. `message` is an expression.
+pub fn throw_not_found(message: &str) -> String {
+    format!(r#"throw Object.assign(new Error({message}), {{ code: "MODULE_NOT_FOUND" }})"#)
+}
+
 pub fn required(name: &str) -> String {
     format!("{name}?require")
 }
 
 /// The code runs when it is first required, and again if it threw. Only hoisted declarations are used, so that holds
 /// even in the middle of a cycle. A file that may compute a name has a [`checker`](crate::unbundled).
-/// A `require.resolve` that finds a file has been replaced with its path by now.
+/// A `require.resolve` of a literal name has been replaced with its outcome by now.
 pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
     let Module { name, code, mappings } = &file.module;
     let script = Module {
@@ -44,6 +49,7 @@ pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
         imports += &format!("import {{ check }} from {};\n", quote(&checker.name));
         check = format!("check({}, name);", quote(name));
     }
+    let not_found = throw_not_found(r#"`cannot find module "${name}"`"#);
     let code = format!(
         r#"import {{ __script }} from "hence";
 {imports}
@@ -53,7 +59,7 @@ function require(name) {{
 }}
 function resolve(name) {{
   {check}
-  throw Object.assign(new Error(`cannot find module "${{name}}"`), {{ code: "MODULE_NOT_FOUND" }});
+  {not_found};
 }}
 var module;
 export function load() {{

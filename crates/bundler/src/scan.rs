@@ -12,7 +12,7 @@ use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::semantic::{Scoping, SemanticBuilder};
 use oxc::span::GetSpan;
 
-use crate::commonjs::{MODULE_REQUIRE, quote};
+use crate::commonjs::{MODULE_REQUIRE, quote, throw_not_found};
 use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
 use crate::{Error, unbundled};
@@ -137,15 +137,17 @@ impl<'a> Scanner<'a, '_> {
         self.links.reexports.extend(self.required(expression));
     }
 
-    /// The path that `expression` gives, if it is a `require.resolve` of a literal name that means a file.
+    /// The code that stands for `expression`, if it is a `require.resolve` of a literal name.
     fn resolved(&self, expression: &Expression) -> Option<String> {
         let Expression::CallExpression(call) = expression else { return None };
         let [name] = &call.arguments[..] else { return None };
         if self.format == Format::Module || !self.is_global_member(&call.callee, "require", "resolve") {
             return None;
         }
-        let module = self.resolver.require(self.source.name, literal(name.as_expression()?)?).ok()?;
-        Some(format!("/{module}"))
+        Some(match self.resolver.require(self.source.name, literal(name.as_expression()?)?) {
+            Ok(module) => quote(&format!("/{module}")),
+            Err(problem) => format!("(() => {{ {} }})()", throw_not_found(&quote(&problem))),
+        })
     }
 
     /// Like a `require`, it may be on a path that is never taken, and fails only if it runs.
@@ -235,8 +237,8 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
 
     /// Packages ask this without checking that there is a `process`.
     fn visit_expression(&mut self, expression: &mut Expression<'a>) {
-        if let Some(path) = self.resolved(expression) {
-            *expression = snippet(self.allocator, &quote(&path), expression.span(), []);
+        if let Some(code) = self.resolved(expression) {
+            *expression = snippet(self.allocator, &code, expression.span(), []);
         }
         self.links.other_requires += match &*expression {
             Expression::Identifier(it) if it.name == "require" => 1,
