@@ -13,7 +13,7 @@ use std::time::Duration;
 use causal::{Time, View, rules};
 use lattice::{Json, Place, Span, Write};
 use wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
-use wire::map::{Map, NodeId, Range, Role};
+use wire::map::{App, Map, NodeId, Range, Role};
 use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::control::{Detail, Report};
 use wire::message::invoke::Outcome;
@@ -29,19 +29,19 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
     let (id, current) = (edit_id(edit), map.import.as_mut());
     match (edit, current) {
         (ImportEdit::Begin { app, name, parts, .. }, current) => {
+            let Some(known) = map.apps.get(app) else {
+                return Err(format!("there is no app named {app}: `hence deploy` it first"));
+            };
             if let Some(last) = current {
                 let is_same = (&last.app, &last.name) == (app, name);
                 if !last.is_over() {
                     let is_resumed = is_same && last.ends.len() == *parts as usize;
-                    return if is_resumed { Ok(()) } else { Err(in_the_way(last)) };
+                    return if is_resumed { resume(last, known) } else { Err(in_the_way(last)) };
                 }
                 if !last.precedes(id) || (is_same && !name.is_empty() && last.phase != Phase::Aborted) {
                     return Ok(());
                 }
             }
-            let Some(known) = map.apps.get(app) else {
-                return Err(format!("there is no app named {app}: `hence deploy` it first"));
-            };
             if !(1..=MAX_PARTS).contains(parts) || name.len() > MAX_NAME_BYTES {
                 return Err(format!(
                     "an import has up to {MAX_PARTS} parts, and a name of {MAX_NAME_BYTES} bytes"
@@ -72,6 +72,20 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
         },
         _ => Err("another import has taken the place of this one".into()),
     }
+}
+
+/// Takes in the families that have been deployed since it began. What stores have of the others was parsed as they were.
+fn resume(import: &mut Import, app: &App) -> Result<(), String> {
+    for (name, declared) in &app.manifest.families {
+        if import.families.entry(name.clone()).or_insert_with(|| declared.clone()) != declared {
+            return Err(format!(
+                "a deploy has changed the family {name} since this import began: `hence import {} --abort`, and \
+                 begin again",
+                import.app
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn edit_id(edit: &ImportEdit) -> Time {
