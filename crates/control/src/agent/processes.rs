@@ -9,6 +9,7 @@ use std::any::Any;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
@@ -45,7 +46,7 @@ pub struct Processes {
 
 impl Processes {
     /// Executors are run as `program executor --app APP --listen ADDRESS --cache ADDRESS`, with this
-    /// process's environment and standard error. `wake` gives the agent a turn.
+    /// process's name, environment and standard error. `wake` gives the agent a turn.
     pub fn spawn(program: PathBuf, equip: Equip, wake: impl Fn() + Send + 'static) -> io::Result<Processes> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), ORDERS)?;
@@ -177,6 +178,7 @@ impl Watcher {
         )?;
         let _equipment = (self.equip)(&launch.app, &socket)?;
         let child = Command::new(&self.program)
+            .arg0(std::env::args_os().next().unwrap_or_default())
             .args(["executor", "--app", &launch.app, "--listen", &launch.listen.to_string()])
             .args(["--cache", &launch.cache_server.to_string()])
             .stdin(OwnedFd::from(childs_end.try_clone()?))

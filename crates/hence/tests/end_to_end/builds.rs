@@ -2,8 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, succeeds};
 
 /// What a build with other messages opens a connection with.
 const OTHER_GREETING: &[u8] = b"hence\x02\x01\x02\x03\x04\x05\x06\x07\x08";
@@ -74,4 +75,19 @@ fn a_command_says_that_the_cluster_runs_another_build() {
     }
     assert!(cluster.run("status").contains("another build"));
     assert!(cluster.refuses("verify").contains("another build"));
+}
+
+#[test]
+fn executors_are_started_though_the_program_has_been_replaced() {
+    let cluster = Cluster::unstarted();
+    let (program, up) =
+        (cluster.scratch.path().join("hence"), cluster.command("up --detach --storage 3 --serving 1"));
+    // A file that this process had open for writing could not be run while another test was forking.
+    succeeds(Command::new("cp").arg(up.get_program()).arg(&program));
+    succeeds(Command::new(&program).args(up.get_args()).args(["--port", &cluster.ports.first.to_string()]));
+    std::fs::remove_file(&program).unwrap();
+    std::fs::write(&program, "another build").unwrap();
+    cluster.deploy_contract().call("nothing", serde_json::json!({})).ok();
+    let name = std::fs::read_to_string(format!("/proc/{}/comm", cluster.nodes("executor")[0].pid.unwrap()));
+    assert_eq!(name.unwrap(), "hence\n");
 }
