@@ -292,16 +292,15 @@ impl Fleet {
 
     fn assign(&mut self, map: &Map, slow: &SlowCaches, io: &mut dyn Io) {
         let now = io.now();
-        let usable = |node| map.nodes.get(node).is_some_and(|node| !node.draining || node.spare);
         let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
         let offer = |agent: &Agent| Offer::new(&agent.roll, agent.machine_busy);
-        let mut offers: BTreeMap<NodeId, Offer> =
-            present().filter(|(node, _)| usable(*node)).map(|(&node, agent)| (node, offer(agent))).collect();
-        // One that cannot start executors is left to go on trying only if there is no other.
-        let is_sound = |node: &NodeId| !self.agents[node].roll.is_failing;
-        if offers.keys().any(is_sound) {
-            offers.retain(|node, _| is_sound(node));
-        }
+        // One that cannot start executors, or is draining, is used only if there is none better.
+        let rank = |(node, agent): (&NodeId, &Agent)| {
+            map.nodes.get(node).map(|node| (agent.roll.is_failing, node.draining && !node.spare))
+        };
+        let best = present().filter_map(rank).min();
+        let usable = present().filter(|&it| rank(it).is_some_and(|rank| Some(rank) == best));
+        let mut offers: BTreeMap<NodeId, Offer> = usable.map(|(&node, agent)| (node, offer(agent))).collect();
         self.ejections.revise(&Vec::from_iter(offers.keys().copied()), slow, now);
         offers.retain(|&node, _| !self.ejections.contains(node));
 

@@ -308,3 +308,18 @@ fn an_agent_that_cannot_start_executors_gives_up_its_slots_until_it_can() {
         assert_eq!(cluster.launchers[0].0.lock().unwrap().running.len(), 1);
     }
 }
+
+#[test]
+fn draining_agents_run_executors_only_while_there_is_no_other() {
+    let mut cluster = Cluster::scaled(0, 0);
+    for node in 4..=6 {
+        cluster.edit(0, Edit::Drain { node, draining: true }).unwrap();
+    }
+    cluster.scale(3, 3);
+    cluster.load(0.0, ms(4000));
+    assert_eq!(cluster.roster().slots.iter().flatten().count(), 3);
+
+    cluster.edit(0, Edit::Drain { node: 4, draining: false }).unwrap();
+    cluster.load(0.0, ms(10_000));
+    assert_eq!((cluster.launchers[0].0.lock().unwrap().running.len(), cluster.running()), (3, 3));
+}

@@ -1,0 +1,12 @@
+# Draining the last machine for executors stopped apps from waking
+
+**How it showed.** `hence storage drain` of a cluster's only serving node failed, as that may not be removed, but left it draining. Its executors lived on, and no app could be given a new one.
+The same holds when the last node with executors is drained for its storage, or the others die during a drain.
+
+**Cause.** Controllers never gave a slot to a draining agent.
+
+**Fix.** A draining agent is used while no other is sound, as a draining store or relay is.
+
+**Test.** `draining_agents_run_executors_only_while_there_is_no_other`.
+
+**Cost.** Nothing.
