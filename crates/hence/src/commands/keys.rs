@@ -45,7 +45,9 @@ impl Key {
 
 /// The one that is kept in the cluster's folder, so that asking again does not grow the map.
 pub fn usual(cluster: &Cluster, map: &Map, app: &str) -> Result<String> {
-    let (keys, path) = (&app_named(map, app)?.keys, cluster.dir.join("keys").join(app));
+    // Names that begin with a dot are kept for other keys, such as the console's.
+    let file = app.strip_prefix('.').map_or(app.into(), |rest| format!("%2E{rest}"));
+    let (keys, path) = (&app_named(map, app)?.keys, cluster.dir.join("keys").join(file));
     let works = |text: &String| keys.iter().any(|key| blake3::hash(text.as_bytes()) == key.hash);
     if let Some(text) = std::fs::read_to_string(&path).ok().filter(works) {
         return Ok(text);

@@ -32,6 +32,17 @@ fn a_node_has_metrics_and_health_for_all_and_a_console_for_its_operator() {
 }
 
 #[test]
+fn no_apps_key_opens_the_console() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    let address = cluster.run("console");
+    let (node, key) = address.split_once("/#").unwrap();
+    let source = "import { query } from 'hence'; export const nothing = query(() => {});";
+    let client = cluster.deploy(&cluster.write_app(".console", source));
+    assert_eq!([&client.key, key].map(|key| fetch(&format!("{node}/api/status"), key).0), [401, 200]);
+    assert_eq!(cluster.run("key .console"), client.key);
+}
+
+#[test]
 fn a_request_is_traced_through_its_functions_misses_and_append() {
     let (cluster, collector) = (Cluster::unstarted(), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut up = cluster.command(&format!("up --detach --storage 3 --port {}", cluster.ports.first));
