@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use causal::Time;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use ureq::http::HeaderValue;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use wire::map::{App, Manifest, Role};
 use wire::message::admin::Status;
@@ -58,10 +60,10 @@ impl Call {
             "{app} has no function {function}; call one of {names}"
         );
         let key = super::keys::usual(cluster, &status.map, &app)?;
-        ensure!(
-            idempotency_key.as_ref().is_none_or(|key| !key.trim().is_empty()),
-            "the idempotency key is empty"
-        );
+        if let Some(key) = &idempotency_key {
+            ensure!(!key.trim().is_empty(), "the idempotency key is empty");
+            HeaderValue::from_bytes(key.as_bytes()).context("no header can hold the idempotency key")?;
+        }
         // A load balancer may have made attempts of its own, so only a gateway can say that a key was never used.
         let mut may_change_key = !may_be_retry && gateway.is_none();
         // A key that has no date would count as new once its receipt has gone.
@@ -69,6 +71,7 @@ impl Call {
         let (date, mut give_up) = (net::wall(), if may_be_retry { give_up_undated } else { GIVE_UP });
         let mut idempotency_key = idempotency_key.unwrap_or_else(|| uuid_v7(date));
         let session = cluster.dir.join("session");
+        let call_path = format!("call/{}", utf8_percent_encode(&function, NON_ALPHANUMERIC));
         let (http, gateways) = match gateway {
             Some(url) => (http(authority)?, vec![url.trim_end_matches('/').to_owned()]),
             None => (http(authority.or_else(|| cluster.credentials().authority()))?, gateways(&status)?),
@@ -83,10 +86,10 @@ impl Call {
             let tokens = first_tokens(&held);
             // Too many for one header are first joined, a part at a time.
             let is_call = tokens.len() == held.len();
-            let path = if is_call { format!("call/{function}") } else { "session".into() };
+            let path = if is_call { &call_path } else { "session" };
             let sent = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
                 .header("Authorization", format!("Bearer {key}"))
-                .header("Idempotency-Key", &idempotency_key)
+                .header("Idempotency-Key", idempotency_key.as_bytes())
                 .header("Hence-Session", tokens)
                 .send(&arguments)
                 .and_then(|mut answer| Ok((answer.body_mut().read_to_string()?, answer)));

@@ -1,5 +1,7 @@
 //! Looking at an app's state, straight from the stores.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, anyhow};
 use lattice::{Family, Key, Kind, Selector, Value};
 use serde_json::json;
@@ -23,29 +25,28 @@ pub struct State {
 
 impl State {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let listing = self.id.is_none();
-        let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_owned();
-        match self.read(cluster)? {
-            serde_json::Value::Object(families) if listing => {
-                table(
-                    &families.iter().map(|(name, kind)| vec![name.clone(), text(kind)]).collect::<Vec<_>>(),
-                );
-            }
-            serde_json::Value::Array(ids) if listing => ids.iter().map(text).for_each(print),
-            value => print(value),
+        let (has_family, has_id) = (self.family.is_some(), self.id.is_some());
+        let json = self.read(cluster)?;
+        if !has_family {
+            let families: BTreeMap<String, String> = serde_json::from_str(&json)?;
+            table(&Vec::from_iter(families.into_iter().map(|(name, kind)| vec![name, kind])));
+        } else if !has_id {
+            serde_json::from_str::<Vec<String>>(&json)?.iter().for_each(print);
+        } else {
+            print(json);
         }
         Ok(())
     }
 
-    /// The families with their kinds, a family's ids, or a value.
-    pub fn read(self, cluster: &Cluster) -> Result<serde_json::Value> {
+    /// The families with their kinds, a family's ids, or a value, as JSON.
+    pub fn read(self, cluster: &Cluster) -> Result<String> {
         let (State { app, family, id, limit }, status) = (self, cluster.status()?);
         let families = &app_named(&status.map, &app)?.manifest.families;
         let Some(name) = family else {
-            return Ok(families
+            let kinds = families
                 .iter()
-                .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()))
-                .collect());
+                .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()));
+            return Ok(serde_json::Value::from_iter(kinds).to_string());
         };
         let kind = families.get(name.as_str()).map(|family| family.kind);
         let kind =
@@ -56,7 +57,7 @@ impl State {
         let Some(id) = id else {
             let ids = cluster
                 .run(store::List::new(&status, family, limit as usize), |machine| machine.outcome())?;
-            return Ok(json!(ids.map_err(failed)?));
+            return Ok(json!(ids.map_err(failed)?).to_string());
         };
         let selector = match kind {
             Kind::Set | Kind::Map => Selector::Page { after: None, limit },
@@ -70,18 +71,22 @@ impl State {
     }
 }
 
-fn to_json(value: &Value, limit: u32) -> serde_json::Value {
-    let parse = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| json!(text));
-    let number = |number: f64| parse(&number.to_string());
+/// What is stored is copied as it is. A parser here would refuse some of what JavaScript writes, such as half a character.
+fn to_json(value: &Value, limit: u32) -> String {
+    let array = |items: Vec<&str>| format!("[{}]", items.join(","));
     match value {
-        Value::Register(held) => held.as_deref().map(parse).into(),
-        Value::Versions(versions) => versions.values().map(|json| parse(json)).collect(),
-        Value::Counter(count) => number(count.to_number()),
-        Value::Max(held) => held.map(number).into(),
-        Value::Set(set) => set.page(None, limit).map(|(member, _)| member.as_str()).collect(),
-        Value::Map(map) => {
-            map.page(None, limit).map(|(field, value)| (field.as_str(), parse(value))).collect()
+        Value::Register(held) => held.as_deref().unwrap_or("null").into(),
+        Value::Versions(versions) => array(versions.values().map(|json| &**json).collect()),
+        Value::Counter(count) => count.to_number().to_string(),
+        Value::Max(held) => held.map_or("null".into(), |held| held.to_string()),
+        Value::Set(set) => {
+            json!(Vec::from_iter(set.page(None, limit).map(|(member, _)| member.as_str()))).to_string()
         }
-        Value::Feed(feed) => feed.newest(limit).map(parse).collect(),
+        Value::Map(map) => {
+            let fields =
+                map.page(None, limit).map(|(field, value)| format!("{}:{}", json!(field.as_str()), &**value));
+            format!("{{{}}}", Vec::from_iter(fields).join(","))
+        }
+        Value::Feed(feed) => array(feed.newest(limit).collect()),
     }
 }

@@ -68,7 +68,7 @@ pub fn answer(request: &Request, dir: &Path) -> Response {
         "/plot.js" => return page!("plot.js", "text/javascript"),
         // Only from controllers. A node that opened and closed the file of presences would lose its own.
         "/api/status" => |cluster, _| Ok(serde_json::to_string(&Report::from(&cluster.status()?))?),
-        "/api/state" => |cluster, body| Ok(serde_json::from_slice::<State>(body)?.read(cluster)?.to_string()),
+        "/api/state" => |cluster, body| serde_json::from_slice::<State>(body)?.read(cluster),
         "/api/call" => |cluster, body| serde_json::from_slice::<Call>(body)?.send(cluster),
         _ => return Response::text(404, "There are /, /metrics, /health/live and /health/ready."),
     };

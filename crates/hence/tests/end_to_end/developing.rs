@@ -112,6 +112,34 @@ fn state_can_be_listed_and_read() {
 }
 
 #[test]
+fn state_shows_every_value_as_it_is_stored() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    // A text that was cut in the middle of a character, and a deep value.
+    for (id, value) in [r#"{"text":"\ud83d"}"#.into(), "[".repeat(200) + &"]".repeat(200)].iter().enumerate()
+    {
+        let steps =
+            format!(r#"{{"steps":[["register.put","{id}",{value}],["map.put","{id}","f",{value}]]}}"#);
+        cluster.run(&format!("call contract barrier {steps}"));
+        assert_eq!(cluster.run(&format!("state contract register {id}")), *value);
+        assert_eq!(cluster.run(&format!("state contract map {id}")), format!(r#"{{"f":{value}}}"#));
+    }
+}
+
+#[test]
+fn call_takes_any_function_and_any_key_that_a_gateway_does() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    let source = "import { mutation } from 'hence';
+        const [random, other] = [mutation(() => Math.random()), mutation(() => 'other')];
+        export { random, other as 'random?#%' };";
+    cluster.deploy(&cluster.write_app("odd", source));
+    assert_eq!(cluster.run("call odd random?#%"), r#""other""#);
+    let first = cluster.run("call odd random --idempotency-key café");
+    assert_eq!(cluster.run("call odd random --idempotency-key café"), first);
+    let complaint = cluster.refuses("call odd random --idempotency-key a\x7f");
+    assert!(!complaint.contains("unknown"), "{complaint}");
+}
+
+#[test]
 fn keys_can_be_listed_and_revoked() {
     let (cluster, mut client) = Cluster::serving();
     assert_eq!(cluster.run("key contract"), client.key);
