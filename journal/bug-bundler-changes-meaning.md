@@ -23,3 +23,6 @@ Bundles that were made before still load, with their old meaning until they are 
 
 **An independent check** of rule 163, and of the search of Maps and Sets, deployed and called 62 small apps that used about 50 npm packages. It found no false alarm. The rule fired only for
 a locale of `moment` that had not been imported.
+
+**A later check** found that a function which was made again from its own text, as by `new Function`, threw if it had an object literal, since the bundler turns those into calls of imports.
+They are now also globals that cannot be enumerated (`a_function_with_an_object_literal_can_be_made_again…`).

@@ -38,7 +38,10 @@ impl Literals {
         let mut code = "import { __literal } from 'hence';\n".to_owned();
         for (number, keys) in self.0.iter().enumerate() {
             let keys: Vec<_> = keys.iter().map(|key| quote(key)).collect();
-            code += &format!("export const {} = __literal({});\n", name(number), keys.join(", "));
+            let name = name(number);
+            code += &format!("export const {name} = __literal({});\n", keys.join(", "));
+            // For a function that is made again from its text, outside its module.
+            code += &format!("Object.defineProperty(globalThis, '{name}', {{ value: {name} }});\n");
         }
         Module { name: MODULE.into(), code, mappings: Vec::new() }
     }
