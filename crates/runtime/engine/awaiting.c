@@ -31,6 +31,11 @@ static bool may_be_thenable(JSValueConst value) {
     return JS_IsObject(value) && !JS_IsUninitialized(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then));
 }
 
+/* Whether `Promise.resolve` would return this promise itself. */
+static bool is_plain(JSContext *ctx, JSValueConst promise) {
+    return is_object(peek(JS_VALUE_GET_OBJ(promise), JS_ATOM_constructor), JS_VALUE_GET_OBJ(ctx->promise_ctor));
+}
+
 /* Like all below, it is false if an exception is pending. */
 static bool resolve(JSContext *ctx, JSValueConst promise, JSValueConst value) {
     /* A promise that has lost its `then` still may not be resolved with itself. */
@@ -87,8 +92,7 @@ static bool await(JSContext *ctx, JSAsyncFunctionData *call, JSValueConst value)
     if (!JS_IsPromise(value) && !may_be_thenable(value))
         return carry_on_soon(ctx, call, value);
     JSPromiseData *known = state_of(value);
-    if (known && known->promise_state == JS_PROMISE_FULFILLED &&
-        is_object(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_constructor), JS_VALUE_GET_OBJ(ctx->promise_ctor)))
+    if (known && known->promise_state == JS_PROMISE_FULFILLED && is_plain(ctx, value))
         return carry_on_soon(ctx, call, known->promise_result);
     JSValue promise = js_promise_resolve(ctx, ctx->promise_ctor, 1, &value, false);
     if (JS_IsException(promise))
@@ -145,26 +149,26 @@ void hence_settle(JSContext *ctx, JSValueConst promise, JSValueConst value, bool
     fulfill_or_reject_promise(ctx, promise, value, is_rejected);
 }
 
-/* `Promise.all`, over promises of which some are pending.
+/* `Promise.all`.
 
    By the book it makes a promise and three functions for each. Here each pending one is given a reaction with no
-   handler, and they all share a *join*: an array, which no program can reach, of these and then the promises. */
+   handler, the rest get one job between them, and they all share a *join*: an array, which no program can reach, of these and then the promises. */
 enum { JOIN_PROMISE, JOIN_PENDING_COUNT, JOIN_INPUTS };
 #define JOINS JS_NULL
 
 /* Whether waiting for a value runs none of the program's code, and cannot fail at once. */
-static bool can_join(JSValueConst value) {
+static bool can_join(JSContext *ctx, JSValueConst value) {
     JSPromiseData *state = state_of(value);
     if (!state)
         return !may_be_thenable(value);
-    return state->promise_state != JS_PROMISE_REJECTED &&
+    return state->promise_state != JS_PROMISE_REJECTED && is_plain(ctx, value) &&
            is_native(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then), js_promise_then);
 }
 
 static JSValue results_of(JSContext *ctx, int count, const JSValue *inputs) {
     JSValue results = JS_NewArray(ctx);
-    JSValue *room = JS_IsException(results) || !count ? NULL : js_malloc(ctx, count * sizeof(JSValue));
-    if (!room && count) {
+    JSValue *room = JS_IsException(results) ? NULL : js_malloc(ctx, count * sizeof(JSValue));
+    if (!room) {
         JS_FreeValue(ctx, results);
         return JS_EXCEPTION;
     }
@@ -172,12 +176,10 @@ static JSValue results_of(JSContext *ctx, int count, const JSValue *inputs) {
         JSPromiseData *state = state_of(inputs[index]);
         room[index] = js_dup(state ? state->promise_result : inputs[index]);
     }
-    if (count) {
-        JSObject *array = JS_VALUE_GET_OBJ(results);
-        array->u.array.u.values = room;
-        array->u.array.count = array->u.array.u1.size = count;
-        array->prop[0].u.value = js_int32(count);
-    }
+    JSObject *array = JS_VALUE_GET_OBJ(results);
+    array->u.array.u.values = room;
+    array->u.array.count = array->u.array.u1.size = count;
+    array->prop[0].u.value = js_int32(count);
     return results;
 }
 
@@ -193,31 +195,20 @@ static bool add_join(JSContext *ctx, JSPromiseData *state, JSValueConst join) {
     return true;
 }
 
-/* `undefined` if it must be done by the book. It runs no code. Unlike the book, it does not wait a turn for a promise that
-   is already fulfilled. */
+/* `undefined` if it must be done by the book. It runs no code. */
 JSValue hence_promise_all(JSContext *ctx, int count, const JSValue *inputs) {
-    int pending = 0;
+    if (!count)
+        return JS_UNDEFINED;
+    int pending = 1;
     for (int index = 0; index < count; index++) {
-        JSPromiseData *state = state_of(inputs[index]);
-        if (state && state->promise_state == JS_PROMISE_FULFILLED)
-            continue;
-        if (!can_join(inputs[index]))
+        if (!can_join(ctx, inputs[index]))
             return JS_UNDEFINED;
-        pending += state != NULL;
+        JSPromiseData *state = state_of(inputs[index]);
+        pending += state && state->promise_state == JS_PROMISE_PENDING;
     }
     JSValue promise = new_pending_promise(ctx);
     if (JS_IsException(promise))
         return promise;
-    if (!pending) {
-        JSValue results = results_of(ctx, count, inputs);
-        if (JS_IsException(results)) {
-            JS_FreeValue(ctx, promise);
-            return results;
-        }
-        state_of(promise)->promise_state = JS_PROMISE_FULFILLED;
-        state_of(promise)->promise_result = results;
-        return promise;
-    }
 
     JSValue join = JS_NewArray(ctx);
     bool is_well = !JS_IsException(join) && !expand_fast_array(ctx, JS_VALUE_GET_OBJ(join), JOIN_INPUTS + count);
@@ -228,6 +219,8 @@ JSValue hence_promise_all(JSContext *ctx, int count, const JSValue *inputs) {
         for (int index = 0; index < count; index++)
             array->u.array.u.values[JOIN_INPUTS + index] = js_dup(inputs[index]);
         array->u.array.count = JOIN_INPUTS + count;
+        JSValueConst reaction[] = {join, JS_UNDEFINED, JOINS, JS_FALSE, JS_UNDEFINED};
+        is_well = !JS_EnqueueJob(ctx, promise_reaction_job, countof(reaction), reaction);
     }
     for (int index = 0; index < count && is_well; index++) {
         JSPromiseData *state = state_of(inputs[index]);

@@ -2,7 +2,7 @@
 
 mod support;
 
-use support::evaluate;
+use support::{App, evaluate};
 
 #[test]
 fn jobs_run_in_the_order_of_the_book() {
@@ -44,6 +44,34 @@ fn promise_all_waits_for_promises_that_are_pending() {
     );
     let expected = r#"[["mixed",[1,2,{"three":3},4]],["same",["twice","twice"]],["rejected","no"],["own then",["started",6]]]"#;
     assert_eq!(answer, expected);
+}
+
+#[test]
+fn promise_all_takes_a_turn_over_promises_that_are_fulfilled() {
+    let answer = evaluate(
+        "const log = [];
+         const ticks = (async () => { for (let tick = 0; tick < 5; tick++) { log.push(tick); await null } })();
+         const inputs = { subclass: [(class extends Promise {}).resolve()], plain: [1, Promise.resolve()], none: [] };
+         for (const name in inputs) Promise.all(inputs[name]).then(() => log.push(name));
+         await ticks;
+         return log.join();",
+    );
+    assert_eq!(answer, r#""0,1,none,2,plain,3,4,subclass""#);
+}
+
+/// Such a promise is fulfilled from the start, and does its work in its `then`.
+#[test]
+fn a_lazy_promise_is_asked_for_its_value() {
+    let mut app = App::new(
+        "class Lazy extends Promise {
+             constructor(work) { super((done) => done()); this.work = work }
+             then(...handlers) { return Promise.resolve().then(this.work).then(...handlers) }
+         }
+         const kept = memo(() => new Lazy(() => 1));
+         export const add = mutation((ctx) => new Lazy(() => counters.add(ctx, 'a', 2)));
+         export const all = query((ctx) => Promise.all([kept.get(ctx), new Lazy(() => counters.get(ctx, 'a'))]));",
+    );
+    assert_eq!([app.call("add", "{}"), app.call("all", "{}")], ["null", "[1,2]"]);
 }
 
 #[test]

@@ -300,13 +300,8 @@ impl Vm {
 
     /// As `Promise.resolve(value)`.
     pub fn resolved(&self, value: Js) -> Attempt<Js> {
-        match unsafe { sys::JS_IsPromise(value.get().raw()) } {
-            true => Ok(value),
-            // This looks up `then`, which may be a getter.
-            false => self.own(in_engine(|| unsafe {
-                sys::JS_NewSettledPromise(self.context, false, value.get().raw())
-            })),
-        }
+        // This looks up `constructor` and `then`, which may be getters.
+        self.own(in_engine(|| unsafe { sys::JS_NewSettledPromise(self.context, false, value.get().raw()) }))
     }
 
     /// As `new Error(message)`.
