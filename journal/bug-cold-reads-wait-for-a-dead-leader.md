@@ -1,14 +1,23 @@
 # Cold reads can wait for a dead leader while etcd is down
 
-**Open. No fix has been tried.**
-
 **How it showed.** In a whole run of `hence-check`, etcd and two storage nodes were killed for 18 s. Writes may wait then, but reads should not. Six waited until the healing,
 while others were answered. Caches logged that stores were behind. Nothing was lost, and no answer was wrong.
 
 **Cause.** A leader sends a closed time to each follower in turn. If it dies between a relay and a store, caches are a tick ahead of that store, which cannot answer their misses.
 The next leader sends the rest, but without the registry there is none. The test shows this; that it is what happened in the run is an inference from the logs.
 
-**What a fix needs.** Backups have the records, so they could serve streams while a ledger has no leader. They would have to learn each closed time before any follower does, or be shown proof of it.
-Reading at an older snapshot is not enough, as tokens and floors may already hold the newer one.
+**Fix.** The leader sends each closed time to its backups first (rule 230). All that it has closed is saved, and so is in their logs. A backup now serves a detour from its own log, as far as
+that time, in place of passing the leader's stream on. So followers come level within a few seconds, whether the leader lives or not, and so does a store that restarts meanwhile. A backup with nothing
+new is silent, so that followers try the other one too. It serves only while it is the process that the epoch names.
 
-**Test.** `known_issue_cold_reads_wait_if_a_leader_dies_between_relays_and_stores_without_the_registry`.
+**What is left.** The leader does not wait for the backups to hear. If the network loses that message to every backup that survives, and to the stores, but not to a relay, reads wait as before.
+A backup cannot work the time out: its log is the same whether or not the leader had closed it, and the leader may have had another batch in flight. Asking followers fails if the relay died with the leader.
+Waiting for both backups would close the gap, but put a round trip and their syncs for other ledgers into every tick, and so into every barrier. That was not tried.
+
+**Tests.** `cold_reads_go_on_if_a_leader_dies_between_relays_and_stores_without_the_registry`, and `a_backup_serves_what_its_dead_leader_had_closed_and_nothing_that_was_in_flight`.
+`known_issue_cold_reads_wait_if_a_leader_dies_unheard_by_its_backups_without_the_registry` shows what is left.
+
+**Cost.** `Step::Closed` is new: two more small messages a tick from each leader, which wake its backups. Their CPU time was not measured.
+
+**Two tests rested on a coin.** They stopped a cluster 100 ms after its founding, while two nodes' first epoch was still to be written, and passed only because the seed let that write finish.
+The new message changed the draw. Those nodes then look emptied, and waiting is right. The tests now stop the nodes a second later (`stop_once_all_have_the_epoch`).

@@ -3,7 +3,7 @@
 //! Streams arrive in any order and may be restarted at any point. The frontier is the lowest time
 //! that all ledgers have closed, so what lies below it is complete and will never change.
 //!
-//! A follower whose leader does not answer takes a **detour**: it opens a second stream by way of a backup, and
+//! A follower whose leader does not answer takes a **detour**: it opens a second stream from a backup, and
 //! uses that until the first works again (rule 190).
 
 use std::sync::Arc;

@@ -47,6 +47,7 @@ mod reprieve;
 mod roll_call;
 mod scrubber;
 mod slow_disks;
+mod standby;
 mod tuning;
 
 pub use audit::Auditor;

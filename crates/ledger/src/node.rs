@@ -204,7 +204,6 @@ impl LedgerNode {
     }
 
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
-        let Some(message) = self.detours.forward(from, message, io) else { return };
         match message {
             Publish::Follow { ledger, stream, after, spans, losses } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
@@ -223,22 +222,18 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Detour { ledger, epoch, stream, after, ref spans, losses } => {
+            Publish::Detour { ledger, epoch, stream, after, spans, losses } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
-                let leader = self.with_participant(ledger, io, |participant, cx| {
-                    if let Some(leader) = participant.leader() {
-                        leader.publisher.detour(from, stream, after, spans.clone(), losses, cx.now());
-                    }
-                    Ok(participant.backed_leader(epoch, cx))
+                self.with_participant(ledger, io, |participant, cx| {
+                    Ok(participant
+                        .publisher(epoch)
+                        .map(|it| it.detour(from, stream, after, spans, losses, cx.now())))
                 });
-                if let Some(leader) = leader.flatten() {
-                    self.detours.open_stream(from, message, leader, io);
-                }
             }
             Publish::Taken { ledger, stream, through, clock } => {
                 self.clock.hear(io.now(), clock);
                 self.with_participant(ledger, io, |participant, cx| {
-                    Ok(participant.leader().map(|it| it.publisher.taken(from, stream, through, cx.now())))
+                    Ok(participant.publisher(0).map(|it| it.taken(from, stream, through, cx.now())))
                 });
             }
             Publish::Records { .. }

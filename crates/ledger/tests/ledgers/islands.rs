@@ -3,14 +3,18 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use causal::View;
+use causal::{Time, View};
 use hence_ledger::Tuning;
+use lattice::Span;
 use wire::message::append::{Append, Verdict};
+use wire::message::publish::Publish;
+use wire::message::replicate::Step;
 use wire::{Message, Peer};
 use world::Host;
 
 use crate::client::{Client, History, attempt};
-use crate::cluster::{Cluster, seconds};
+use crate::cluster::{Cluster, millis, seconds};
+use crate::script::{Published, Script, small};
 
 struct Island {
     cluster: Cluster,
@@ -154,4 +158,29 @@ fn a_write_is_saved_and_reaches_every_follower_though_none_of_them_reaches_the_l
         island.history.borrow_mut().acknowledged.insert(key, stamp);
     }
     island.heal_and_check();
+}
+
+#[test]
+fn a_backup_serves_what_its_dead_leader_had_closed_and_nothing_that_was_in_flight() {
+    let mut script = Script::new(3, small());
+    script.registry.borrow_mut().down = true;
+    let [leader, second, third] = script.members();
+    (0..50).for_each(|key| _ = script.write(key));
+    script.wait(millis(20));
+    script.hold(move |to, step| to == third && matches!(step, Step::Batch(_)));
+    let attempt = script.attempt(50);
+    script.submit(leader, attempt);
+    let expected = script.replay();
+    assert_eq!(expected.keys, Vec::from_iter(0..50));
+    script.kill(leader);
+    script.kill(third);
+
+    let mut detour = |epoch| {
+        let (after, spans) = (Some(Time::ZERO), vec![Span::ALL]);
+        script.tell(second, Publish::Detour { ledger: 0, epoch, stream: epoch, after, spans, losses: 0 });
+        script.wait(seconds(1));
+        script.published()
+    };
+    assert_eq!(detour(1), expected);
+    assert_eq!(detour(2), Published::default(), "a later epoch may have given some of that up");
 }

@@ -442,13 +442,19 @@ fn rule_103_an_emptied_node_is_no_witness_though_it_was_no_member() {
     script.expect_receipt(1, stamp);
 }
 
+/// A node that is stopped before it has written its first epoch cannot be told from an emptied one.
+fn stop_once_all_have_the_epoch(script: &mut Script) {
+    script.wait(seconds(1));
+    nodes(script).for_each(|node| script.kill(node));
+}
+
 /// One member is emptied and another node is down, which is no more than may be lost.
 #[test]
 fn a_node_that_has_only_just_joined_is_not_taken_for_an_emptied_one() {
     let mut script = Script::new(5, Tuning::default());
     let (stamp, members) = (script.write(0), script.members());
     let stranger = others(&script, &members)[0];
-    nodes(&script).for_each(|node| script.kill(node));
+    stop_once_all_have_the_epoch(&mut script);
     script.disk(members[0]).wipe();
     script.add_node();
     script.kill(5);
@@ -464,7 +470,7 @@ fn a_node_that_has_only_just_joined_is_not_taken_for_an_emptied_one() {
 #[track_caller]
 fn expect_to_restart_without(script: &mut Script, lost: &[NodeId]) {
     let stamp = script.write(0);
-    nodes(script).for_each(|node| script.kill(node));
+    stop_once_all_have_the_epoch(script);
     script.disk(script.members()[0]).wipe();
     start(script, &others(script, lost));
     script.wait(seconds(6));

@@ -213,25 +213,36 @@ fn rule_211_a_cache_and_a_relay_that_both_miss_a_loss_are_not_fed() {
     assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post));
 }
 
-#[test]
-#[should_panic(expected = "a cold read is answered")]
-fn known_issue_cold_reads_wait_if_a_leader_dies_between_relays_and_stores_without_the_registry() {
+/// With the registry down, the last time that the leader closes reaches the relays, but no node of the `unreached` roles.
+fn read_cold_after_the_leader_dies(unreached: &[Role]) {
     let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
     let post = |id| key("posts", Kind::Register, id);
     cluster.read(&[(&post("warm"), Selector::Whole)]).unwrap();
     cluster.registry.set_down(true);
 
-    // The last time that the leader closes reaches the relays alone.
-    let stores = Vec::from_iter(cluster.map.with_role(Role::Store).map(|(_, at)| at));
+    let ports = Vec::from_iter(unreached.iter().flat_map(|&role| cluster.map.with_role(role)).map(|it| it.1));
+    let from = cluster.map.leader(0).unwrap();
     cluster.world.set_filter(move |it| match it.message {
-        Message::Publish(_) if stores.contains(&it.to) => Fate::Hold,
+        Message::Publish(_) | Message::Replicate(_) if it.from == from && ports.contains(&it.to) => {
+            Fate::Hold
+        }
         _ => Fate::Deliver,
     });
     cluster.world.run_for(cluster.map.settings.tick * 2);
-    let leader = cluster.world.host_of(cluster.map.leader(0).unwrap());
-    cluster.world.cut_power(leader);
+    cluster.world.cut_power(cluster.world.host_of(from));
     cluster.world.run_for(Duration::from_secs(5));
 
     cluster.read(&[(&post("warm"), Selector::Whole)]).unwrap();
     cluster.read(&[(&post("cold"), Selector::Whole)]).expect("a cold read is answered");
+}
+
+#[test]
+fn cold_reads_go_on_if_a_leader_dies_between_relays_and_stores_without_the_registry() {
+    read_cold_after_the_leader_dies(&[Role::Store]);
+}
+
+#[test]
+#[should_panic(expected = "a cold read is answered")]
+fn known_issue_cold_reads_wait_if_a_leader_dies_unheard_by_its_backups_without_the_registry() {
+    read_cold_after_the_leader_dies(&[Role::Store, Role::Ledger]);
 }

@@ -23,7 +23,7 @@ pub enum Publish {
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
     Replay { ledger: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
-    /// The same for a stream that goes by way of a backup of `epoch`, which passes on all that is said of it. It
+    /// The same for a stream from a backup of `epoch`, which serves it as far as it knows the leader to have closed. It
     /// replaces no other, and no commit waits for it.
     Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span>, losses: usize },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,

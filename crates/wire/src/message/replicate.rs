@@ -41,6 +41,12 @@ pub enum Step {
         /// No controller answers the leader.
         is_cut_off: bool,
     },
+    /// From the leader, before any follower hears of it: it has closed time up to `through`.
+    Closed {
+        epoch: u64,
+        through: Time,
+        saved: Time,
+    },
     /// From the leader, one at a time. An empty one renews the reservation, and tests the disks. It may come twice.
     Batch(Batch),
     /// Says what the backup holds, so that an answer to one batch cannot pass for another's.
