@@ -6,7 +6,7 @@
 //! byte from the disk, and gives no sum if they needed mending.
 //!
 //! Records are trimmed and receipts forgotten all the while, oldest first. So the sum is made in that
-//! order, and before the scrub: it then has only to outrun them.
+//! order, and before any ledger's scrub: it then has only to outrun them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -53,9 +53,14 @@ impl Digest {
         }
     }
 
+    /// Whether it has yet to come to its scrub.
+    pub fn is_summing(&self) -> bool {
+        self.left.iter().any(|(_, left)| !left.is_empty())
+    }
+
     /// How long it can do nothing more.
     pub fn pause(&self) -> Duration {
-        if self.scrub.is_some() { DISK_PAUSE } else { Duration::ZERO }
+        if self.is_summing() { Duration::ZERO } else { DISK_PAUSE }
     }
 
     /// Returns the answer once there is one.

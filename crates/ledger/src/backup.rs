@@ -50,7 +50,9 @@ pub struct Backup {
     heard: Moment,
     /// How long the leader has said that it may be silent for.
     timeout: Option<Duration>,
-    /// Connections with the leader that have broken or failed since then.
+    /// It has found the leader overdue since it last heard from it.
+    is_overdue: bool,
+    /// Connections with the leader that have broken or failed since its last batch.
     losses: u32,
     /// When it passed on the first and the last of the attempts since the leader's last verdict. The last stays
     /// once they are far enough apart.
@@ -67,6 +69,7 @@ impl Backup {
             leader: None,
             heard: now,
             timeout: None,
+            is_overdue: false,
             losses: 0,
             unanswered: None,
             batches: 0,
@@ -85,6 +88,7 @@ impl Backup {
         *self = Backup {
             leader: Some(from),
             heard: cx.now(),
+            is_overdue: false,
             losses: 0,
             batches: self.batches.saturating_add(1),
             ..*self
@@ -95,6 +99,7 @@ impl Backup {
     /// Takes the leader's word for how long it may now be silent.
     pub fn expect_within(&mut self, timeout: Duration, now: Moment) {
         self.heard = now;
+        self.is_overdue = false;
         self.timeout = Some(timeout);
     }
 
@@ -143,7 +148,18 @@ impl Backup {
     }
 
     /// When to give up on the leader. `default` holds until the leader has named a timeout.
-    pub fn deadline(&self, default: Duration, cx: &Context) -> Moment {
+    ///
+    /// A backup that is itself that late has been frozen, perhaps with the leader, and begins its wait again (rule 231).
+    pub fn deadline(&mut self, default: Duration, cx: &Context) -> Moment {
+        let (now, deadline) = (cx.now(), self.end_of_wait(default, cx));
+        if now >= deadline && !std::mem::replace(&mut self.is_overdue, true) && now.since(deadline) > default
+        {
+            self.heard = now;
+        }
+        self.end_of_wait(default, cx)
+    }
+
+    fn end_of_wait(&self, default: Duration, cx: &Context) -> Moment {
         let silence = match self.timeout {
             _ if self.leader_is_gone() || self.leader_is_cut_off(self.heard) => self.heard,
             Some(timeout) if self.losses == 0 => self.heard + timeout,

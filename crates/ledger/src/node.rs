@@ -1,6 +1,5 @@
 //! The machine: it opens the disk, and hands each message to the participant of its ledger.
 
-use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
@@ -28,6 +27,8 @@ use crate::{Disk, Tuning};
 
 /// Further requests for a digest go unanswered.
 const MAX_DIGESTS: usize = 256;
+/// While one waits for a turn, the disk reads for the other.
+const SCRUBS_AT_ONCE: usize = 2;
 /// Several times what it takes to add up a piece.
 const SYNC_TIME_PER_PIECE: Duration = Duration::from_millis(20);
 
@@ -38,7 +39,7 @@ pub struct LedgerNode {
     clock: Clock,
     registry_probe: RegistryProbe,
     detours: Detours,
-    digests: VecDeque<(Peer, LedgerId, Digest)>,
+    digests: Vec<(Peer, LedgerId, Digest)>,
     scrubber: Scrubber,
     state: State,
 }
@@ -63,7 +64,7 @@ impl LedgerNode {
             clock: Clock::default(),
             registry_probe: RegistryProbe::default(),
             detours: Detours::default(),
-            digests: VecDeque::new(),
+            digests: Vec::new(),
             scrubber: Scrubber::first_due(Moment::NEVER),
             state: State::AwaitingMap(Box::new(disk)),
         }
@@ -259,28 +260,44 @@ impl LedgerNode {
                 }
             }
             Oversee::Digest { ledger, horizon, through } if self.digests.len() < MAX_DIGESTS => {
-                self.digests.push_back((from, ledger, Digest::new(horizon, through)));
+                // The auditor has given up on the last.
+                self.digests.retain(|&(asker, own, _)| (asker, own) != (from, ledger));
+                self.digests.push((from, ledger, Digest::new(horizon, through)));
             }
             Oversee::Digest { .. } | Oversee::Described { .. } | Oversee::Digested { .. } => {}
         }
     }
 
     /// Reads one piece a turn, so that commits go on between them. Slow syncs make turns few, and leave time for more.
+    /// No sum waits for a scrub, as its records may be trimmed meanwhile (rule 232).
     fn advance_digests(&mut self, io: &mut dyn Io) {
-        let State::Running { files, .. } = &self.state else { return self.advance_digest(io) };
-        let more = files.syncs.quickest().div_duration_f32(SYNC_TIME_PER_PIECE) as usize;
-        (0..=more).for_each(|_| self.advance_digest(io));
+        let State::Running { files, .. } = &self.state else { return self.digests.clear() };
+        let mut pieces = 1 + files.syncs.quickest().div_duration_f32(SYNC_TIME_PER_PIECE) as usize;
+        let mut scrubs = 0..SCRUBS_AT_ONCE;
+        let mut digests = std::mem::take(&mut self.digests);
+        digests.retain_mut(|(asker, ledger, digest)| {
+            // One step takes in what a scrub has read, and the next asks for more.
+            let steps = if digest.is_summing() {
+                std::mem::take(&mut pieces)
+            } else {
+                scrubs.next().map_or(0, |_| 2)
+            };
+            (0..steps).all(|_| self.advance_digest(*asker, *ledger, digest, io))
+        });
+        self.digests = digests;
     }
 
-    fn advance_digest(&mut self, io: &mut dyn Io) {
-        let Some((asker, ledger, mut digest)) = self.digests.pop_front() else { return };
-        match self
-            .with_participant(ledger, io, |participant, cx| digest.advance(&mut participant.replica, cx))
-        {
-            Some(Some(answer)) => io.send(asker, answer.into()),
-            Some(None) => self.digests.push_front((asker, ledger, digest)),
-            None => {}
-        }
+    /// Returns whether there is more to do.
+    fn advance_digest(
+        &mut self,
+        asker: Peer,
+        ledger: LedgerId,
+        digest: &mut Digest,
+        io: &mut dyn Io,
+    ) -> bool {
+        let step =
+            self.with_participant(ledger, io, |participant, cx| digest.advance(&mut participant.replica, cx));
+        step.is_some_and(|answer| answer.map(|answer| io.send(asker, answer.into())).is_none())
     }
 
     fn advance_scrubber(&mut self, io: &mut dyn Io) -> Moment {
@@ -384,8 +401,8 @@ impl Machine for LedgerNode {
         let mut next = self.advance_scrubber(io);
         self.each_participant(io, |participant, cx| participant.poll(cx).map(|due| next = next.min(due)));
         self.registry_probe.answered = false;
-        if let Some((.., digest)) = self.digests.front() {
-            next = next.min(io.now() + digest.pause());
+        if let Some(pause) = self.digests.iter().map(|(.., digest)| digest.pause()).min() {
+            next = next.min(io.now() + pause);
         }
         if io.now() >= self.uplink.next_heartbeat() {
             let report = self.report(io);

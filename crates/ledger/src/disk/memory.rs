@@ -121,9 +121,18 @@ impl MemoryDisk {
         self.counts().commits
     }
 
+    /// Like [`Disk::chores_done`], but it does no more of them.
+    pub fn chores_finished(&self) -> u64 {
+        self.state().done
+    }
+
     /// Returns what it has been asked to do so far.
     pub fn counts(&self) -> Counts {
         self.state().counts
+    }
+
+    pub fn volume(&self) -> &Volume {
+        &self.volume
     }
 
     /// Returns how many files it holds.

@@ -30,6 +30,8 @@ const LABEL: &str = "label";
 /// an emptied one (rule 103), for as long as it is blank to some ledger.
 pub const NEWCOMERS_NOTE: (&str, &[u8]) = ("new", b"This node joined its cluster with this folder.\n");
 const SET_ASIDE: &str = ".damaged";
+/// As much as an audit reads at once. All other chores wait behind them.
+const FILES_AHEAD: usize = 8;
 /// The most that the ages of a ledger's receipts can take.
 const AGES_BYTES: usize = 1 + 25 * super::ages::MAX_NOTES;
 
@@ -438,6 +440,11 @@ impl Files {
     /// Whether so many files are waiting to be written that no more should be made.
     pub fn is_swamped(&self) -> bool {
         self.unwritten.len() > 64
+    }
+
+    /// Whether a copy may fetch another piece before its last is written, which may wait behind a scrub's reading.
+    pub fn can_run_ahead(&self) -> bool {
+        self.unwritten.len() < FILES_AHEAD && self.room == Room::Ample
     }
 
     /// Waits for the disk, and so holds up every ledger of this node.

@@ -1,12 +1,19 @@
 //! `hence verify` passes when every member has been read, and only then.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use causal::Time;
 use hence_ledger::{Auditor, Disk, Tuning};
 use wire::map::{NodeId, Role};
 use wire::message::oversee::{Description, Oversee};
-use wire::{Address, Peer};
+use wire::message::replicate::{Replicate, Step};
+use wire::{Address, Message, Peer};
+use world::Fate;
 
 use crate::cluster::{millis, seconds};
-use crate::script::Script;
+use crate::script::{Script, small};
+use crate::slow_syncs::CHORES_WAIT;
 
 #[test]
 fn an_audit_outruns_the_expiry_of_receipts() {
@@ -110,5 +117,66 @@ fn an_audit_finds_a_rotten_bit_anywhere_in_a_table_and_has_it_mended() {
         script.disk(0).corrupt_one_of(|name| name == table, byte << 16);
         assert_eq!(script.audit(), [""; 0]);
         assert!(!names(&script).contains(&table), "byte {byte} was passed over");
+    }
+}
+
+/// Counts the messages from now on that are `wanted`.
+fn count(script: &mut Script, wanted: impl Fn(&Message) -> bool + 'static) -> Rc<Cell<u32>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    script.world.set_filter(move |envelope| {
+        counter.set(counter.get() + u32::from(wanted(envelope.message)));
+        Fate::Deliver
+    });
+    count
+}
+
+#[test]
+fn records_are_added_up_before_they_are_trimmed_however_long_another_ledger_is_scrubbed() {
+    let mut script = Script::with_ledgers(3, 2, small());
+    for key in 0..200 {
+        let attempt = script.attempt(key);
+        script.submit_to(1, attempt);
+        script.wait(millis(20));
+    }
+    let asked = count(&mut script, |it| matches!(it, Message::Oversee(Oversee::Digest { .. })));
+    CHORES_WAIT.set(true);
+    let (host, auditor) = (script.world.add_host("auditor"), Auditor::new(script.map().into()));
+    script.world.start(host, host.address(1), auditor);
+    script.wait(millis(200));
+    script.registry.borrow_mut().trim = script.wall();
+    script.wait(seconds(1));
+    CHORES_WAIT.set(false);
+    script.wait(seconds(2));
+    assert_eq!(script.world.inspect::<Auditor>(host.address(1)).and_then(Auditor::outcome), Some(Vec::new()));
+    assert_eq!(asked.get(), 6, "some member has been read twice");
+}
+
+#[test]
+fn a_member_drops_its_work_for_an_audit_that_has_begun_again() {
+    let mut script = with_only_receipts(0..5);
+    let answers = count(&mut script, |it| matches!(it, Message::Oversee(Oversee::Digested { .. })));
+    for _ in 0..3 {
+        script.tell(0, Oversee::Digest { ledger: 0, horizon: Default::default(), through: Time::ZERO });
+    }
+    script.wait(seconds(1));
+    assert_eq!(answers.get(), 1);
+}
+
+#[test]
+fn a_copy_runs_a_few_pieces_ahead_of_a_busy_disk_and_is_whole_only_once_they_are_written() {
+    for (tables, pieces) in [(4, 3..7), (40, 4..9)] {
+        let mut script = with_only_receipts(0..tables);
+        let is_piece =
+            |it: &Message| matches!(it, Message::Replicate(Replicate { step: Step::Copy(Some(_), _), .. }));
+        let copied = count(&mut script, is_piece);
+        CHORES_WAIT.set(true);
+        script.destroy(2);
+        script.start(2);
+        script.wait(seconds(3));
+        assert!(pieces.contains(&copied.get()), "{} pieces are copied", copied.get());
+        assert_eq!(script.audit(), ["ledger 0 has 2 of its 3 copies"]);
+        CHORES_WAIT.set(false);
+        assert_eq!(script.audit(), [""; 0]);
     }
 }

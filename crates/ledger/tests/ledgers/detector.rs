@@ -222,3 +222,18 @@ fn a_flood_of_fetches_costs_a_newcomer_only_a_few_reads() {
     let reads = script.disk(newcomer).counts().reads - reads;
     assert!((1..10).contains(&reads), "{reads} reads");
 }
+
+#[test]
+fn backups_that_were_frozen_with_their_leader_give_it_time_to_wake_too() {
+    for (later, epoch) in [(millis(60), 1), (millis(300), 2)] {
+        let mut script = Writer::new(6).script;
+        let [leader, backups @ ..] = script.members().map(|node| script.host(node));
+        backups.into_iter().chain([leader]).for_each(|host| script.world.pause(host));
+        script.wait(seconds(5));
+        backups.into_iter().for_each(|host| script.world.resume(host));
+        script.wait(later);
+        script.world.resume(leader);
+        script.wait(seconds(1));
+        assert_eq!(script.epoch().number, epoch);
+    }
+}

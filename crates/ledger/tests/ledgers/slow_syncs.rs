@@ -1,6 +1,6 @@
 //! Every disk is slow at once, as when they are one disk. Nothing has failed, and no other node would do better.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::time::Duration;
 
@@ -16,7 +16,9 @@ use crate::cluster::{Cluster, millis, seconds};
 // A disk must be `Send`, and a meter is not.
 thread_local!(static SYNC: RefCell<(Meter, Duration)> = RefCell::default());
 
-/// A disk whose commits take as long as [`set_sync_time`] has said.
+thread_local!(pub static CHORES_WAIT: Cell<bool> = const { Cell::new(false) });
+
+/// A disk whose commits take as long as [`set_sync_time`] has said, and which does no chore while [`CHORES_WAIT`].
 pub struct TimedDisk(pub MemoryDisk);
 
 impl Disk for TimedDisk {
@@ -37,7 +39,7 @@ impl Disk for TimedDisk {
         self.0.queue(chore)
     }
     fn chores_done(&mut self) -> io::Result<u64> {
-        self.0.chores_done()
+        if CHORES_WAIT.get() { Ok(self.0.chores_finished()) } else { self.0.chores_done() }
     }
     fn free_space(&mut self) -> FreeSpace {
         self.0.free_space()
