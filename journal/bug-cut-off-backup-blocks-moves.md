@@ -4,8 +4,8 @@
 
 **Cause.** When a leader leaves, the first backup is to lead. The balancer gave up any move that would make a leader of a node that is cut off, and planned the same move again.
 
-**Fix.** In a change of members, the other backup leads if it can. If both are cut off, the move still waits.
+**Fix.** In a change of members, the other backup leads if it can. If both are cut off, the newcomer leads. It then copies the history first, even if the leader's disk is full, since it could judge nothing without it.
 
-**Test.** `a_backup_that_hears_no_controller_does_not_keep_a_leader_from_being_drained`.
+**Tests.** `backups_that_hear_no_controller_do_not_keep_a_leader_from_being_drained`, and `a_leader_with_a_full_disk_and_backups_that_hear_no_controller_hands_over_to_a_whole_newcomer`.
 
 **Cost.** None. No message changed.

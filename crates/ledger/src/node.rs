@@ -19,7 +19,7 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::detours::Detours;
 use crate::leader::Asker;
-use crate::participant::Participant;
+use crate::participant::{Participant, WantedCopy};
 use crate::registry_probe::RegistryProbe;
 use crate::replica::{Files, Replica};
 use crate::scrubber::Scrubber;
@@ -368,11 +368,17 @@ impl Machine for LedgerNode {
                 }
             }
             Message::Replicate(Replicate { ledger, from: node, step }) => {
-                if matches!(step, Step::CatchUp { copy_bytes, .. } if !self.has_room_for_copy(ledger, copy_bytes))
-                {
-                    return;
-                }
+                let copy = match step {
+                    Step::CatchUp { copy_bytes, .. } | Step::Seal { copy_bytes, sure: true, .. } => {
+                        Some(WantedCopy {
+                            bytes: copy_bytes,
+                            lacks_room: !self.has_room_for_copy(ledger, copy_bytes),
+                        })
+                    }
+                    _ => None,
+                };
                 self.with_participant(ledger, io, |participant, cx| {
+                    participant.copy = copy.unwrap_or(participant.copy);
                     participant.receive(from, node, step, cx)
                 });
             }

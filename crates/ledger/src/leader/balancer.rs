@@ -87,19 +87,18 @@ impl Balancer {
             return None;
         }
         self.next_look = cx.now() + LOOK;
-        let learner = self.learner.as_ref().and_then(|it| it.standing).map(|it| it.member);
+        let learner = self.learner.as_ref().and_then(|it| it.standing);
         let mut trio = self.look(epoch, health, detector, replica, cx)?;
         // Only a whole member can lead at once.
         trio.sort_by_key(|node| !health.get(node).is_some_and(|health| health.whole));
         // One that is cut off would only be replaced again (rule 191). A change of members is worth making under another.
-        let is_cut_off = |node| health.get(&node).is_some_and(|health| health.is_cut_off);
+        let health_of = |node| health.get(&node).copied().or(learner.map(|it| it.health)).unwrap_or_default();
         let has_newcomer = epoch.members.iter().any(|member| !trio.contains(&member.node));
-        if has_newcomer && is_cut_off(trio[0]) && health.get(&trio[1]).is_some_and(|it| it.could_lead()) {
-            trio.swap(0, 1);
+        if health_of(trio[0]).is_cut_off {
+            let heir = (1..3).find(|&place| has_newcomer && health_of(trio[place]).could_lead())?;
+            trio.swap(0, heir);
         }
-        if is_cut_off(trio[0]) {
-            return None;
-        }
+        let learner = learner.map(|it| it.member);
         let process = |node| epoch.members.iter().copied().chain(learner).find(|it| it.node == node);
         trio.into_iter().map(process).collect()
     }
@@ -178,9 +177,11 @@ impl Balancer {
             let trio = placement::choose(cx.map, cx.ledger, &nodes, |other| other != node, |_| true);
             return trio.filter(|trio| trio[0] == node);
         }
-        // A full member refuses writes, where a slow one only delays them.
+        // A full member refuses writes, where a slow one only delays them. But a newcomer that must lead needs its copy.
         let is_full = health.values().any(|health| health.room != Room::Ample);
-        if may_act && standing.is_some_and(|it| is_full || caught_up(it)) {
+        let must_lead = members[1..].iter().all(|it| health[it].is_cut_off)
+            && (slow.contains(&members[0]) || must_leave(&&members[0]));
+        if may_act && standing.is_some_and(|it| (is_full && !must_lead) || caught_up(it)) {
             // Other ledgers may have moved meanwhile, and perhaps to the same node.
             self.learner = None;
             return placement::improve(cx.map, cx.ledger, members, &slow, for_balance, |other| other == node);

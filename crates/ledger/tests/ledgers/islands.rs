@@ -109,12 +109,12 @@ fn no_leader_is_replaced_because_the_controllers_or_the_followers_are_cut_off() 
 }
 
 #[test]
-fn a_backup_that_hears_no_controller_does_not_keep_a_leader_from_being_drained() {
-    for place in 1..3 {
+fn backups_that_hear_no_controller_do_not_keep_a_leader_from_being_drained() {
+    for places in [1..2, 2..3, 1..3] {
         let mut island = Island::new(6, 1);
         let members = island.cluster.map().ledgers[0].members.clone();
-        let (backup, controller) = (island.cluster.host(members[place].node), island.cluster.controller);
-        island.cluster.world.partition(&[backup], &[controller]);
+        let backups = Vec::from_iter(members[places].iter().map(|it| island.cluster.host(it.node)));
+        island.cluster.world.partition(&backups, &[island.cluster.controller]);
         island.cluster.world.run_for(seconds(5));
         island.cluster.edit(|map| map.nodes.get_mut(&members[0].node).unwrap().draining = true);
         island.cluster.world.run_for(seconds(20));

@@ -99,7 +99,7 @@ fn rule_5_a_sealed_member_acknowledges_nothing() {
     let mut script = Script::new(3, Tuning::default());
     let [leader, second, _] = script.members();
     script.hold(|_, step| matches!(step, Step::Seal { sure: false, .. } | Step::Standing(_)));
-    let step = Step::Seal { epoch: script.epoch(), sure: true, above: None };
+    let step = Step::Seal { epoch: script.epoch(), sure: true, above: None, copy_bytes: 0 };
     script.tell(second, Replicate { ledger: 0, from: 99, step });
     script.wait(millis(5));
     let attempt = script.attempt(1);

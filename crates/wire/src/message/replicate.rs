@@ -83,6 +83,8 @@ pub enum Step {
         /// How high the sender's `Terms` are. `None` if it is not one of the epoch's processes: the
         /// seal is then for good.
         above: Option<Time>,
+        /// The size of a whole copy, if the sender is sure.
+        copy_bytes: u64,
     },
     /// From a sealed leader: acknowledge again, if these terms cover all that you have proposed.
     Resume {
@@ -282,6 +284,8 @@ pub struct Standing {
     /// The reservation before that, which all three members had synced.
     pub confirmed: Time,
     pub health: Health,
+    /// The copy that it was last told the size of would not fit on its disk.
+    pub lacks_room: bool,
     /// It leads, all three members are whole, and no move is under way: former members may drop their copies.
     pub all_whole: bool,
 }
