@@ -36,6 +36,8 @@ const ROUND: Duration = Duration::from_millis(250);
 const GATHER_A_SLOT: Duration = Duration::from_micros(80);
 /// A silent agent's executors may be well. They stay in the roster this long, unless replaced.
 const REMEMBERED: Duration = Duration::from_secs(5);
+/// The most silent agents that advice names.
+const NAMED: usize = 5;
 
 struct Agent {
     peer: Peer,
@@ -201,11 +203,20 @@ impl Fleet {
         executors
     }
 
-    pub fn shortfalls(&self) -> impl Iterator<Item = String> {
-        self.apps.iter().filter_map(|(name, app)| {
+    pub fn shortfalls(&self, map: &Map, now: Moment) -> impl Iterator<Item = String> {
+        let is_heard = |node| self.agents.get(node).is_some_and(|agent| now < agent.gone_at);
+        let silent = map.nodes.iter().filter(|(id, it)| it.roles.contains_key(&Role::Agent) && !is_heard(id));
+        let silent = Vec::from_iter(silent.take(NAMED).map(|(_, node)| node.name.as_str())).join(", ");
+        let advice = match silent.is_empty() {
+            true => "join a machine with an agent".into(),
+            false => format!(
+                "this controller does not hear the agents of {silent}, whose executors may still be serving; \
+                 start them or mend the network, or replace machines that are gone for good"
+            ),
+        };
+        self.apps.iter().filter_map(move |(name, app)| {
             let unplaced = app.plan.as_ref()?.unplaceable();
-            (unplaced > 0)
-                .then(|| format!("room for {unplaced} executors of {name}: join a machine with an agent"))
+            (unplaced > 0).then(|| format!("room for {unplaced} executors of {name}: {advice}"))
         })
     }
 

@@ -323,3 +323,21 @@ fn draining_agents_run_executors_only_while_there_is_no_other() {
     cluster.load(0.0, ms(10_000));
     assert_eq!((cluster.launchers[0].0.lock().unwrap().running.len(), cluster.running()), (3, 3));
 }
+
+#[test]
+fn a_controller_that_hears_no_agent_names_them_before_it_asks_for_a_new_machine() {
+    let mut cluster = Cluster::scaled(3, 3);
+    let advice = |cluster: &mut Cluster| {
+        cluster.load(0.0, ms(3000));
+        let lines = cluster.status(0).roles.into_iter().flat_map(|role| role.report.waiting_for);
+        Vec::from_iter(lines.filter(|line| line.contains("executors of app")))
+    };
+    cluster.world.partition(&cluster.controllers[..1], &cluster.agents);
+    let [line] = &advice(&mut cluster)[..] else { panic!("there is not one line of advice") };
+    assert!(line.contains("a1, a2, a3") && line.contains("mend the network"), "{line}");
+
+    cluster.world.isolate(&cluster.agents);
+    cluster.load(0.0, ms(3000));
+    (4..7).for_each(|node| _ = cluster.edit(0, Edit::Remove { node }).unwrap());
+    assert_eq!(advice(&mut cluster), ["room for 3 executors of app: join a machine with an agent"]);
+}
