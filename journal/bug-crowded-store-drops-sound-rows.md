@@ -4,11 +4,28 @@
 
 **Cause.** The store had set its rows aside. A store that is over 60% full dropped such rows as soon as two other replicas were whole, though they could by then be read again.
 
-**Fix** (rule 205). It drops them only once its tries to read them have failed for `--repair-after-s`. A disk that fails its reads for longer counts as lost, as a store that is down for that long does.
+**First fix.** It waited for `--repair-after-s`. A longer error still cost the copy, and so did a short one beside older damage, as one timer served the whole store.
 
-**Test.** `rule_205_a_read_error_that_passes_costs_a_crowded_store_no_rows`.
+**Fix** (rules 205 and 220). Dropping is now the last resort.
 
-**Cost.** Where the damage is lasting and a copy does not fit beside it, the repair begins `--repair-after-s` later.
+- The disk must be full, and not only crowded. The timer begins again with each new damage, and with each row that is read again.
+- A reread that fails also writes a small file and reads it back from the device. If that fails too, the disk is out and not those files. The store then copies nothing, so it does not fill, and no timer runs.
 
-**Still open.** An error that outlasts that time, 10 s by default, still costs the copy. And `failing_since` is one time for the whole store, so while older damage is unrepaired, a new error counts as lasting at once.
-Either way two other replicas are whole when the rows go. The two tests `known_issue_a_long_read_error_…` show them. No fix was tried.
+Trying that showed three ways in which a repair made a store count as full, so that it dropped rows or the cluster gave 507. They may be the two 507s that an independent check once saw; that run was not kept.
+
+- Compaction took files for largely dead because a part of them was set aside, and copied the rest out, which freed nothing. It now leaves them.
+- Rows that were read again counted as used up to half a second before their files counted as capacity. In that moment a store dropped the rest, which it could by then read.
+- A store that waited out the timer reported its disk as full. It now reports 70%, if two replicas of every range are whole.
+
+A test with random errors then found that copies could starve the rereader. They took every span before it, filled the disk, were dropped and began again, though the rows could by then be read.
+Once a copy has found no room, copies now wait for one whole round of rereads.
+
+**Tests.** `any_one_crowded_store_has_all_its_rows_once_random_read_errors_have_passed`, `a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copying`,
+`rule_205_…`, `rule_220_…`, `a_long_read_error_costs_a_crowded_store_no_rows`, `older_damage_does_not_make_a_crowded_store_drop_rows_for_a_short_read_error`,
+`a_crowded_store_drops_no_rows_for_a_copy_that_never_comes` and `a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full`.
+
+**Cost.** Where the damage is lasting and a copy does not fit beside it, the repair ends up to `--repair-after-s` and two seconds later. A store with unreadable rows syncs one small file in each try. Not measured.
+
+**Still open.** Some files fail for `--repair-after-s` while the disk reads others, their copy does not fit, and they come back just as the two other replicas are lost:
+`known_issue_a_long_loss_of_some_files_…`. Up to the drop, the store sees just what it would if the files were gone for good. Then a repair must reuse their room, since files of blobs
+have values from all over and [are freed only together](bug-missing-table-never-repaired.md). To wait for ever would leave two copies for ever.

@@ -6,7 +6,7 @@ copies, dropped them and began again, and a third of all writes got 507 meanwhil
 **Cause.** Files of blobs that are set aside are kept until the end, as each has values from all over, so the copies needed the room twice.
 
 **Fix** (rule 94). Controllers say up to when two replicas of every range are whole. A store that is over 60% full drops the files of rows
-that it set aside before that time. It still notes the spans as damaged.
+that it set aside before that time. It still notes the spans as damaged. It has since come to do that [only as a last resort](bug-crowded-store-drops-sound-rows.md).
 
 **Considered.** Noting each table's files of blobs frees little, since after merges most tables refer to most of them.
 

@@ -16,7 +16,7 @@
 //!   rewrites the tables that have been cut, and finishes emptying the files of blobs that hold a dead
 //!   value, at an even pace too. That is how deleted data leaves the disk.
 //! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
-//!   are largely dead.
+//!   are largely dead. Files that rows which are set aside still need are left, as that would free nothing.
 //!
 //! A step cannot end within an id. One that has proved too large for the free space is **passed over** until there is more
 //! room or a sweep begins. Its merge stays under way, and all other places are merged and swept.
@@ -328,8 +328,10 @@ impl Planner<'_> {
         let tables = self.version.tables();
         let cut = tables.values().map(|(table, share)| (1.0 - share) * table.file.handle.length() as f64);
         let garbage = if self.is_worthwhile(cut.sum()) { self.limits.garbage } else { MAX_GARBAGE };
+        let pinned = self.version.set_aside_files();
         self.rewrite(|run, slice| {
-            let is_sparse = || 1.0 - tables[&slice.table.file.number()].1 > garbage;
+            let number = slice.table.file.number();
+            let is_sparse = || 1.0 - tables[&number].1 > garbage && !pinned.contains(&number);
             slice.table.is_damaged() || is_sparse() && !self.is_input(run)
         })
     }
@@ -365,9 +367,10 @@ impl Planner<'_> {
     /// The files of blobs that are largely dead, and are not yet to be emptied. To empty any file may take
     /// rewriting every table, so there are none until together they are worth it.
     fn wasteful_blob_files(&self) -> Vec<u64> {
-        let mut usage = self.version.blob_usage();
+        let (mut usage, pinned) = (self.version.blob_usage(), self.version.set_aside_files());
         usage.retain(|number, (length, used)| {
             (*used as f64) < (1.0 - self.limits.garbage) * *length as f64
+                && !pinned.contains(number)
                 && !self.version.purge.blob_files.contains(number)
         });
         let dead: u64 = usage.values().map(|(length, used)| length - used).sum();

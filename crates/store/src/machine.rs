@@ -17,7 +17,7 @@ use crate::compaction::{Compactor, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes, Version};
 use crate::history::History;
 use crate::import::{Situation, Stager};
-use crate::replica::{Pressure, REREAD_PAUSE, Replica};
+use crate::replica::{Pressure, REREAD_PAUSE, Replica, Written};
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
@@ -236,6 +236,9 @@ impl Store {
             match done? {
                 Done::Nothing => {}
                 Done::Written(written) => {
+                    if let Written::Swept = written {
+                        self.space.hurry(now);
+                    }
                     self.replica.as_mut().expect("a replica outlives its writes").written(written, now);
                     self.compactor.wake();
                 }
@@ -253,7 +256,7 @@ impl Store {
                         replica.reread(reread);
                     }
                 }
-                Done::Measured(capacity) => self.space.measured(capacity, now),
+                Done::Measured(measurement) => self.space.measured(measurement, now),
                 Done::Paged(paged) => self.surveys.paged(paged, &mut self.workers),
                 Done::Staged(staged) => {
                     self.stager.finished(
@@ -409,6 +412,7 @@ impl Machine for Store {
             self.object(io);
         }
         let (effort, trim) = (self.effort, self.uplink.pulse().trim);
+        let may_make_room = self.replica.as_ref().is_some_and(|it| it.may_make_room(self.uplink.pulse()));
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
@@ -423,7 +427,7 @@ impl Machine for Store {
                 });
                 report.detail = Detail::AwaitsMap(self.disk_version);
             }
-            self.space.report(&mut report);
+            self.space.report(&mut report, may_make_room);
             report.effort = effort;
             report.remnants = self.replica.as_ref().map(|replica| replica.remnants(trim)).unwrap_or_default();
             report.closed = self.replica.as_ref().map_or(Time::ZERO, Replica::highest_closed);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use wire::message::control::Report;
 use wire::{Moment, Settings, Space};
 
-use crate::engine::Engine;
+use crate::engine::{Engine, Result};
 use crate::replica::Replica;
 use crate::workers::{Done, Lane, Workers};
 
@@ -18,11 +18,33 @@ use crate::workers::{Done, Lane, Workers};
 pub const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
+/// The disk at one moment.
+#[derive(Clone, Copy)]
+pub struct Measurement {
+    /// The bytes of the files that were in use, and those that were free.
+    files: u64,
+    free: u64,
+    has_set_aside_files: bool,
+}
+
+impl Measurement {
+    fn of(engine: &Engine) -> Result<Measurement> {
+        let version = engine.version();
+        let has_set_aside_files = !version.set_aside_files().is_empty();
+        Ok(Measurement { files: version.file_bytes, free: engine.free_bytes()?, has_set_aside_files })
+    }
+
+    /// What the files in use could grow to, now that they take `files`. Those that were set aside come back into use
+    /// without taking any of what was free.
+    fn capacity(self, files: u64) -> u64 {
+        self.free + if self.has_set_aside_files { self.files.max(files) } else { self.files }
+    }
+}
+
 /// What the store last knew of its disk.
 #[derive(Default)]
 pub struct DiskSpace {
-    /// What the engine's files could grow to.
-    capacity: Option<u64>,
+    measurement: Option<Measurement>,
     due: Moment,
     space: Option<Space>,
 }
@@ -33,14 +55,21 @@ impl DiskSpace {
         if now >= self.due {
             let engine = engine.clone();
             self.due = Moment::NEVER;
-            workers.run(Lane::Bulk, move || engine.capacity().map(Done::Measured));
+            workers.run(Lane::Bulk, move || Measurement::of(&engine).map(Done::Measured));
         }
         self.due
     }
 
+    /// Measures again at once, as files have been removed.
+    pub fn hurry(&mut self, now: Moment) {
+        if self.due != Moment::NEVER {
+            self.due = now;
+        }
+    }
+
     /// Takes a worker's measurement.
-    pub fn measured(&mut self, capacity: u64, now: Moment) {
-        self.capacity = Some(capacity);
+    pub fn measured(&mut self, measurement: Measurement, now: Moment) {
+        self.measurement = Some(measurement);
         self.due = now + MEASURE_EVERY;
     }
 
@@ -52,7 +81,8 @@ impl DiskSpace {
     /// Sets what the replica holds against the last measurement, if there has been one.
     pub fn update(&mut self, replica: Option<&Replica>, settings: &Settings) -> Option<Space> {
         let used = replica.map_or(0, Replica::used_bytes);
-        let mut capacity = self.capacity?.saturating_sub(settings.disk_reserve_bytes);
+        let files = replica.map_or(0, |replica| replica.engine().version().file_bytes);
+        let mut capacity = self.measurement?.capacity(files).saturating_sub(settings.disk_reserve_bytes);
         if settings.store_disk_bytes > 0 {
             capacity = capacity.min(settings.store_disk_bytes);
         }
@@ -73,9 +103,13 @@ impl DiskSpace {
         }
     }
 
-    /// Adds the disk's state to a heartbeat.
-    pub fn report(&self, report: &mut Report) {
-        report.space = self.space;
+    /// Adds the disk's state to a heartbeat. A store that `may_make_room` asks for no more ranges, but does not count as
+    /// full, which would have the cluster refuse writes during its repair.
+    pub fn report(&self, report: &mut Report, may_make_room: bool) {
+        report.space = self.space.map(|space| match may_make_room && space.is_full() {
+            true => Space { capacity: (space.used as f64 / Space::COPY_LIMIT) as u64, ..space },
+            false => space,
+        });
         if let Some(space) = self.space {
             report.gauges.push(("disk_capacity_bytes".into(), space.capacity as f64));
             report.gauges.push(("disk_used_ratio".into(), space.share()));

@@ -17,6 +17,7 @@ use crate::engine::{Pass, Result};
 use crate::import::{Parallelism, Staged};
 use crate::replica::{Ingested, Reread, Written};
 use crate::serve::{Get, Rest};
+use crate::space::Measurement;
 use crate::survey::Paged;
 
 /// Each lane has threads of its own, so that one kind of job cannot hold up another. Their queues
@@ -80,8 +81,7 @@ pub enum Done {
     Reread(Reread),
     Paged(Paged),
     Staged(Staged),
-    /// What the engine's files could grow to.
-    Measured(u64),
+    Measured(Measurement),
     Read {
         get: Get,
         is_large: bool,

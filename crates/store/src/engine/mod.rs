@@ -45,7 +45,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
-use files::Folder;
+use files::{Claim, Folder, file_name};
 use index_cache::IndexCache;
 use lattice::{Place, Span};
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
@@ -279,14 +279,20 @@ impl Engine {
         manifest::reopen(kept, suspects, &self.shared)
     }
 
+    /// Whether the device gives back a new file. If not, a failure to read the others says nothing about them.
+    pub fn reads_back(&self) -> Result<bool> {
+        let (folder, bytes) = (&self.shared.folder, vec![1; self.sizes.sector]);
+        let claim = Claim::new(folder, self.shared.next_number());
+        let name = file_name(claim.number);
+        let mut file = folder.create(&name)?;
+        file.append(&bytes)?;
+        file.finish()?;
+        Ok(folder.read_from_device(&name, 0..file.length())? == bytes)
+    }
+
     /// An id that no run has had.
     pub fn new_run_id(&self) -> u64 {
         self.shared.next_number()
-    }
-
-    /// The size that its files could grow to: their size now, and all that is free on their disk.
-    pub fn capacity(&self) -> Result<u64> {
-        Ok(self.version().file_bytes + self.free_bytes()?)
     }
 
     /// The bytes that are free on its disk.

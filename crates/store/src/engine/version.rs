@@ -309,6 +309,11 @@ impl Version {
         self.set_aside.extend(chosen);
     }
 
+    /// The numbers of the files that it keeps for rows that are set aside.
+    pub fn set_aside_files(&self) -> BTreeSet<u64> {
+        self.set_aside.iter().flat_map(|kept| &kept.files).map(|file| file.number).collect()
+    }
+
     /// Whether it keeps files for rows that are set aside, and must make room.
     pub fn has_set_aside_files(&self, replaceable: Replaceable) -> bool {
         self.set_aside.iter().any(|kept| kept.has_files_from_before(replaceable))

@@ -7,17 +7,17 @@ use causal::{Stamp, Time, View};
 use lattice::{Kind, Op, Origin, Record, Span, Value, Write};
 use medium::Volume;
 use wire::message::replicate::Stretch;
-use wire::{Message, Settings};
+use wire::{Message, Settings, Space};
 use world::Fate;
 
 use super::cluster::Cluster;
 use super::damage::{
-    assert_whole, corrupt, has_value, put_extra, recover, restart, seconds, start_all, value,
+    assert_whole, corrupt, fail_data_reads, has_value, put_extra, recover, restart, seconds, start_all, value,
 };
 use super::model::family;
 use super::rows::open;
 use crate::MemoryDisk;
-use crate::engine::{Disk, Version};
+use crate::engine::{Disk, Run, Version};
 use crate::export::Export;
 use crate::fold::Backlog;
 
@@ -84,15 +84,160 @@ fn rule_205_a_read_error_that_passes_costs_a_crowded_store_no_rows() {
 }
 
 #[test]
-#[should_panic(expected = "the rows are gone")]
-fn known_issue_a_long_read_error_costs_a_crowded_store_its_rows() {
+fn a_long_read_error_costs_a_crowded_store_no_rows() {
     assert!(outlasts_a_read_error(seconds(10)), "the rows are gone");
 }
 
-/// One timer serves the whole store, so the new error counts as lasting at once.
+/// The others would send copies all the while, slowly, and those do not fit beside the rows.
+#[test]
+fn rule_220_a_disk_that_fails_all_reads_keeps_its_rows_however_long_that_lasts() {
+    for fails_opens in [false, true] {
+        let mut cluster = with_large_values(70);
+        cluster.limit_copies(200_000);
+        cluster.run(seconds(1));
+        restart(&mut cluster, 0, |disk| {
+            if fails_opens { disk.fail_opens(true) } else { fail_data_reads(disk, true) }
+        });
+        for _ in 0..20 {
+            cluster.run(seconds(1));
+            assert!(!is_any_full(&mut cluster));
+        }
+        (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+        cluster.stores[0].1.fail_opens(false);
+        fail_data_reads(&cluster.stores[0].1, false);
+        cluster.run(seconds(10));
+        assert!(reads_large_values(&mut cluster), "the rows are gone");
+    }
+}
+
+fn reads_large_values(cluster: &mut Cluster) -> bool {
+    let family = lattice::Family::new("test", "large", Kind::Register);
+    (0..100).all(|id| matches!(value(cluster, family, &id.to_string()), Some(Value::Register(Some(_)))))
+}
+
+fn is_any_full(cluster: &mut Cluster) -> bool {
+    cluster.status().roles.iter().filter_map(|it| it.report.space).any(Space::is_full)
+}
+
+/// Gives a store's widest tables other names, as if they had too many ids to list, so that each costs its whole span.
+fn hide_tables(disk: &MemoryDisk) -> Vec<String> {
+    let unlist =
+        |version: &mut Version| version.slices().for_each(|it| *it.table.roster.lock().unwrap() = None);
+    open(disk).commit(unlist).unwrap();
+    let widest = |run: &Arc<Run>| {
+        let slice = run.slices.iter().max_by_key(|slice| slice.span.last.0 - slice.span.first.0).unwrap();
+        slice.table.file.name()
+    };
+    let mut names = Vec::from_iter(open(&disk.fork()).version().runs.iter().map(widest));
+    names.extend(names.clone().iter().map(|name| name.replace(".data", ".ids")));
+    let folder = disk.open().unwrap().0;
+    names.retain(|name| folder.open(name).unwrap().is_some());
+    names.iter().for_each(|name| folder.rename(name, &format!("{name}.hidden")).unwrap());
+    names
+}
+
+/// A full store that is stuck has the cluster refuse writes.
+#[test]
+fn a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full() {
+    let mut cluster = with_large_values(70);
+    restart(&mut cluster, 0, |disk| _ = hide_tables(disk));
+    for _ in 0..60 {
+        cluster.world.run_for(Duration::from_millis(200));
+        assert!(!is_any_full(&mut cluster), "writes are refused");
+    }
+    assert_whole(&mut cluster);
+}
+
+/// Whether a store's rows outlast a long loss of some of its files. The other two stores are lost as soon as it has
+/// dropped them, or else after 20 s.
+fn outlasts_hidden_tables(mut cluster: Cluster) -> bool {
+    let mut names = Vec::new();
+    restart(&mut cluster, 0, |disk| names = hide_tables(disk));
+    for _ in 0..2000 {
+        cluster.world.run_for(Duration::from_millis(10));
+        if open(&cluster.stores[0].1.fork()).version().set_aside.iter().any(|kept| kept.base.is_none()) {
+            break;
+        }
+    }
+    (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let folder = cluster.stores[0].1.open().unwrap().0;
+    names.iter().for_each(|name| folder.rename(&format!("{name}.hidden"), name).unwrap());
+    cluster.run(seconds(10));
+    reads_large_values(&mut cluster)
+}
+
+/// Whole disks fail, for less or more than `repair_after`, while copies come at any rate. Then two are lost.
+#[test]
+fn any_one_crowded_store_has_all_its_rows_once_random_read_errors_have_passed() {
+    for seed in super::faults::seeds(4) {
+        println!("seed {seed}");
+        let mut random = world::Random::new(seed);
+        let mut cluster = with_large_values(random.pick(&[50, 62, 70, 73]));
+        cluster.limit_copies(random.pick(&[0, 100_000, 400_000]));
+        for _ in 0..8 {
+            let store = random.below(3);
+            let disk = cluster.stores[store].1.clone();
+            match random.below(5) {
+                0 | 1 => fail_data_reads(&disk, true),
+                2 => fail_data_reads(&disk, false),
+                3 => disk.fail_opens(random.one_in(2)),
+                _ => restart(&mut cluster, store, |_| {}),
+            }
+            cluster.run(random.millis(0..6000));
+        }
+        let last = random.below(3);
+        (0..3).filter(|&it| it != last).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+        for (_, disk) in &cluster.stores {
+            fail_data_reads(disk, false);
+            disk.fail_opens(false);
+        }
+        cluster.run(seconds(8));
+        assert!(reads_large_values(&mut cluster), "the rows are gone");
+        start_all(&mut cluster);
+        cluster.run(seconds(8));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copying() {
+    for seed in super::faults::seeds(4) {
+        println!("seed {seed}");
+        let mut random = world::Random::new(seed);
+        let mut cluster = with_large_values(random.within(45..73));
+        cluster.limit_copies(random.pick(&[0, 400_000]));
+        cluster.run(random.millis(500..1500));
+        restart(&mut cluster, 0, |disk| {
+            let (folder, one_in) = (disk.open().unwrap().0, random.pick(&[1, 3, 20]));
+            let names = folder.list().unwrap().into_iter().filter(|name| name.ends_with(".data"));
+            // They still take their room, as files with bad sectors do.
+            for name in names.filter(|_| random.one_in(one_in)) {
+                let length = folder.open(&name).unwrap().unwrap().length();
+                folder.replace(&name, &vec![0; length as usize]).unwrap();
+            }
+        });
+        cluster.run(seconds(15));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_crowded_store_drops_no_rows_for_a_copy_that_never_comes() {
+    assert!(outlasts_hidden_tables(crowded_without_copies()), "the rows are gone");
+}
+
+/// The store cannot tell these files from ones that are lost, whose repair needs their room.
 #[test]
 #[should_panic(expected = "the rows are gone")]
-fn known_issue_a_long_read_error_makes_a_crowded_store_drop_rows_for_a_short_one() {
+fn known_issue_a_long_loss_of_some_files_costs_a_store_the_rows_whose_copy_does_not_fit() {
+    let mut cluster = with_large_values(74);
+    cluster.limit_copies(100_000);
+    cluster.run(seconds(1));
+    assert!(outlasts_hidden_tables(cluster), "the rows are gone");
+}
+
+#[test]
+fn older_damage_does_not_make_a_crowded_store_drop_rows_for_a_short_read_error() {
     let mut cluster = crowded_without_copies();
     let family = lattice::Family::new("test", "large", Kind::Register);
     let is_read = |cluster: &mut Cluster| (0..20).all(|id| value(cluster, family, &id.to_string()).is_some());
