@@ -32,7 +32,7 @@ The builds from 72d0a22 to b7bf7b6 also ran 6,800 of its seeds, the first 400 of
 | 6001011 | [A leaving replica dropped the best rows](../bug-leaving-replica-drops-the-best-rows.md) |
 | 6015140 | [Receipts were made from a hole](../bug-receipts-made-from-a-hole.md) |
 | 6015293 | [A salvage that found damage was waited for in vain](../bug-salvage-finds-damage.md) |
-| 6001222 | Open: 1,010 tiny ranges, eight at a time from a store that still took 200 ms a turn, were not copied in 30 s |
+| 6001222 | [Fixed](../bug-tiny-ranges-from-a-slow-store.md): 1,010 tiny ranges, eight at a time from a store that still took 200 ms a turn, were not copied in 30 s |
 | 6008112 | A range needed `hence storage recover`, which the simulation did not yet run there |
 | 6009000, 6014125 | The model was wrong about salvaged keys' lost records, and about an import whose record was lost. Both pass now |
 

@@ -3,9 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use lattice::spans::Spans;
 use lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
 use wire::Message;
-use wire::map::Map;
+use wire::map::{Map, Range};
 use wire::message::read::Want;
 use wire::message::survey::{Content, Sample, Survey};
 use world::Fate;
@@ -476,4 +477,24 @@ fn a_move_gets_past_a_slow_source_that_lacks_the_range() {
     });
     cluster.run(Duration::from_secs(8));
     assert!(cluster.map().range_of(range.span.first).unwrap().replicas.contains(&planned.to));
+}
+
+#[test]
+fn a_thousand_tiny_ranges_are_copied_from_slow_stores_in_a_few_turns() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let all = Spans::from(Span::ALL);
+    let range = |spans: Spans| Range::new(spans.iter().next().unwrap(), vec![1, 2, 3]);
+    let (ranges, version) = (all.divide(1000).map(range).collect(), cluster.map().version + 1000);
+    cluster.restore_registry(Map { ranges, version, ..cluster.map() }, 3);
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    cluster.run(seconds(3));
+    super::damage::restart(&mut cluster, 0, crate::MemoryDisk::wipe);
+    let turn = Duration::from_millis(200);
+    (1..3).for_each(|store| {
+        cluster.world.set_turn_time(cluster.stores[store].0.address(1), turn..turn * 11 / 10)
+    });
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.map().ranges.len(), 1000);
+    let whole = open(&cluster.stores[0].1.fork()).version().checkpoint.clone().unwrap().whole;
+    assert!(whole == all, "{} of all places were copied", whole.iter().map(Span::fraction).sum::<f64>());
 }
