@@ -93,7 +93,7 @@ impl Cursor {
         if !table.begins_by(segment_number, last) {
             return Ok(None);
         }
-        let segment = table.segment(segment_number, reader)?;
+        let segment = table.segment_up_to(last, segment_number, reader)?;
         if !segment.overlaps(Span { first: key.place, last }) {
             return Ok(None);
         }
