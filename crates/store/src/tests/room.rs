@@ -128,7 +128,15 @@ fn hide_tables(disk: &MemoryDisk) -> Vec<String> {
         let slice = run.slices.iter().max_by_key(|slice| slice.span.last.0 - slice.span.first.0).unwrap();
         slice.table.file.name()
     };
-    let mut names = Vec::from_iter(open(&disk.fork()).version().runs.iter().map(widest));
+    hide(disk, open(&disk.fork()).version().runs.iter().map(widest).collect())
+}
+
+fn hide_all_tables(disk: &MemoryDisk) -> Vec<String> {
+    hide(disk, open(&disk.fork()).version().tables().values().map(|(table, _)| table.file.name()).collect())
+}
+
+/// Returns the names of the tables and of their lists of ids.
+fn hide(disk: &MemoryDisk, mut names: Vec<String>) -> Vec<String> {
     names.extend(names.clone().iter().map(|name| name.replace(".data", ".ids")));
     let folder = disk.open().unwrap().0;
     names.retain(|name| folder.open(name).unwrap().is_some());
@@ -150,9 +158,9 @@ fn a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full() {
 
 /// Whether a store's rows outlast a long loss of some of its files. The other two stores are lost as soon as it has
 /// dropped them, or else after 20 s.
-fn outlasts_hidden_tables(mut cluster: Cluster) -> bool {
+fn outlasts_hidden_tables(mut cluster: Cluster, hide: fn(&MemoryDisk) -> Vec<String>) -> bool {
     let mut names = Vec::new();
-    restart(&mut cluster, 0, |disk| names = hide_tables(disk));
+    restart(&mut cluster, 0, |disk| names = hide(disk));
     for _ in 0..2000 {
         cluster.world.run_for(Duration::from_millis(10));
         if open(&cluster.stores[0].1.fork()).version().set_aside.iter().any(|kept| kept.base.is_none()) {
@@ -223,17 +231,17 @@ fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copy
 
 #[test]
 fn a_crowded_store_drops_no_rows_for_a_copy_that_never_comes() {
-    assert!(outlasts_hidden_tables(crowded_without_copies()), "the rows are gone");
+    assert!(outlasts_hidden_tables(crowded_without_copies(), hide_tables), "the rows are gone");
 }
 
 /// The store cannot tell these files from ones that are lost, whose repair needs their room.
 #[test]
 #[should_panic(expected = "the rows are gone")]
 fn known_issue_a_long_loss_of_some_files_costs_a_store_the_rows_whose_copy_does_not_fit() {
-    let mut cluster = with_large_values(74);
-    cluster.limit_copies(100_000);
-    cluster.run(seconds(1));
-    assert!(outlasts_hidden_tables(cluster), "the rows are gone");
+    let mut cluster = with_large_values(70);
+    let (own, delay) = (cluster.stores[0].0, Duration::from_millis(20)..Duration::from_millis(30));
+    (1..3).for_each(|store| cluster.world.set_delay(own, cluster.stores[store].0, delay.clone()));
+    assert!(outlasts_hidden_tables(cluster, hide_all_tables), "the rows are gone");
 }
 
 #[test]
