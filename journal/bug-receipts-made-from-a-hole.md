@@ -11,4 +11,7 @@
 **Cost.** None.
 
 **With no epoch.** An independent check found that the holes were known only from the member's `.epoch` file, so the members still differed if that was damaged too. Such a member now takes the holes from the map, without which it does not start.
-`rule_206_a_member_that_has_lost_its_epoch_too_knows_the_holes_from_the_map` failed before that. By reading, a first map that is older than the recovery would still leave it unaware. That was not tried.
+`rule_206_a_member_that_has_lost_its_epoch_too_knows_the_holes_from_the_map` failed before that.
+
+**With an old map too.** A first map from before the recovery, as a controller that is cut off may give, still left it unaware. The log has its own epoch's number, so the member can tell. It then makes no receipts, and copies them all.
+If no node has them the ledger asks for an operator, and a restart with a current map makes them. `rule_206_a_member_that_cannot_know_the_holes_makes_no_receipts` failed before that.

@@ -114,10 +114,7 @@ fn may_have_had(loss: &Loss, issued: Issued, cx: &Context) -> bool {
                 let is_ahead = date > cx.date() + FAST_CLOCK && date <= current(by_todays_clocks, cx).through;
                 is_older || (is_ahead && rules::holds(134))
             }
-            // These do not outlast the wait for an operator, unless the ledger went on around a hole.
-            Issued::After(time) | Issued::Undated { sent: time } => {
-                loss.part.is_some() && time < loss.stretch.through
-            }
+            Issued::After(time) | Issued::Undated { sent: time } => time < loss.stretch.through,
             Issued::Unknown => false,
         }
 }

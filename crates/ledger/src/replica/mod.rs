@@ -57,10 +57,15 @@ impl Replica {
         let needed = Stretch { after: horizon.forgotten, through: saved };
         let entered = cx.files.read_epoch(cx.ledger)?;
         // Rule 206: a hole in the records has been filled with nothing, and other nodes may have its receipts.
-        let known = entered.as_ref().map_or(&cx.map.ledgers[cx.ledger as usize], |entered| &entered.epoch);
-        let holes = known.losses.iter().filter(|loss| loss.part == Some(Part::Records));
+        let listed = &cx.map.ledgers[cx.ledger as usize];
+        let losses = entered.iter().flat_map(|entered| &entered.epoch.losses).chain(&listed.losses);
+        let holes = losses.filter(|loss| loss.part == Some(Part::Records));
         let holes = holes.map(|loss| loss.stretch.within(needed)).filter(|hole| !hole.is_empty());
         let mut skipped = Vec::from_iter(replica.receipts.held(needed).chain(holes));
+        if entered.is_none() && listed.number < replica.log.epoch {
+            // Any of the log may be such a hole.
+            skipped.push(needed);
+        }
         skipped.sort_unstable_by_key(|stretch| stretch.after);
         for gap in gaps(needed, skipped.into_iter()) {
             replica.take_receipts(gap, cx)?;

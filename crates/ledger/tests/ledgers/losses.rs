@@ -3,9 +3,12 @@
 use causal::Time;
 use hence_ledger::{Disk, Tuning};
 use lattice::Span;
+use wire::Message;
 use wire::loss::{Kept, Prefix, Settlement};
 use wire::message::append::{Issued, Verdict};
+use wire::message::control::Control;
 use wire::message::publish::Publish;
+use world::Fate;
 
 use crate::clocks::{DAY, set_clocks};
 use crate::cluster::{millis, seconds};
@@ -45,6 +48,26 @@ fn settle(script: &mut Script, newest: Time) {
         let kept = vec![Kept { spans: vec![Span::ALL], prefix, version: map.version }];
         map.settlements.push(Settlement { ledger: 0, loss, floor: Time::ZERO, changed: newest, kept });
     });
+}
+
+/// A gateway tries a call again for as long as its time lasts, which may be until after a prompt recovery.
+#[test]
+fn rule_93_a_call_that_outlasts_the_loss_of_its_receipt_is_not_applied_again() {
+    for issued in [Issued::After, |sent| Issued::Undated { sent }] {
+        let mut script = Script::new(6, Tuning::default());
+        let call = |script: &mut Script, key, floor| {
+            let mut attempt = script.attempt(key);
+            attempt.claim.issued = issued(floor);
+            script.ask(attempt)
+        };
+        let floor = script.write(0).time();
+        let stamp = stamp_of(call(&mut script, 1, floor));
+        lose_everything(&mut script);
+        settle(&mut script, stamp.time());
+        assert!(matches!(call(&mut script, 1, floor), Verdict::KeyExpired));
+        let floor = script.write(2).time();
+        stamp_of(call(&mut script, 3, floor));
+    }
 }
 
 #[test]
@@ -204,16 +227,22 @@ fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
 /// The log is filled with nothing there, so receipts that were made from it would pass for all.
 #[test]
 fn rule_206_receipts_are_not_made_afresh_from_a_hole_in_the_records() {
-    lose_files_after_a_hole(&[".receipts"]);
+    lose_files_after_a_hole(&[".receipts"], false);
 }
 
 #[test]
 fn rule_206_a_member_that_has_lost_its_epoch_too_knows_the_holes_from_the_map() {
-    lose_files_after_a_hole(&[".receipts", ".epoch"]);
+    lose_files_after_a_hole(&[".receipts", ".epoch"], false);
+}
+
+/// A controller that is cut off from the registry may be the first to answer.
+#[test]
+fn rule_206_a_member_that_cannot_know_the_holes_makes_no_receipts() {
+    lose_files_after_a_hole(&[".receipts", ".epoch"], true);
 }
 
 /// A record is given up whose receipt is sound. One member's files with these endings are then zeroed.
-fn lose_files_after_a_hole(endings: &[&str]) {
+fn lose_files_after_a_hole(endings: &[&str], starts_with_an_old_map: bool) {
     let mut script = Script::new(3, Tuning { table_bytes: 1, ..small() });
     let stamps = Vec::from_iter((0..9).map(|key| {
         script.wait(millis(500));
@@ -231,6 +260,7 @@ fn lose_files_after_a_hole(endings: &[&str]) {
     }
     (0..3).for_each(|node| script.start(node));
     script.wait(seconds(4));
+    let old = script.map();
     script.recover();
     script.wait(seconds(2));
 
@@ -241,6 +271,18 @@ fn lose_files_after_a_hole(endings: &[&str]) {
         disk.commit(&file, 0, &vec![0; length]).unwrap();
     }
     script.start(0);
+    if starts_with_an_old_map {
+        let (registry, to) = (script.registry.clone(), script.address(0));
+        let latest = std::mem::replace(&mut registry.borrow_mut().map, old);
+        script.world.set_filter(move |it| match it.message {
+            Message::Control(Control::Propose(_)) => Fate::Break,
+            Message::Control(Control::Map(_)) if it.to != to => Fate::Break,
+            _ => Fate::Deliver,
+        });
+        script.wait(millis(100));
+        registry.borrow_mut().map = latest;
+        script.release();
+    }
     script.wait(seconds(4));
     assert_eq!(script.audit(), [""; 0]);
     script.expect_receipt(123_456_789, stamps[4]);
