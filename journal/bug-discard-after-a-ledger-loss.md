@@ -12,4 +12,12 @@ It takes two losses, and both recover commands. It was found by reading changes 
 
 ## A salvaged key lacks a lost write that other ids have
 
-**Open.** A sound key of a salvaged id lacks the records that a ledger has lost, if its rows were set aside before they came (seed 6009000). `known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss` shows it.
+A sound key of a salvaged id lacks the records that a ledger has lost, if its rows were set aside before they came (seed 6009000). `known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss` shows it.
+
+**It is open, and no recovery can mend it.** A store folds nothing into an id that is set aside, so the write to that id was on the ledger's three disks alone, and all three are lost. Take the test's run, and one in which
+the lost request wrote only to the other id: every disk that is left is the same in both. So it is `hence ledger recover` that loses the write, and this is one more way in which a lost request is kept in part.
+
+Only a fourth copy would help. Stores could keep such records in memory for a salvage to use, but the loss of a ledger's disks is apt to restart them. On the disk they would be a second log, with no bound while the ids stay lost,
+that settlements would have to count too. Neither was built.
+
+The simulation now fails if a key lacks a record that any disk could still read, which [found another bug](bug-salvage-picks-the-worse-store.md).

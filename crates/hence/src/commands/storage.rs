@@ -42,7 +42,7 @@ pub enum Storage {
         /// Go on although stores are down, and so give up whatever only they can read
         #[arg(long)]
         without_down_stores: bool,
-        /// Go on although the lost spans hold sound rows too, and so erase each key in them that no one store can read whole, which may be all keys
+        /// Go on although the lost spans hold sound rows too, and so erase each key in them that the best store for its id cannot read whole, which may be all keys
         #[arg(long)]
         without_missing_files: bool,
     },

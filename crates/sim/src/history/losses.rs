@@ -6,7 +6,6 @@ use std::time::Duration;
 use causal::{LedgerId, Stamp, Time};
 use lattice::spans::Spans;
 use lattice::{Family, Place, Salvage, Span};
-use store::Unreadable;
 use wire::map::Map;
 use wire::message::replicate::Stretch;
 
@@ -73,16 +72,14 @@ impl Losses {
         self.copies.iter().chain(keys).find(|copy| copy.contains(stamp, id))
     }
 
-    /// Notes the copies in one store's `rows`, but for what is damaged there.
-    pub fn note_copies(&mut self, rows: Vec<Portion>, damage: &Unreadable) {
+    /// Notes the copies in one store's `rows`, of whose `damaged` places only the `sound_keys` count.
+    pub fn note_copies(&mut self, rows: Vec<Portion>, damaged: &Spans, sound_keys: &[(Place, Family)]) {
         for row in rows {
-            for &(place, _, family) in
-                damage.sound_keys.iter().filter(|(place, ..)| row.spans.contains(*place))
-            {
+            for &(place, family) in sound_keys.iter().filter(|(place, _)| row.spans.contains(*place)) {
                 let spans = Span { first: place, last: place }.into();
                 self.sound_keys.push((family, Portion { spans, ..row.clone() }));
             }
-            self.copies.push(Portion { spans: row.spans.difference(&damage.spans), ..row });
+            self.copies.push(Portion { spans: row.spans.difference(damaged), ..row });
         }
     }
 

@@ -219,13 +219,16 @@ impl Simulation {
 
     /// Notes what each store's disk can still give of its `rows`. Returns the places at which any is damaged.
     fn note_copies(&mut self, rows: Vec<(usize, Vec<Portion>)>) -> Spans {
-        let mut damaged = Spans::default();
-        for (node, rows) in rows {
-            let damage = Unreadable::on(&self.cluster.nodes[node].disks.as_ref().expect("it stores").store);
-            self.cluster.history.borrow_mut().losses.note_copies(rows, &damage);
-            damaged = damaged.union(&damage.spans);
+        let disk = |node: usize| &self.cluster.nodes[node].disks.as_ref().expect("it stores").store;
+        let damage = Vec::from_iter(rows.iter().map(|&(node, _)| Unreadable::on(disk(node))));
+        let all_keys = BTreeSet::from_iter(damage.iter().flat_map(|it| &it.sound_keys));
+        for ((_, rows), own) in rows.into_iter().zip(&damage) {
+            // A known issue: an id's keys are not gathered from stores that each have some that the others lack.
+            let has_all = |place| all_keys.iter().all(|&key| key.0 != place || own.sound_keys.contains(key));
+            let keys = own.sound_keys.iter().filter(|key| has_all(key.0)).map(|key| (key.0, key.2));
+            self.cluster.history.borrow_mut().losses.note_copies(rows, &own.spans, &Vec::from_iter(keys));
         }
-        damaged
+        damage.iter().flat_map(|it| it.spans.iter()).collect()
     }
 
     /// Flips a bit of one value on each of these stores, and sometimes more.

@@ -83,9 +83,11 @@ impl Lost {
         files.retain(|(_, file)| spans.overlaps(file.span));
         unusable.retain(|&(_, span)| spans.overlaps(span));
         salvageable.retain(|(_, rows)| rows.spans.iter().any(|&span| spans.overlaps(span)));
+        // Rule 213: replicas cut an id into different blocks, so one may have keys that another has lost.
         // Newer rows have more of what a ledger lost. After a fork they lack more of the branch that goes on.
-        salvageable
-            .sort_by_key(|(_, it)| (it.flaw, if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 }));
+        salvageable.sort_by_key(|(_, it)| {
+            (it.flaw, Reverse(it.sound_keys), if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 })
+        });
         // A store that began with nothing after an import's record has taken a repeat for that.
         let last_import = imports.into_iter().max_by_key(|import| (import.id, Reverse(import.time)));
         let is_lost =

@@ -3,7 +3,7 @@
 //! Where an id has several blocks, the index says at which key each ends. So a key is sound if a search for its rows
 //! meets no damage in any run, from the newest down to one that hides the older ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lattice::spans::Spans;
 use lattice::{Family, Kind, Place, Span};
@@ -26,6 +26,24 @@ pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Keys
         sound.insert(key);
     }
     writers.into_iter().map(|writer| Ok(Run::new(0, writer.finish(spans)?))).collect()
+}
+
+/// How many sound keys each place in `spans` has, if any. Those that are only tombstones have nothing to lose.
+pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u32>> {
+    let (reader, mut counts) = (&Reader::new(Rows::default(), Mode::Scan), BTreeMap::new());
+    for (place, id, family) in legible_keys(runs, spans, reader)? {
+        let (head, mut has_value) = (RowKey::new(place, &id, family), false);
+        for run in &runs[..depth(runs, head, reader)?.unwrap_or(0)] {
+            unless_damaged(read_key(run, head, reader, &mut |_, cell| {
+                has_value |= !matches!(cell, Cell::Tombstone);
+                Ok(())
+            }))?;
+        }
+        if has_value {
+            *counts.entry(place).or_default() += 1;
+        }
+    }
+    Ok(counts)
 }
 
 /// The keys of which some row can be read.

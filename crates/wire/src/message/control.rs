@@ -181,6 +181,8 @@ pub struct Imported {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Salvageable {
     pub flaw: Flaw,
+    /// If they are damaged, each id there has at least this many keys that can be read.
+    pub sound_keys: u32,
     pub base: Time,
     pub spans: Vec<Span>,
 }
