@@ -272,16 +272,17 @@ impl LedgerNode {
     /// No sum waits for a scrub, as its records may be trimmed meanwhile (rule 232).
     fn advance_digests(&mut self, io: &mut dyn Io) {
         let State::Running { files, .. } = &self.state else { return self.digests.clear() };
-        let mut pieces = 1 + files.syncs.quickest().div_duration_f32(SYNC_TIME_PER_PIECE) as usize;
+        let mut pieces = 0..=files.syncs.quickest().div_duration_f32(SYNC_TIME_PER_PIECE) as usize;
         let mut scrubs = 0..SCRUBS_AT_ONCE;
         let mut digests = std::mem::take(&mut self.digests);
         digests.retain_mut(|(asker, ledger, digest)| {
+            while digest.is_summing() && pieces.next().is_some() {
+                if !self.advance_digest(*asker, *ledger, digest, io) {
+                    return false;
+                }
+            }
             // One step takes in what a scrub has read, and the next asks for more.
-            let steps = if digest.is_summing() {
-                std::mem::take(&mut pieces)
-            } else {
-                scrubs.next().map_or(0, |_| 2)
-            };
+            let steps = if !digest.is_summing() && scrubs.next().is_some() { 2 } else { 0 };
             (0..steps).all(|_| self.advance_digest(*asker, *ledger, digest, io))
         });
         self.digests = digests;
