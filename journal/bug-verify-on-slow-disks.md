@@ -16,3 +16,6 @@ Slowing every sync to 300 ms does the same with no fault.
 **Cost.** Commits on slow disks take up to a quarter longer during a `verify`, by estimate.
 
 **What is left.** A member that says nothing for 3 s still fails it. A write takes at least as long as the syncs ahead of it, and `verify` longer as the ledgers grow.
+A node with four ledgers and syncs of 1.5 s answers once in 6 s, which a command that waits 3 s cannot tell from a frozen one. Waiting longer would not bring it within 10 s, as an audit needs several turns.
+Letting a turn add up several ledgers, and scrubbing two at once, left the simulated audit at 12 s with syncs of 300 ms. Only commits on a thread of their own would change that, which was not tried.
+`known_issue_an_audit_is_late_if_every_sync_is_slow` shows it.

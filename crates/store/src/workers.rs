@@ -34,6 +34,8 @@ pub enum Lane {
     Copy,
     /// Long scans, and freeing memory.
     Bulk,
+    /// Hashing rows for `hence verify`. It has a serving thread's priority, as an operator waits for the answer.
+    Compare,
     /// Reads that a request waits for.
     Read,
     /// Those of them that have much to read, and one reread of rows that were set aside.
@@ -48,13 +50,13 @@ impl Lane {
             // Folds and merges name their own. The frontier or an operator is waiting for the rest.
             Lane::Write | Lane::Merge | Lane::Import => Some(Duration::ZERO),
             // A job is about a megabyte, so each thread gets through about 100 MB a second even on a full machine.
-            Lane::Copy | Lane::Bulk => Some(Duration::from_millis(8)),
+            Lane::Copy | Lane::Bulk | Lane::Compare => Some(Duration::from_millis(8)),
             Lane::Read | Lane::LargeRead => None,
         }
     }
 }
 
-/// Threads that no request waits for have a third of the weight of one that serves.
+/// Threads that no request or comparison waits for have a third of the weight of one that serves.
 const NICENESS: i32 = 5;
 
 /// The threads of [`Lane::Read`].
@@ -63,12 +65,13 @@ pub const READ_THREADS: usize = 8;
 /// Among how many threads a job of [`Lane::Import`] shares its work, at most.
 const MAX_IMPORT_THREADS: usize = 8;
 
-const THREADS: [(&str, usize); 7] = [
+const THREADS: [(&str, usize); 8] = [
     ("store-write", 1),
     ("store-merge", 1),
     ("store-import", 2),
     ("store-copy", 4),
     ("store-bulk", 2),
+    ("store-compare", 2),
     ("store-read", READ_THREADS),
     ("store-large", 2),
 ];
@@ -155,7 +158,7 @@ impl Workers {
                     done
                 };
                 let work = move || {
-                    if lane < Lane::Read as usize {
+                    if lane < Lane::Compare as usize {
                         // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
                         unsafe { libc::nice(NICENESS) };
                     }

@@ -112,6 +112,18 @@ fn an_audit_does_not_wait_for_a_sync_between_every_two_pieces() {
 }
 
 #[test]
+#[should_panic(expected = "the audit passes in time")]
+fn known_issue_an_audit_is_late_if_every_sync_is_slow() {
+    let mut cluster = Cluster::new(1, 3, 4, Tuning::default());
+    set_sync_time(&mut cluster, millis(1500));
+    let began = cluster.world.now();
+    assert!(
+        cluster.audit().is_empty() && cluster.world.now() < began + seconds(10),
+        "the audit passes in time"
+    );
+}
+
+#[test]
 #[should_panic(expected = "failovers that cannot help")]
 fn known_issue_ledgers_fail_over_in_vain_when_all_syncs_jump_to_seconds() {
     let mut cluster = Cluster::new(1, 6, 4, Tuning::default());
