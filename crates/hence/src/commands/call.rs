@@ -1,6 +1,5 @@
 //! The command line as a client, through a gateway like any other.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,10 +11,12 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use wire::map::{App, Manifest, Role};
 use wire::message::admin::Status;
 
-use crate::cluster::{Cluster, app_named, write_file};
+use crate::cluster::{Cluster, app_named, lock, write_file};
 use crate::terminal::{print, spinner};
 
 const GIVE_UP: Duration = Duration::from_secs(30);
+/// How long each of the first tries waits, if there is another gateway. Two machines may be frozen or cut off.
+const FIRST_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5); 2];
 /// Clocks that differ by less than this agree.
 const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
 /// Each call that runs beside others leaves a token, and proxies and gateways take only so long a header.
@@ -78,6 +79,7 @@ impl Call {
         };
 
         let (spinner, began) = (spinner(format!("Calling {function}")), net::now());
+        let mut timeouts = FIRST_TIMEOUTS.into_iter().take(gateways.len() - 1).peekable();
         let mut gateways = gateways.iter().cycle();
         let mut is_in_doubt = false;
         loop {
@@ -91,6 +93,9 @@ impl Call {
                 .header("Authorization", format!("Bearer {key}"))
                 .header("Idempotency-Key", idempotency_key.as_bytes())
                 .header("Hence-Session", tokens)
+                .config()
+                .timeout_global(Some(timeouts.peek().copied().unwrap_or(GIVE_UP)))
+                .build()
                 .send(&arguments)
                 .and_then(|mut answer| Ok((answer.body_mut().read_to_string()?, answer)));
             let problem = match sent {
@@ -120,7 +125,10 @@ impl Call {
                         _ => bail!(unknown(&detail, &idempotency_key)),
                     }
                 }
-                Err(error) => format!("{gateway}: {error}"),
+                Err(error) => {
+                    timeouts.next();
+                    format!("{gateway}: {error}")
+                }
             };
             is_in_doubt = true;
             spinner.set_message(format!("Calling {function} again: {problem}"));
@@ -155,8 +163,7 @@ fn first_tokens(held: &str) -> &str {
 
 /// Puts an answer's token in place of those that its request `sent`. Other calls' tokens stay (rule 13).
 fn replace_tokens(session: &Path, sent: &str, token: &str) -> Result<()> {
-    let lock = File::create(session.with_extension("lock"))?;
-    lock.lock()?;
+    let _lock = lock(&session.with_extension("lock"))?;
     let held = std::fs::read_to_string(session).unwrap_or_default();
     let is_kept =
         |held: &&str| !held.is_empty() && *held != token && !sent.split(',').any(|sent| sent == *held);
@@ -181,7 +188,7 @@ fn http(authority: Option<PathBuf>) -> Result<ureq::Agent> {
     }
     let config =
         ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls.build());
-    Ok(config.timeout_connect(Some(Duration::from_secs(2))).timeout_global(Some(GIVE_UP)).build().into())
+    Ok(config.timeout_connect(Some(Duration::from_secs(2))).build().into())
 }
 
 #[cfg(test)]

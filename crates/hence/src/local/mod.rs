@@ -8,7 +8,6 @@ mod plan;
 mod presence;
 
 use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -19,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub use plan::{Kind, Plan, Planned};
 pub use presence::{Condition, Presence, Slot};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, lock};
 use crate::terminal::wait;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -36,11 +35,8 @@ pub struct Started(Vec<(String, PathBuf, Child)>);
 /// Commands that change which processes run take turns, each holding this.
 pub fn take_turn(dir: &Path) -> Result<File> {
     // Not the folder itself, which other users may be able to open, and so to lock.
-    let file = File::options().append(true).create(true).mode(0o600).open(dir.join("turn.lock"));
-    let file = file
-        .with_context(|| format!("cannot use a cluster in {}; name its folder with --dir", dir.display()))?;
-    file.lock()?;
-    Ok(file)
+    lock(&dir.join("turn.lock"))
+        .with_context(|| format!("cannot use a cluster in {}; name its folder with --dir", dir.display()))
 }
 
 impl<'a> Local<'a> {

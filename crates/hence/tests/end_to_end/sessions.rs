@@ -240,3 +240,15 @@ fn running_out_of_time_is_not_an_outcome() {
     let drawn = client.send("gamble", "once", json!({"id": "a"})).ok()["drawn"].clone();
     assert_eq!(client.read(json!([["counter.get", "a"], ["set.members", "a"]])), json!([1, [drawn]]));
 }
+
+#[test]
+fn the_command_line_leaves_a_silent_gateway_for_another() {
+    // So the controllers go on listing it as up.
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 2 --suspect-after-ms 120000");
+    let gateways = cluster.nodes("gateway");
+    eventually("the second machine has an executor", || {
+        cluster.nodes("executor").iter().find(|executor| executor.zone == gateways[1].zone).map(drop)
+    });
+    gateways[0].freeze();
+    assert_eq!(cluster.run("call contract echo 7"), "7");
+}

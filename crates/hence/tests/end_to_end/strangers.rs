@@ -64,6 +64,15 @@ fn a_local_cluster_is_closed_to_other_users_also_if_it_was_made_open() {
 }
 
 #[test]
+fn what_later_commands_make_in_a_clusters_folder_is_closed_too() {
+    let (cluster, _) = Cluster::serving_with(SMALL);
+    cluster.run("call contract nothing");
+    for entry in cluster.dir().read_dir().unwrap().flatten() {
+        assert!(is_closed(&entry.path()), "{entry:?} is open");
+    }
+}
+
+#[test]
 fn an_option_that_up_cannot_apply_is_an_error() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3 --serving 1 --gateways 2");
