@@ -26,3 +26,6 @@ a locale of `moment` that had not been imported.
 
 **A later check** found that a function which was made again from its own text, as by `new Function`, threw if it had an object literal, since the bundler turns those into calls of imports.
 They are now also globals that cannot be enumerated (`a_function_with_an_object_literal_can_be_made_again…`).
+
+**An independent check** found that those globals were numbered afresh by each deploy, so a text that one deploy had stored made objects with other keys under the next, with a 200.
+Their names now spell their keys, so such a text works or throws (`a_functions_text_means_the_same_in_another_bundle`). Bundles are a little longer, and older ones load as before.

@@ -1,8 +1,8 @@
 //! Makes object literals cheap.
 //!
 //! The engine builds `{ id, text }` a property at a time, looking up the next shape and growing the
-//! object at each. So this rewrites it to `__literal0(id, text)`, a native that casts the whole object
-//! at once. The natives are made in a module of their own, which imports none of the app's, so they
+//! object at each. So this rewrites it to `__literal2id4text(id, text)`, a native that casts the whole
+//! object at once. The natives are made in a module of their own, which imports none of the app's, so they
 //! exist before any of its code runs, even in a cycle of imports.
 
 use std::collections::BTreeSet;
@@ -23,22 +23,22 @@ const MOST_KEYS: usize = 32;
 
 /// The lists of keys that an app's literals have.
 #[derive(Default)]
-pub struct Literals(Vec<Vec<String>>);
+pub struct Literals(BTreeSet<Vec<String>>);
 
 impl Literals {
     /// Returns the import that the program now needs, as one line.
     pub fn rewrite<'a>(&mut self, allocator: &'a Allocator, program: &mut Program<'a>) -> String {
         let mut rewriter = Rewriter { allocator, literals: self, used: BTreeSet::new() };
         rewriter.visit_program(program);
-        let names: Vec<_> = rewriter.used.into_iter().map(name).collect();
+        let names = Vec::from_iter(rewriter.used);
         format!("import {{ {} }} from {};\n", names.join(", "), quote(MODULE))
     }
 
     pub fn into_module(self) -> Module {
         let mut code = "import { __literal } from 'hence';\n".to_owned();
-        for (number, keys) in self.0.iter().enumerate() {
+        for keys in &self.0 {
+            let name = name(keys);
             let keys: Vec<_> = keys.iter().map(|key| quote(key)).collect();
-            let name = name(number);
             code += &format!("export const {name} = __literal({});\n", keys.join(", "));
             // For a function that is made again from its text, outside its module.
             code += &format!("Object.defineProperty(globalThis, '{name}', {{ value: {name} }});\n");
@@ -46,18 +46,17 @@ impl Literals {
         Module { name: MODULE.into(), code, mappings: Vec::new() }
     }
 
-    fn number(&mut self, keys: Vec<String>) -> Option<usize> {
-        self.0.iter().position(|known| *known == keys).or_else(|| {
-            (self.0.len() < MOST_LITERALS).then(|| {
-                self.0.push(keys);
-                self.0.len() - 1
-            })
-        })
+    /// The native for these keys, if there is room for it.
+    fn declare(&mut self, keys: Vec<String>) -> Option<String> {
+        let name = name(&keys);
+        (self.0.contains(&keys) || self.0.len() < MOST_LITERALS && self.0.insert(keys)).then_some(name)
     }
 }
 
-fn name(number: usize) -> String {
-    format!("__literal{number}")
+/// It spells the keys, none of which begins with a digit. A function's text may be run under another deploy, and must
+/// not make other keys there.
+fn name(keys: &[String]) -> String {
+    keys.iter().fold("__literal".into(), |name, key| format!("{name}{}{key}", key.len()))
 }
 
 /// `None` unless the literal does nothing but give values to distinct names.
@@ -83,17 +82,16 @@ fn keys(object: &ObjectExpression) -> Option<Vec<String>> {
 struct Rewriter<'a, 'b> {
     allocator: &'a Allocator,
     literals: &'b mut Literals,
-    used: BTreeSet<usize>,
+    used: BTreeSet<String>,
 }
 
 impl<'a> VisitMut<'a> for Rewriter<'a, '_> {
     fn visit_expression(&mut self, expression: &mut Expression<'a>) {
         walk_mut::walk_expression(self, expression);
         let Expression::ObjectExpression(object) = expression else { return };
-        let Some(number) = keys(object).and_then(|keys| self.literals.number(keys)) else { return };
-        self.used.insert(number);
-
-        let text = self.allocator.alloc_str(&format!("{}()", name(number)));
+        let Some(name) = keys(object).and_then(|keys| self.literals.declare(keys)) else { return };
+        let text = self.allocator.alloc_str(&format!("{name}()"));
+        self.used.insert(name);
         let parsed = Parser::new(self.allocator, text, SourceType::mjs()).parse_expression();
         let Ok(Expression::CallExpression(mut call)) = parsed else { unreachable!("{text} is a call") };
         call.span = object.span;
