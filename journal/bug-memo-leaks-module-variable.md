@@ -57,3 +57,6 @@ a property of one of Hence's own functions, and the global object's prototype. T
 `results_are_kept_beside_polyfills_and_built_ins_that_are_put_back`.
 
 **Cost.** One test of a bit at each write to a property. A memo that calls `eval` or `new Function` in every run is never kept. In a debug build on a busy host, Murmurline's warm `timeline` went from 15.8 to 16.6 µs, and one whose reads all miss from 185 to 208. Apps that load core-js, es6-shim or reflect-metadata kept their results.
+
+**An independent check** ran the runtime's tests with the C under AddressSanitizer and UBSan, which reported nothing, and test262, which fails nothing that the stock engine passes.
+It found that an error's `stack` in a memo listed the frames of whoever called it first. A run now begins with no frames (`a_memo_sees_nothing_of_its_callers_stack`).

@@ -165,6 +165,16 @@ fn a_result_follows_changes_to_what_its_code_does_not_name() {
 }
 
 #[test]
+fn a_memo_sees_nothing_of_its_callers_stack() {
+    let mut app = App::new(
+        "const it = memo(function body() { return new Error().stack });
+         export const view = query(function caller(ctx) { return [it.get(ctx)][0] });",
+    );
+    let stack = app.call("view", "{}");
+    assert!(stack.contains("body") && !stack.contains("caller"), "{stack}");
+}
+
+#[test]
 fn a_change_to_any_built_in_has_a_memo_run_again() {
     let code = "const it = memo(() => console.log('ran'));
         export const change = query(async (ctx, first) => {
