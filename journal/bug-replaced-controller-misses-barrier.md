@@ -25,6 +25,10 @@ the move for a lease that the rest are no majority with the original. Others tha
 It costs a field in the map, and a lease and a quarter in which a controller that has moved does not count. If one moves while two of five, or one of three, are down, requests stop until
 one of those is back or it is given `--take-over`. `hence status` says so.
 
+A later review added a fourth controller in a partition, and then such a clone. Two of the old three and three of the new four were both majorities, as the wait looked only at the present council.
+A majority that leaves the clone out must now know of the move, which also covers the council before (`a_clone_counts_in_no_second_majority_just_after_the_council_has_grown`).
+That asks for one member more in a council of four or six, and no more in one of three or five.
+
 **Still open.** A process that is given the IP address of a running controller counts as that controller while a partition hides the original:
 `known_issue_a_clone_of_a_running_controller_at_its_address_counts_in_a_second_majority`. To the near side it is exactly a controller that has restarted while others are lost, and there it must go on.
 Making leases depend on etcd would stop requests whenever that is down. Two clones at new addresses can also vouch for each other. Counting only controllers that have not moved would end that,

@@ -22,8 +22,8 @@
 //!
 //! A member is one process at a time. If it turns up at another address with a new folder, the old process may be
 //! running still, so it leaves the council and joins again. With its own folder it keeps its seat, as all members may
-//! move at once. But that may be a disk's image, so it grants and clears nothing until the members that have not known
-//! of the move for a whole lease are too few to make a majority with the old process.
+//! move at once. But that may be a disk's image, so it grants and clears nothing until a majority that leaves it out has
+//! known of the move for a whole lease. The rest then make no majority with the old process, in this council or the one before.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -64,6 +64,39 @@ fn a_controller_that_brings_its_own_folder_moves_at_once() {
     assert!(map.has_controllers_of(&before) && map.council() != before.council());
 }
 
+/// The far side is most of the three that it knows of. The near side is most of the four, if the clone counts.
+#[test]
+fn a_clone_counts_in_no_second_majority_just_after_the_council_has_grown() {
+    let mut cluster = cluster_with_an_app();
+    let (before, [c1, c2, c3]) = (cluster.registry.map(), cluster.controllers);
+    let [c4, clone] = ["c4", "clone"].map(|name| cluster.world.add_host(name));
+    for (index, id) in [(0, 1), (1, 2)] {
+        cluster.world.kill(cluster.controllers[index]);
+        let controller = Controller::new(cluster.identity(id), Memory::new(before.clone()).client());
+        cluster.world.start(cluster.controllers[index], cluster.controller(index), controller);
+    }
+    cluster.world.partition(&[c1, c2], &[c3, c4, clone]);
+    let fourth = node("c4", &[(Role::Controller, c4.address(CONTROLLER))]);
+    let mut map = Map::clone(&cluster.edit(2, Edit::Join(fourth)).unwrap());
+    let id = *map.nodes.keys().last().unwrap();
+    let controller = Controller::new(cluster.identity(id), cluster.registry.client());
+    cluster.world.start(c4, c4.address(CONTROLLER), controller);
+    hence_control::join(&mut map, &first_controller_on(clone, 1)).unwrap();
+    map.version += 1;
+    assert!(cluster.registry.swap(&map).unwrap());
+    let identity = Identity { tenure: map.nodes[&1].tenure, ..cluster.identity(1) };
+    let controller = Controller::new(identity, cluster.registry.client());
+    cluster.world.start(clone, clone.address(CONTROLLER), controller);
+    cluster.world.run_for(ms(5000));
+    let sides =
+        (cluster.granting(before.council(), &[c1, c2]), cluster.granting(map.council(), &[c3, c4, clone]));
+    assert_ne!(sides, (2, 3), "both sides have a majority");
+
+    cluster.world.heal();
+    cluster.world.run_for(ms(5000));
+    assert_eq!(cluster.granting(map.council(), &[clone, c2, c3, c4]), 4);
+}
+
 #[test]
 fn a_clone_of_a_running_controller_at_another_address_counts_in_no_second_majority() {
     let mut cluster = cluster_with_an_app();
