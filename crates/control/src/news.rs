@@ -34,7 +34,7 @@ impl News {
             || (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council())
         {
             News { of_keeps: self.of_keeps, ..News::of(new) }
-        } else if old.nodes != new.nodes || old.lost_records().ne(new.lost_records()) {
+        } else if old.nodes != new.nodes || old.rewrites() != new.rewrites() {
             News { of_nodes: new.version, ..self }
         } else {
             self

@@ -27,7 +27,7 @@ pub struct Subscriptions {
     last_watch: u64,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
-    /// How many stretches of records the ledgers had lost, by the last map.
+    /// The [`Map::rewrites`] of the last map.
     losses: usize,
 }
 
@@ -184,9 +184,10 @@ impl Subscriptions {
     /// Empties the cache if the map has a new loss. A hole in a log may lie behind the cache's frontier, where
     /// no relay's replay would meet it (rule 177).
     pub fn heed_losses(&mut self, map: &Map, cache: &mut Cache, io: &mut dyn Io) {
-        let losses = map.lost_records().count();
+        let losses = map.rewrites();
         if std::mem::replace(&mut self.losses, losses) != losses {
-            cache.distrust_through(map.lost_records().map(|(_, it)| it.through).max().unwrap_or_default());
+            let recovered = map.ledgers.iter().filter(|epoch| epoch.rewrites() > 0);
+            cache.distrust_through(recovered.map(|epoch| epoch.start).max().unwrap_or_default());
             self.reset(cache, io);
         }
     }

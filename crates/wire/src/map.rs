@@ -184,6 +184,11 @@ impl Map {
             .flat_map(|(ledger, epoch)| epoch.lost_records().map(move |loss| (ledger, loss)))
     }
 
+    /// The [`Epoch::rewrites`] of all ledgers.
+    pub fn rewrites(&self) -> usize {
+        self.ledgers.iter().map(Epoch::rewrites).sum()
+    }
+
     pub fn settlement(&self, ledger: LedgerId, loss: Stretch) -> Option<&Settlement> {
         self.settlements.iter().find(|settlement| (settlement.ledger, settlement.loss) == (ledger, loss))
     }
@@ -324,6 +329,12 @@ impl Epoch {
     /// The stretches whose records are lost.
     pub fn lost_records(&self) -> impl Iterator<Item = Stretch> {
         self.losses.iter().filter(|loss| loss.lacks(Part::Records)).map(|loss| loss.stretch)
+    }
+
+    /// Rises whenever an operator may have given up records that were published. To end a fork does that too, though
+    /// the log that goes on lacks nothing (rule 261).
+    pub fn rewrites(&self) -> usize {
+        self.forced.len() + self.lost_records().count()
     }
 
     /// Whether neither of the two is the other, or has come from it.

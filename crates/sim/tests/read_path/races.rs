@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cache_server::CacheServer;
-use causal::{Stamp, View};
+use causal::{Stamp, Time, View};
 use lattice::{Change, Count, Key, Kind, Op, Origin, Selector, Value};
 use wire::loss::Loss;
-use wire::map::Role;
+use wire::map::{Epoch, Role};
 use wire::message::control::Control;
 use wire::message::publish::Publish;
 use wire::message::read::Read;
@@ -139,6 +139,14 @@ fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
 
 /// Caches a register, and then has the map say that its record lay in a hole. The map does not reach the `deaf` roles.
 fn give_up_a_cached_write(deaf: &[Role]) -> (Cluster, Key) {
+    recover_after_a_cached_write(deaf, |epoch, written| {
+        let stretch = Stretch { after: written - Duration::from_millis(1), through: written };
+        epoch.losses.push(Loss { part: Some(Part::Records), stretch, date: written });
+    })
+}
+
+/// The same for any `recovery`, which is given the time of the record.
+fn recover_after_a_cached_write(deaf: &[Role], recovery: impl Fn(&mut Epoch, Time)) -> (Cluster, Key) {
     let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
     let post = key("posts", Kind::Register, "id");
     let written = cluster.write(vec![(post.clone(), Op::Assign(Some("1".into())))]);
@@ -153,8 +161,7 @@ fn give_up_a_cached_write(deaf: &[Role]) -> (Cluster, Key) {
         _ => Fate::Deliver,
     });
     let mut map = cluster.registry.map();
-    let stretch = Stretch { after: written - Duration::from_millis(1), through: written };
-    map.ledgers[0].losses.push(Loss { part: Some(Part::Records), stretch, date: written });
+    recovery(&mut map.ledgers[0], written);
     map.version += 1;
     let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
     let mut client = cluster.registry.client();
@@ -171,7 +178,19 @@ fn is_cached(cluster: &mut Cluster, key: &Key) -> bool {
 /// Relays start again too, but can replay from the cache's frontier, which is past the hole.
 #[test]
 fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
-    let (mut cluster, post) = give_up_a_cached_write(&[]);
+    expect_to_keep_nothing(give_up_a_cached_write(&[]));
+}
+
+/// The branch that goes on has lost nothing, so its epoch records no loss.
+#[test]
+fn rule_261_a_cache_keeps_nothing_once_an_operator_has_ended_a_fork() {
+    expect_to_keep_nothing(recover_after_a_cached_write(&[], |epoch, written| {
+        epoch.forced.push((epoch.number - 1, written));
+    }));
+}
+
+#[track_caller]
+fn expect_to_keep_nothing((mut cluster, post): (Cluster, Key)) {
     let before =
         (0..40).find_map(|_| Some(cluster.reader.frontier()).filter(|_| !is_cached(&mut cluster, &post)));
     let before = before.expect("it has a write that the stores may have lost");

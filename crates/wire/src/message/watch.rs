@@ -17,7 +17,7 @@ pub enum Watch {
         /// Only keys in here are watched on this connection.
         span: Span,
         after: Option<Time>,
-        /// How many stretches of records the ledgers have lost, by the cache's map. The relay's must agree (rule 178).
+        /// The [rewrites](crate::map::Map::rewrites) of the cache's map. The relay's must agree (rule 178).
         losses: usize,
     },
     /// If the gap is `replayed`, `Records` follow from `after`, and the cache is to list what it holds.
