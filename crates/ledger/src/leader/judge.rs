@@ -6,12 +6,12 @@
 use std::io;
 use std::sync::Arc;
 
-use causal::{Stamp, View, assert_rule, rules};
+use causal::{Stamp, Time, View, assert_rule, rules};
 use lattice::{Op, Origin, Record};
 use wire::SecretTable;
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
-use wire::message::replicate::{Entry, Receipt};
+use wire::message::replicate::{Entry, Part, Receipt};
 
 use crate::context::Context;
 use crate::expiry::{self, MisdatedKeys, Retention};
@@ -117,13 +117,15 @@ impl PendingBatch {
         if let Some(&index) = self.guards.get(&guard) {
             return Ok(Ruling::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
         }
+        // Rule 262: the stores may have a write whose receipt has been forgotten, or given up.
+        let losses = replica.entered.losses.iter().filter(|loss| loss.lacks(Part::Receipts));
+        let unknown = losses.map(|loss| loss.stretch.through).fold(horizon.forgotten, Time::max);
         Ok(match replica.receipts.of_guard(guard, view.snapshot(), cx.files)? {
             Some(last) if !view.contains(Stamp::new(last.time, cx.ledger)) => {
                 Ruling::Now(Verdict::Behind(last.token))
             }
-            None if view.snapshot() < horizon.forgotten => {
-                Ruling::Now(Verdict::Behind(View::at(horizon.forgotten)))
-            }
+            Some(last) if last.time > unknown => Ruling::Accept,
+            _ if view.snapshot() < unknown => Ruling::Now(Verdict::Behind(View::at(unknown))),
             _ => Ruling::Accept,
         })
     }

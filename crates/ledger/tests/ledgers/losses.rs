@@ -1,6 +1,6 @@
 //! What is left after an operator has given up some of a ledger's history.
 
-use causal::Time;
+use causal::{Time, View};
 use hence_ledger::{Disk, Tuning};
 use lattice::Span;
 use wire::Message;
@@ -13,6 +13,7 @@ use world::Fate;
 use crate::clocks::{DAY, set_clocks};
 use crate::cluster::{millis, seconds};
 use crate::script::{Published, Script, small, stamp_of};
+use crate::service::guarded;
 
 fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
     let mut attempt = script.attempt(key);
@@ -286,4 +287,17 @@ fn lose_files_after_a_hole(endings: &[&str], starts_with_an_old_map: bool) {
     script.wait(seconds(4));
     assert_eq!(script.audit(), [""; 0]);
     script.expect_receipt(123_456_789, stamps[4]);
+}
+
+/// The stores may have kept the guard's last write, which the ledger can no longer name.
+#[test]
+fn rule_262_a_guarded_attempt_from_before_a_loss_must_run_again() {
+    let mut script = Script::new(6, Tuning::default());
+    let first = stamp_of(guarded(&mut script, 1, View::default()));
+    lose_everything(&mut script);
+    settle(&mut script, first.time());
+    let verdict = guarded(&mut script, 2, View::default());
+    let Verdict::Behind(view) = verdict else { panic!("it has not seen the first: {verdict:?}") };
+    assert!(view.contains(first));
+    stamp_of(guarded(&mut script, 2, view));
 }

@@ -18,7 +18,7 @@ fn dated(script: &mut Script, key: u64, issued: Time) -> Verdict {
     script.ask(Attempt { claim: Claim { issued: Issued::Dated(issued), ..attempt.claim }, ..attempt })
 }
 
-fn guarded(script: &mut Script, key: u64, view: View) -> Verdict {
+pub fn guarded(script: &mut Script, key: u64, view: View) -> Verdict {
     let attempt = script.attempt(key);
     script.ask(Attempt { guard: Some(7), view, ..attempt })
 }
