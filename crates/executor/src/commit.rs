@@ -169,6 +169,7 @@ impl Executor {
             Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
             Verdict::Late(time) => return self.refuse(id, Refusal::Late(time), io),
             Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
+            Verdict::Outdated => return self.refuse(id, Refusal::Outdated, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
         let Some(mut job) = self.remove_job(id) else { return };

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use lattice::{Kind, Text};
+use lattice::{Family, Kind, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::map::{App, Declaration, Map};
@@ -50,6 +50,11 @@ impl Keeps {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// How many entries each feed keeps.
+    pub fn feeds(&self) -> impl Iterator<Item = (Family, u64)> {
+        self.iter().map(|(app, family, keep)| (Family::new(app, family, Kind::Feed), keep.entries))
     }
 
     /// Takes in whatever is later in `other`. Returns whether anything was.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use causal::LedgerId;
 use causal::{Time, View};
 use hence_ledger::Tuning;
-use lattice::{Op, Place, Span};
+use lattice::{Family, Kind, Op, Place, Span, Write};
+use wire::map::{App, CodeId, Declaration, Manifest, Scale};
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::publish::{Publish, WINDOW_BYTES};
@@ -315,4 +316,40 @@ fn offer(script: &mut Script, mut waiting: Vec<(LedgerId, Attempt)>, time: Durat
         });
     }
     verdicts
+}
+
+fn deploy_a_feed(script: &mut Script, keep: u64) {
+    let families = [("feed".into(), Declaration { kind: Kind::Feed, keep })].into();
+    let app = App {
+        code: CodeId(keep.into()),
+        code_bytes: 0,
+        manifest: Manifest { families, ..Manifest::default() },
+        earlier: Vec::new(),
+        retired: Default::default(),
+        keys: Vec::new(),
+        scale: Scale { min: 0, max: 1, idle: Duration::ZERO },
+    };
+    script.edit(|map| drop(map.apps.insert("app".into(), app)));
+    script.wait(seconds(1));
+}
+
+fn append(script: &mut Script, key: u64, keep: u64) -> Verdict {
+    let (family, op) = (Family::new("app", "feed", Kind::Feed), Op::Append { entry: "1".into(), keep });
+    let writes = vec![Write { family, op, ids: [key.to_string().into()].into() }];
+    let attempt = Attempt { writes, ..script.attempt(key) };
+    script.ask(attempt)
+}
+
+#[test]
+fn rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more() {
+    let mut script = Script::new(3, Tuning::default());
+    deploy_a_feed(&mut script, 5);
+    stamp_of(append(&mut script, 1, 5));
+    deploy_a_feed(&mut script, 1000);
+    assert!(matches!(append(&mut script, 1, 5), Verdict::Earlier { .. }));
+    assert!(matches!(append(&mut script, 2, 5), Verdict::Outdated));
+    stamp_of(append(&mut script, 2, 1000));
+    deploy_a_feed(&mut script, 5);
+    stamp_of(append(&mut script, 3, 1000));
+    stamp_of(append(&mut script, 4, 5));
 }

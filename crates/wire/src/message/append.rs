@@ -96,6 +96,8 @@ pub enum Verdict {
     /// The key's date looks wrong, but the wall clocks may just have jumped. Or it is from before a loss that the stores
     /// have yet to settle. Send it again after a heartbeat.
     DateUnchecked,
+    /// It would cut a feed shorter than the ledger's map says to keep. Nothing was saved.
+    Outdated,
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
