@@ -82,7 +82,7 @@ impl Stream {
         let epoch = &map.ledgers[usize::from(ledger)];
         let backup = epoch.members.get(1 + self.detours_tried % 2);
         let Some(member) = backup.and_then(|backup| map.address(backup.node, Role::Ledger)) else { return };
-        let losses = epoch.lost_records().count();
+        let losses = epoch.rewrites();
         let (epoch, id, after) = (epoch.number, io.random(), self.closed);
         io.send(
             Peer::At(member),
@@ -282,7 +282,7 @@ impl Follower {
             if is_due {
                 let Some(leader) = map.leader(ledger) else { continue };
                 let id = io.random();
-                let (spans, losses) = (self.spans.clone(), epoch.lost_records().count());
+                let (spans, losses) = (self.spans.clone(), epoch.rewrites());
                 let follow = match stream.closed {
                     Some(after) if self.is_replay => Publish::Replay { ledger, stream: id, after, spans },
                     after => Publish::Follow { ledger, stream: id, after, spans, losses },

@@ -17,8 +17,8 @@ pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
-    /// The follower gets the parts of records that lie in `spans`, which are sorted. `losses` is how many
-    /// stretches of the ledger's records are lost, by its map.
+    /// The follower gets the parts of records that lie in `spans`, which are sorted. `losses` is the
+    /// ledger's [rewrites](crate::map::Epoch::rewrites), by its map.
     Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span>, losses: usize },
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
