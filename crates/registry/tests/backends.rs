@@ -340,6 +340,7 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
         })),
         ends: Vec::from_iter((0..8).map(|_| End { last: time(random), reserved: time(random) })),
         branches: Vec::from_iter((0..16).map(|first| Branch { first, run: random.u64(..) })),
+        unproven: Vec::from_iter((0..24).map(|first| Branch { first, run: random.u64(..) })),
         ..Epoch::default()
     };
     Map { nodes, ranges, ledgers: (0..MAX_LEDGERS).map(epoch).collect(), ..first_map() }

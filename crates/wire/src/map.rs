@@ -287,9 +287,13 @@ pub struct Epoch {
     /// The last few points at which its history could have forked, the oldest first. None is dropped while a node is away.
     #[serde(default)]
     pub branches: Vec<Branch>,
-    /// The first branch, and each that was begun without the word of every node. These are kept for good (rule 131).
+    /// The first branch, each that was begun without the word of every node (rule 131), and one for each epoch that
+    /// raised `newest_member` (rule 263). These are kept for good.
     #[serde(default)]
     pub unproven: Vec<Branch>,
+    /// Of all the nodes that have been members, the last to have joined the cluster.
+    #[serde(default)]
+    pub newest_member: NodeId,
     /// The branches that operators have given up, having been told of them. These are kept for good.
     #[serde(default)]
     pub overruled: Vec<Branch>,

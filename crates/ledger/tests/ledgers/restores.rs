@@ -723,9 +723,30 @@ fn a_fork_that_raised_no_doubt_is_found_for_16_branches() {
 }
 
 #[test]
-#[should_panic(expected = "the fork is not found")]
-fn known_issue_a_fork_that_raised_no_doubt_is_missed_after_16_branches() {
+fn rule_263_a_fork_that_raised_no_doubt_is_found_by_later_members_after_many_branches() {
     expect_to_find_a_fork_that_raised_no_doubt(20);
+}
+
+/// The same, but the ledger had stayed on its first members, and the others had only heard of a later epoch.
+#[test]
+#[should_panic(expected = "the fork is not found")]
+fn known_issue_a_fork_that_only_bystanders_know_of_is_missed_after_16_branches() {
+    let mut script = Script::new(6, Tuning::default());
+    let (mut snapshot, first) = (script.map(), script.members());
+    let (all, bystanders) = (script.map().nodes, others(&script, &first));
+    snapshot.nodes.retain(|node, _| !bystanders.contains(node));
+    let images = first.map(|node| script.disk(node).image());
+    restart_every_node_that_is_up(&mut script);
+    script.write(0);
+    restore(&mut script, snapshot);
+    first.into_iter().zip(images).for_each(|(node, image)| script.disk(node).restore(image));
+    start(&mut script, &first);
+    script.wait(seconds(2));
+    (0..20).for_each(|_| restart_every_node_that_is_up(&mut script));
+    script.edit(|map| map.nodes = all);
+    start(&mut script, &bystanders);
+    script.wait(seconds(5));
+    assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
 }
 
 /// These three disks, and the registry, are just as a loss of power would have left them when the third member died.
