@@ -321,7 +321,8 @@ fn draining_agents_run_executors_only_while_there_is_no_other() {
 
     cluster.edit(0, Edit::Drain { node: 4, draining: false }).unwrap();
     cluster.load(0.0, ms(10_000));
-    assert_eq!((cluster.launchers[0].0.lock().unwrap().running.len(), cluster.running()), (3, 3));
+    assert_eq!(cluster.running(), 3);
+    assert_eq!(cluster.launchers[0].0.lock().unwrap().running.len(), 3);
 }
 
 #[test]
