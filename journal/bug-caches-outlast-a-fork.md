@@ -1,6 +1,6 @@
 # Caches and memos outlasted the end of a fork
 
-**How it showed.** In a review, and then in a scripted test. Serving machines that run through a fork have rows and memos from the branch that `hence ledger recover` gives up. The stores
+**How it showed.** On a real cluster, one request read a counter as 1, and as 2 through a memo. Serving machines that run through a fork have rows and memos from the branch that `hence ledger recover` gives up. The stores
 say that those keys have not changed, so the memos were used for good.
 
 **Cause.** Caches [start again](bug-cache-outlasts-a-hole.md) when the map shows lost records. But the branch that goes on lacks nothing of its own, so its epoch records no loss.

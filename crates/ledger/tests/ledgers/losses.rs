@@ -15,7 +15,7 @@ use crate::cluster::{millis, seconds};
 use crate::script::{Published, Script, small, stamp_of};
 use crate::service::guarded;
 
-fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
+pub fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
     let mut attempt = script.attempt(key);
     attempt.claim.issued = Issued::Dated(date);
     script.ask(attempt)

@@ -8,6 +8,7 @@ use wire::message::oversee::Oversee;
 use wire::message::replicate::Step;
 
 use crate::cluster::{millis, seconds};
+use crate::losses::dated;
 use crate::script::Script;
 
 fn nodes(script: &Script) -> std::ops::Range<NodeId> {
@@ -328,6 +329,22 @@ fn rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files() {
         script.write(3);
         assert_eq!(script.audit(), [""; 0]);
     }
+}
+
+/// A range whose replicas all knew the other branch goes on from their rows, which may have that key's writes.
+#[test]
+fn rule_264_a_key_from_before_the_end_of_a_fork_is_not_taken_as_new() {
+    let (mut script, knowing, stamp) = fork(0, 0);
+    let date = script.wall() - seconds(7);
+    start(&mut script, &knowing);
+    script.wait(seconds(1));
+    script.recover();
+    script.wait(seconds(1));
+    let verdict = dated(&mut script, 1, date);
+    assert!(matches!(verdict, Verdict::KeyExpired), "{verdict:?}");
+    script.expect_receipt(2, stamp);
+    let date = script.wall();
+    assert!(matches!(dated(&mut script, 3, date), Verdict::Saved(_)));
 }
 
 #[test]
