@@ -12,3 +12,6 @@ separate path for values that are ready is gone.
 **Tests.** `a_lazy_promise_is_asked_for_its_value` and `promise_all_takes_a_turn…`, in `runtime/tests/short_cuts.rs`.
 
 **Cost.** In a debug build, three reads that hit under `Promise.all` went from 1.6 to 2.0 µs, and Murmurline's warm `timeline` from 16.6 to 17.2.
+
+**An independent check** compared about 8,000 uses of frozen values, memos' results and thenables with Node. It found that the short cut also passed over an app's own `Promise.resolve`, `then` or
+iterator of arrays. It now looks at those first (`promise_all_uses_the_built_ins_that_an_app_has_replaced`), for four lookups a call.

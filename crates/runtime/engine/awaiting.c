@@ -165,6 +165,23 @@ static bool can_join(JSContext *ctx, JSValueConst value) {
            is_native(peek(JS_VALUE_GET_OBJ(value), JS_ATOM_then), js_promise_then);
 }
 
+/* Whether a built-in still has its own method of this name, which may be yet to be made. */
+static bool has_method(JSValueConst built_in, JSAtom name, void *code) {
+    JSProperty *slot;
+    JSShapeProperty *key = find_own_property(&slot, JS_VALUE_GET_OBJ(built_in), name);
+    int kind = key ? key->flags & JS_PROP_TMASK : -1;
+    return kind == JS_PROP_AUTOINIT || (kind == JS_PROP_NORMAL && is_native(slot->u.value, code));
+}
+
+/* Whether the app has replaced none of the built-ins that the book would call. */
+static bool has_stock_steps(JSContext *ctx) {
+    JSValue begin = peek(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_ARRAY]), JS_ATOM_Symbol_iterator);
+    return is_object(begin, JS_VALUE_GET_OBJ(ctx->array_proto_values)) &&
+           has_method(ctx->class_proto[JS_CLASS_ARRAY_ITERATOR], JS_ATOM_next, js_array_iterator_next) &&
+           has_method(ctx->promise_ctor, JS_ATOM_resolve, js_promise_resolve) &&
+           has_method(ctx->class_proto[JS_CLASS_PROMISE], JS_ATOM_then, js_promise_then);
+}
+
 static JSValue results_of(JSContext *ctx, int count, const JSValue *inputs) {
     JSValue results = JS_NewArray(ctx);
     JSValue *room = JS_IsException(results) ? NULL : js_malloc(ctx, count * sizeof(JSValue));
@@ -197,7 +214,7 @@ static bool add_join(JSContext *ctx, JSPromiseData *state, JSValueConst join) {
 
 /* `undefined` if it must be done by the book. It runs no code. */
 JSValue hence_promise_all(JSContext *ctx, int count, const JSValue *inputs) {
-    if (!count)
+    if (!count || !has_stock_steps(ctx))
         return JS_UNDEFINED;
     int pending = 1;
     for (int index = 0; index < count; index++) {

@@ -59,6 +59,19 @@ fn promise_all_takes_a_turn_over_promises_that_are_fulfilled() {
     assert_eq!(answer, r#""0,1,none,2,plain,3,4,subclass""#);
 }
 
+#[test]
+fn promise_all_uses_the_built_ins_that_an_app_has_replaced() {
+    for (change, expected) in [
+        ("Promise.resolve = async (it) => it + 1", "[2]"),
+        ("Promise.prototype.then = (done) => done(3)", "[3]"),
+        ("Array.prototype[Symbol.iterator] = function* () { yield 4 }", "[4]"),
+        ("Array.prototype[Symbol.iterator] = [].keys", "[0]"),
+        ("Object.getPrototypeOf([].values()).next = () => ({ done: true })", "[]"),
+    ] {
+        assert_eq!(evaluate(&format!("{change}; return await Promise.all([1])")), expected, "{change}");
+    }
+}
+
 /// Such a promise is fulfilled from the start, and does its work in its `then`.
 #[test]
 fn a_lazy_promise_is_asked_for_its_value() {
