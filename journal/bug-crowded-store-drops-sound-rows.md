@@ -8,7 +8,7 @@
 
 **Fix** (rules 205 and 220). Dropping is now the last resort.
 
-- The disk must be full, and not only crowded. The timer begins again with each new damage, and with each row that is read again.
+- The disk must be full, and not only crowded, with no room for the copy. The timer begins again with each new damage, and with each row that is read again.
 - A reread that fails also writes a small file and reads it back from the device. If that fails too, the disk is out and not those files. The store then copies nothing, so it does not fill, and no timer runs.
 
 Trying that showed three ways in which a repair made a store count as full, so that it dropped rows or the cluster gave 507. They may be the two 507s that an independent check once saw; that run was not kept.
@@ -18,7 +18,11 @@ Trying that showed three ways in which a repair made a store count as full, so t
 - A store that waited out the timer reported its disk as full. It now reports 70%, if two replicas of every range are whole.
 
 A test with random errors then found that copies could starve the rereader. They took every span before it, filled the disk, were dropped and began again, though the rows could by then be read.
-Once a copy has found no room, copies now wait for one whole round of rereads.
+Once a copy has found no room, copies now wait for one whole round of rereads. A reread also no longer leaves out what is being copied, and is no larger than half of the free space.
+
+Other seeds showed two ways in which a repair never ended. A store over 75% full copied nothing, so one bad value cost it that range for good. It now makes a copy that will leave it under 90%
+(`a_full_store_repairs_a_damaged_value`). And where copies had used the disk's last bytes, a reread that could not be written forgot what it had failed to read, so the timer never ran
+(`a_repair_that_has_used_all_the_room_still_drops_the_damaged_rows`).
 
 **Tests.** `any_one_crowded_store_has_all_its_rows_once_random_read_errors_have_passed`, `a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copying`,
 `rule_205_…`, `rule_220_…`, `a_long_read_error_costs_a_crowded_store_no_rows`, `older_damage_does_not_make_a_crowded_store_drop_rows_for_a_short_read_error`,

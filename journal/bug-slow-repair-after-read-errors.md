@@ -1,7 +1,5 @@
 # Repair was slow after a share of all reads had failed
 
-**Partly fixed.**
-
 **How it showed.** A fifth of every store's reads failed for 8 s, with 130 MB a store, on three busy cores. Twenty seconds later one store still had 4,541 spans set aside,
 and nine requests waited over 15 s. Nothing was lost.
 
@@ -13,10 +11,14 @@ and nine requests waited over 15 s. Nothing was lost.
 
 **Fix.** A reread runs with the large reads, at the usual priority. A union merges, an intersection goes through the smaller side, and a run finds its slices by bisection.
 
-**What is left.** The fault was run twice on each build, side by side, with 1.4 million imported keys, three saturated cores each, and debug builds. The last reread ended 6.1 and 5.0 s after the last error, against 4.9 and 10.4 s before.
-The longest read waited 9.1 s, against 14.7. But `hence verify` passed only 19 s after the healing, against 16 and 26, as one run of it takes about 10 s there. So few runs show little,
-and the cheaper spans alone showed no gain in two more. The serving thread still goes through all the spans in each turn.
+**A second fix.** A scan read and decoded a piece of the index again for each span, in each run. It now keeps a piece that goes on beyond its span. That serves the merges and comparisons that follow, too.
 
-**Test.** `an_intersection_with_one_span_costs_little_however_many_there_are`. The priority and the bisection have none, and nor has what is left, as the simulation has no priorities.
+**Measured.** Three stores with 1.4 million keys each, under reads and writes, in a debug build on a few cores of a crowded host. A fifth of all reads failed for 8 s, four times, which left 26,000 to 62,000 spans a store.
+The stores were whole 1.4 s after the last error, and `hence verify` had passed within 2.7 s. The cores were not kept saturated, and the earlier build was not run so. With saturated cores, the first fix alone took up to 6.1 s.
 
-**Cost.** One of a store's two threads for large reads is taken while it rereads, and that work is outside the budget for background work.
+In the [whole check](runs/promises-third-check.md) that missed the limit after this fault, the stores were whole within 5 s. The rest was ledgers' failovers, and `verify` [reading their receipts](bug-verify-decodes-every-receipt.md).
+
+**Tests.** `an_intersection_with_one_span_costs_little_however_many_there_are`, and `a_scan_of_thousands_of_spans_reads_each_piece_of_an_index_once`, in which a tenth of the ids used to cost nearly three times the whole table.
+`stores_are_whole_soon_after_a_fifth_of_all_their_reads_have_failed` bounds the rounds, but passed before too. The priority has no test, as the simulation has none.
+
+**Cost.** One of a store's two threads for large reads is taken while it rereads, and that work is outside the budget for background work. Scans of small spans take room in the cache of the index.

@@ -294,7 +294,6 @@ impl Store {
         let settings = &self.uplink.map().expect("the engine was opened with one").settings;
         let space = self.space.update(self.replica.as_ref(), settings);
         let is_full = space.is_some_and(wire::Space::is_full);
-        let is_short = space.is_some_and(|space| space.share() >= wire::Space::CROWDED);
         let Some(replica) = &mut self.replica else { return Ok(next.min(self.reopen)) };
         let next = next.min(replica.advance(io));
         let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
@@ -304,7 +303,10 @@ impl Store {
             self.damages += 1;
         }
         let next = next.min(self.scrub.poll(engine, &mut self.workers, now));
-        let pressure = Pressure { is_full, is_short, is_crowded: self.compactor.is_behind(engine) };
+        let pressure = Pressure {
+            share: space.map_or(0.0, wire::Space::share),
+            is_crowded: self.compactor.is_behind(engine),
+        };
         let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));
         let situation = Situation {
             import: self.uplink.map().and_then(|map| map.import.as_ref()),

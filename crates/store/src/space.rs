@@ -1,5 +1,5 @@
 //! How full the store's disk is. Placement goes by this, and so does the store: one that is full
-//! copies nothing, and sweeps out ranges that have left before it does anything else.
+//! copies only what is damaged, and sweeps out ranges that have left before it does anything else.
 //!
 //! Something else may fill the disk at any time. A write that does not fit is dropped and tried
 //! again, and the store answers meanwhile from its rows and the records in memory.

@@ -31,7 +31,7 @@ impl Space {
     pub const COPY_LIMIT: f64 = 0.7;
     /// The share at which a store must grow no more.
     pub const FULL: f64 = 0.75;
-    /// Fan-outs that come between two heartbeats may take a store up to this share.
+    /// Fan-outs that come between two heartbeats, and repairs, may take a store up to this share.
     pub const BURST_LIMIT: f64 = 0.9;
 
     /// The share of its capacity that is used. With no capacity, it is one.

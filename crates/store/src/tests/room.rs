@@ -23,7 +23,10 @@ use crate::fold::Backlog;
 
 /// Three idle stores, whose rows are mostly large values, each on a disk that is this many hundredths full.
 fn with_large_values(percent: u64) -> Cluster {
-    let mut cluster = Cluster::new(1, 3, 3);
+    filled(Cluster::new(1, 3, 3), percent)
+}
+
+fn filled(mut cluster: Cluster, percent: u64) -> Cluster {
     cluster.set(Settings { disk_reserve_bytes: 0, ..cluster.map().settings });
     let large = Op::Assign(Some("1".repeat(20_000).as_str().into()));
     let family = lattice::Family::new("test", "large", Kind::Register);
@@ -144,6 +147,32 @@ fn hide(disk: &MemoryDisk, mut names: Vec<String>) -> Vec<String> {
     names
 }
 
+#[test]
+fn a_full_store_repairs_a_damaged_value() {
+    let mut cluster = with_large_values(80);
+    corrupt(&mut cluster, 0, "last");
+    cluster.run(seconds(2));
+    assert_whole(&mut cluster);
+}
+
+/// Where a seed gives little memory, copies are committed in small parts, up to the disk's last byte. No reread then fits.
+#[test]
+fn a_repair_that_has_used_all_the_room_still_drops_the_damaged_rows() {
+    for seed in super::faults::seeds(9) {
+        println!("seed {seed}");
+        let mut cluster = filled(Cluster::new(seed, 3, 3), 70);
+        restart(&mut cluster, 0, |disk| {
+            let folder = disk.open().unwrap().0;
+            for name in hide_tables(disk) {
+                folder.rename(&format!("{name}.hidden"), &name).unwrap();
+                name.ends_with(".data").then(|| folder.remove(&name));
+            }
+        });
+        cluster.run(seconds(15));
+        assert_whole(&mut cluster);
+    }
+}
+
 /// A full store that is stuck has the cluster refuse writes.
 #[test]
 fn a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full() {
@@ -180,7 +209,7 @@ fn any_one_crowded_store_has_all_its_rows_once_random_read_errors_have_passed() 
     for seed in super::faults::seeds(4) {
         println!("seed {seed}");
         let mut random = world::Random::new(seed);
-        let mut cluster = with_large_values(random.pick(&[50, 62, 70, 73]));
+        let mut cluster = filled(Cluster::new(seed, 3, 3), random.pick(&[50, 62, 70, 73]));
         cluster.limit_copies(random.pick(&[0, 100_000, 400_000]));
         for _ in 0..8 {
             let store = random.below(3);
@@ -212,7 +241,7 @@ fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copy
     for seed in super::faults::seeds(4) {
         println!("seed {seed}");
         let mut random = world::Random::new(seed);
-        let mut cluster = with_large_values(random.within(45..73));
+        let mut cluster = filled(Cluster::new(seed, 3, 3), random.within(45..73));
         cluster.limit_copies(random.pick(&[0, 400_000]));
         cluster.run(random.millis(500..1500));
         restart(&mut cluster, 0, |disk| {
