@@ -8,7 +8,7 @@ use std::time::Duration;
 use causal::Time;
 use lattice::Kind;
 use wire::import::{Import, Phase, Position};
-use wire::map::{Declaration, Map, Node, Role};
+use wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
 use wire::message::admin::{Admin, Command, Reply};
 use wire::{Address, Machine, Message, Moment, Peer, Settings};
 
@@ -133,7 +133,17 @@ fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
     let (map, id) = (cluster.map(), cluster.ledger().closed);
     let import =
         Some(Import { name: "name".into(), ends: vec![None; 2], ..import(id, None, Phase::Staging) });
-    cluster.restore_registry(Map { version: map.version + 1, import, ..map }, 0);
+    let app = App {
+        code: CodeId(0),
+        code_bytes: 0,
+        manifest: Default::default(),
+        earlier: Vec::new(),
+        retired: Default::default(),
+        keys: Vec::new(),
+        scale: Scale { min: 0, max: 0, idle: Duration::ZERO },
+    };
+    let apps = [("test".into(), app)].into();
+    cluster.restore_registry(Map { version: map.version + 1, import, apps, ..map }, 0);
     let mut send = |part, batches| {
         let request =
             ImportRequest { app: "test".into(), name: "name".into(), part, parts: 2, window_bytes: 1 };
