@@ -27,7 +27,7 @@ use registry::{EtcdConfig, Location, Member, Members, wal};
 use wire::message::admin::{self, Admin, Reply};
 use wire::{Address, Io, Machine, Message, Moment, Peer};
 
-use super::machines::resolve;
+use super::machines::{resolve, unbracketed};
 use crate::cluster::{self, Cluster, ask};
 use crate::terminal::print;
 
@@ -64,8 +64,10 @@ impl Etcd {
             .as_ref()
             .context("this cluster's registry is embedded; see `hence init`")?;
         let planned = Planned::all(etcd);
-        let is_this =
-            |it: &&Planned| self.address == it.host || self.address == format!("{}:{}", it.host, it.port);
+        let is_this = |it: &&Planned| {
+            unbracketed(&self.address) == unbracketed(&it.host)
+                || self.address == format!("{}:{}", it.host, it.port)
+        };
         let own = planned.iter().find(is_this).with_context(|| {
             format!("{} is not one of the hosts that `hence init --registry` named", self.address)
         })?;
@@ -140,9 +142,9 @@ impl Etcd {
         let (Planned { host, port, scheme }, listen) = (own, resolve(&own.host)?);
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
-            format!("--listen-client-urls={scheme}://{listen}:{client_port}"),
+            format!("--listen-client-urls={scheme}://{}", Address::new(listen, client_port)),
             format!("--advertise-client-urls={scheme}://{host}:{port}"),
-            format!("--listen-peer-urls={scheme}://{listen}:{}", port + 1),
+            format!("--listen-peer-urls={scheme}://{}", Address::new(listen, port + 1)),
             format!("--initial-advertise-peer-urls={}", own.peer_url()),
         ]);
         // A member that returns from a partition must not unseat the leader, and old maps are of no use.

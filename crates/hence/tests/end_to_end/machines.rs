@@ -114,6 +114,25 @@ fn machines_join_in_any_order_and_outlive_the_loss_of_two() {
     eventually("it is back", || (fleet.cluster.nodes("gateway").len() == 4).then_some(()));
 }
 
+#[test]
+fn machines_may_have_ipv6_addresses() {
+    if std::net::TcpListener::bind("[::1]:0").is_err() {
+        return eprintln!("it is left out: there is no IPv6 here");
+    }
+    let cluster = Cluster::unstarted();
+    let port = cluster.ports.first;
+    cluster.run(&format!("init --registry etcds://[::1]:{}", port + 90));
+    let join = format!("join --zone a --port {port} --roles controller,gateway --data node");
+    let _running = [("etcd --data etcd", "etcd.log"), (&join, "join.log")].map(|(words, log)| {
+        Foreground::start(
+            cluster.command(words).args(["--address", "::1"]),
+            &cluster.scratch.path().join(log),
+        )
+    });
+    cluster.run_until_it_succeeds("status");
+    assert_eq!(cluster.status().gateways, [format!("http://[::1]:{port}")]);
+}
+
 /// etcd can take seconds over a SIGTERM, and until it has gone the next one cannot have its port.
 #[test]
 fn a_machines_script_ends_only_after_its_processes() {
