@@ -46,3 +46,6 @@ An enum's `-0` keeps the sign that `tsc` computes with and then does not print. 
 `(f!) = () => {}` names its function, as `(f as any) = () => {}` does. `tsc` keeps the parentheses of only the first, which is an accident of its printer.
 
 The engine itself agreed with Node on 84,000 generated expressions of big integers, numbers, arrays, strings, dates and regular expressions, but for 36 of the last. In the four of those that were read, Node splits a character in two.
+
+**An independent check** compared 19 more namespaces with patterns, and a dozen uses of `require.resolve`, with `tsc` and Node. Only Node's own modules differed, which are absent here.
+Forty apps that use npm packages still deployed.

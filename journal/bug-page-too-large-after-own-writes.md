@@ -23,3 +23,5 @@ earlier's progress at each step. Each now keeps its own. The test is `pages_side
 **A third form.** Each step folds all the writes again. Past 9,500 deleted fields of 4 KB a page of 20 took a second, but a page of one got a 422 for CPU time.
 Steps now double, up to the number of writes, and fall to a quarter after one that is too large. Only a step of the page's own length can fail the call.
 The test is `a_short_page_past_many_deleted_fields_takes_few_trips`. The cost is a read of 32 MiB in vain for every two or three that succeed, once steps have grown that long.
+
+**An independent check** asked a cluster for pages of 1 to 20, alone and side by side, past up to 110 MB of deleted fields of 10 bytes, 5 KB and 1 MB. All were right, and the slowest request took 9.5 s.
