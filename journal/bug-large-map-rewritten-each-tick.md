@@ -15,6 +15,16 @@ Larger patches would have cured only changes up to their size, and every read of
 draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick`). Shorter ones draw at a 256th, so a cache copies at most
 1 GB of them in a second, and then drops those that change. The same test shows that. No call was seen to be held up by them, and the cost was not measured.
 
-**On a crowded machine** other apps can still wait over a second. A map that has been dropped is missed at each whole read, and the cache server spends about half a second
-of CPU on each 12 MB, mostly in building and dropping its tree. On two idle cores the longest wait was 0.8 to 1.0 s. No fix was tried: it needs that work off the server's thread.
-Not to cache such a value would spare only the packing: the same thread decodes it and sends it on. `known_issue_a_large_map_that_was_missed_is_packed_in_one_turn` shows it.
+## A miss of a large map held up other apps
+
+**How it showed.** A map that has been dropped is missed at each whole read, and the cache server spent about half a second of a barely optimised build's CPU on each 12 MB. Other apps' misses waited.
+
+**Cause.** A set or map was a tree wherever it went. The server built that from a store's answer, copied it to apply a change, walked it to weigh, pack and send it, and dropped it, with an allocation for each element.
+
+**Fix.** Its elements now lie end to end, in memory as in a message, with changes kept beside them (`lattice/src/packed_map.rs`). A store's worker packs them, and the shared threads only check and copy bytes.
+So a large map costs them little more than a register of its size. MEASURED
+
+**Tests.** `a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_being_taken_apart` counts allocations, of which it had ALLOCS. `it_behaves_as_a_tree_does` checks the new form.
+The first replaces an expected failure which asked that no turn pack over 4 MB. Not to cache such a map would have passed that, and spared only the packing.
+
+**Cost.** Sets and maps have another form in messages, and none on a disk. A store copies each value once more, and a member's stamp takes two more bytes. Not measured.

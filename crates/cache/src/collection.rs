@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use causal::Stamp;
-use lattice::{Adds, Elements, Items, Json, Kind, Part, Selector, Stretch, Text, Value};
+use lattice::{Elements, Items, Kind, PackedMap, Part, Selector, Stretch, Text, Value};
 
 use crate::payload::{Form, Located};
 use crate::region::Region;
@@ -21,33 +20,6 @@ use crate::row::{Bytes, Row};
 const MIN_PATCHED_BYTES: usize = 1 << 10;
 const MAX_PATCH_BYTES: usize = 4 << 10;
 const BASE_TO_PATCH: usize = 4;
-
-/// What a set or a map has under a name, as text that is never empty.
-trait Element: Sized {
-    fn write(&self, text: &mut String);
-    fn read(text: &str) -> Self;
-}
-
-impl Element for Json {
-    fn write(&self, text: &mut String) {
-        text.push_str(self);
-    }
-
-    fn read(text: &str) -> Json {
-        text.into()
-    }
-}
-
-impl Element for Adds {
-    fn write(&self, text: &mut String) {
-        self.stamps().iter().for_each(|stamp| Items::push_number(text, stamp.0));
-    }
-
-    fn read(text: &str) -> Adds {
-        let mut bytes = text.bytes();
-        std::iter::from_fn(|| Items::read_number(|| bytes.next())).map(Stamp).collect()
-    }
-}
 
 /// Pairs of a name and a text, in order of name: their count, where each ends, and then the [`Items`].
 #[derive(Clone, Copy, Default)]
@@ -169,17 +141,13 @@ pub struct Collection<'a> {
 
 /// Appends the payload of a set or a map.
 pub fn pack(value: &Value, payload: &mut Vec<u8>) {
-    fn pack<T: Element>(elements: &Elements<T>, payload: &mut Vec<u8>) {
+    fn pack<T>(elements: &Elements<T>, payload: &mut Vec<u8>) {
         if elements.known().is_none() && elements.size() == Some(0) {
             return;
         }
         push_number(payload, elements.size().map_or(0, |size| size + 1));
-        let (mut table, mut text) = (SortedWriter::default(), String::new());
-        for (name, element) in elements.page(None, u32::MAX) {
-            text.clear();
-            element.write(&mut text);
-            table.push(name, &text);
-        }
+        let mut table = SortedWriter::default();
+        elements.page(None, u32::MAX).for_each(|(name, text)| table.push(name, text));
         table.finish(payload);
         if let Some(known) = elements.known() {
             let mut table = SortedWriter::default();
@@ -292,16 +260,12 @@ impl<'a> Collection<'a> {
         })
     }
 
-    fn excerpt<T: Element>(
-        &self,
-        selectors: Option<&[Selector]>,
-        buffer: &mut Vec<u8>,
-    ) -> Option<Elements<T>> {
-        let read = |(name, text): (&str, &str)| (Text::from(name), T::read(text));
-        let (mut held, mut known) = (BTreeMap::new(), Some(Vec::new()));
+    fn excerpt<T>(&self, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -> Option<Elements<T>> {
+        let present = |text: &str| (!text.is_empty()).then(|| text.into());
+        let (mut held, mut known) = (PackedMap::default(), Some(Vec::new()));
         let mut needs_patch = selectors.is_none();
         if selectors.is_none() {
-            held = self.elements.copy_all(buffer)?.map(read).collect();
+            held = self.elements.copy_all(buffer)?.collect();
             known = match &self.known {
                 Some(known) => {
                     Some(known.copy_all(buffer)?.map(|(start, end)| stretch(start, end)).collect())
@@ -313,9 +277,7 @@ impl<'a> Collection<'a> {
             match selector {
                 Selector::Element(name) => {
                     let Some(text) = self.element(name)? else { continue };
-                    held.extend(
-                        Some((name.as_str(), text.text(buffer)?)).filter(|_| !text.is_empty()).map(read),
-                    );
+                    held.put(name, present(text.text(buffer)?));
                     known.as_mut()?.push(Stretch::only(name));
                 }
                 Selector::Page { after, limit } => {
@@ -324,7 +286,7 @@ impl<'a> Collection<'a> {
                     };
                     let found =
                         self.elements.copy(page, buffer)?.filter(|(name, _)| stretch.ends_after(name));
-                    held.append(&mut found.map(read).collect());
+                    held.append(found.collect());
                     known.as_mut()?.push(stretch);
                     needs_patch = true;
                 }
@@ -333,11 +295,7 @@ impl<'a> Collection<'a> {
         }
         for (name, text) in self.patch.copy(0..if needs_patch { self.patch.len() } else { 0 }, buffer)? {
             known.iter_mut().for_each(|known| known.push(Stretch::only(name)));
-            if text.is_empty() {
-                held.remove(name)
-            } else {
-                held.insert(name.into(), T::read(text))
-            };
+            held.put(name, present(text));
         }
         Some(Elements::within(held, known, self.size))
     }
@@ -376,10 +334,8 @@ impl<'a> Collection<'a> {
         payload: &mut Vec<u8>,
         buffer: &mut Vec<u8>,
     ) -> bool {
-        fn text<T: Element>(elements: &Elements<T>, name: &str) -> Option<String> {
-            let mut text = String::new();
-            elements.get(name).into_iter().for_each(|element| element.write(&mut text));
-            elements.knows(name).then_some(text)
+        fn text<'e, T>(elements: &'e Elements<T>, name: &str) -> Option<&'e str> {
+            elements.knows(name).then(|| elements.get(name).unwrap_or_default())
         }
         let text = |name| match value {
             Value::Set(set) => text(set, name),

@@ -1,5 +1,7 @@
 //! What large values cost a cache, in the kernel's memory and in work.
 
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,6 +12,27 @@ use wire::message::read::{Fill, Want};
 
 const START: Time = Time(1);
 static TURN: Mutex<()> = Mutex::new(());
+
+thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+struct Counting;
+
+// SAFETY: it leaves all to the system's allocator.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        // SAFETY: the caller's contract is the same.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
+        // SAFETY: likewise.
+        unsafe { System.dealloc(memory, layout) }
+    }
+}
 
 fn cache(bytes: usize) -> Cache {
     let mut cache = Cache::new(1);
@@ -64,20 +87,40 @@ fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
     assert_eq!([is_kept(5000, tick), is_kept(5000, second), is_kept(50, tick)], [false, true, true]);
 }
 
-/// The server's other apps wait meanwhile. Rewriting is held to 4 MB in a second, and filling to nothing.
+/// The server's other apps wait meanwhile. To build a tree and drop it takes many times as long as to copy its bytes.
 #[test]
-#[should_panic(expected = "in one turn")]
-fn known_issue_a_large_map_that_was_missed_is_packed_in_one_turn() {
+fn a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_being_taken_apart() {
     let _turn = TURN.lock();
-    let key = Key { family: Family::new("app", "catalogue", Kind::Map), id: "all".into() };
-    let origin = Origin { stamp: Stamp::new(START, 0), view: View::default() };
-    let (mut cache, mut value) = (cache(256 << 20), Value::empty(Kind::Map));
-    for field in 0..200_000 {
-        let put = Op::AssignField(field.to_string().into(), Some("1".repeat(50).as_str().into()));
-        value.apply(&put, &origin);
+    for kind in [Kind::Map, Kind::Set] {
+        let key = Key { family: Family::new("app", "catalogue", kind), id: "all".into() };
+        let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
+        let add = |name: u32| match kind {
+            Kind::Map => Op::AssignField(name.to_string().into(), Some("1".repeat(50).as_str().into())),
+            _ => Op::Insert(name.to_string().into()),
+        };
+        let change = |name, time| [Arc::new(Change::new(key.clone(), &add(name), &origin(time)))];
+        let (mut cache, mut value) = (cache(256 << 20), Value::empty(kind));
+        (0..200_000).for_each(|name| value.apply(&add(name), &origin(START)));
+        let sent = postcard::to_stdvec(&value).unwrap();
+        let want = Want { key: key.clone(), selector: Selector::Page { after: None, limit: 250_000 } };
+
+        let before = ALLOCATIONS.get();
+        // It changes while it is fetched, and again afterwards.
+        cache.expect(&key);
+        cache.advance(Time(2), &change(200_000, Time(2)));
+        let fill = Fill { value: postcard::from_bytes(&sent).unwrap(), since: START, through: START };
+        cache.fill(&key, Some((fill.clone(), START)));
+        cache.advance(Time(3), &change(200_001, Time(3)));
+        assert!(cache.answers(&want, Time(3)));
+        let copy = postcard::to_stdvec(&cache.share(&want, Time(3)).unwrap().value).unwrap();
+        let allocations = ALLOCATIONS.get() - before;
+        assert!(allocations < 1000, "it took {allocations} allocations");
+
+        (2..4).for_each(|time| value.apply(&add(199_998 + time as u32), &origin(Time(time))));
+        let received: Value = postcard::from_bytes(&copy).unwrap();
+        let selector = &want.selector;
+        assert!(received.part(selector, &mut String::new()) == value.part(selector, &mut String::new()));
     }
-    fill(&mut cache, &key, value);
-    assert!(cache.bytes() < 4 << 20, "it has packed {} bytes in one turn", cache.bytes());
 }
 
 #[test]

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use causal::{Stamp, Time, View};
 use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
-use lattice::{Change, Count, Elements, Family, Feed, Key, Kind, Op, Origin, Part, Selector, Text, Value};
+use lattice::{
+    Change, Count, Element, Elements, Family, Feed, Key, Kind, Op, Origin, Part, Selector, Text, Value,
+};
 use wire::message::read::{Fill, Want};
 
 struct Model {
@@ -126,11 +128,12 @@ impl Model {
 }
 
 fn least(whole: &Value, selector: &Selector) -> Value {
-    fn part<T: Clone>(whole: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
+    fn part<T: Element>(whole: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
         Arc::new(match selector {
-            Selector::Element(name) => Elements::one(name, whole.get(name).cloned()),
+            Selector::Element(name) => Elements::one(name, whole.element(name)),
             Selector::Page { after, limit } => {
-                let page = whole.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone()));
+                let page =
+                    whole.page(after.as_deref(), *limit).map(|(name, it)| (name.into(), T::from_text(it)));
                 let page: Vec<_> = page.collect();
                 let to_the_end = page.len() < *limit as usize;
                 Elements::stretch(after.as_deref(), page, to_the_end)

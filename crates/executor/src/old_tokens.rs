@@ -30,7 +30,7 @@ impl Work {
             .find(|it| it.answers(&selector));
         let mut through = seen.snapshot();
         if let Some(Value::Set(members)) = known {
-            through = members.get(member).map_or(through, |adds| adds.seen_through(seen, snapshot));
+            through = members.element(member).map_or(through, |adds| adds.seen_through(seen, snapshot));
         } else if call.reruns.discount_run() {
             run.wants.add(Want { key: Key { family: write.family, id: id.clone() }, selector });
             if run.missing.last() != Some(&call_id) {

@@ -1,18 +1,49 @@
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::marker::PhantomData;
 
+use causal::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::Text;
+use crate::{Adds, Items, Json, PackedMap, Text};
+
+/// What a set or a map has under a name. It is kept as text, which is never empty.
+pub trait Element {
+    fn into_text(self) -> Json;
+    fn from_text(text: &str) -> Self;
+}
+
+impl Element for Json {
+    fn into_text(self) -> Json {
+        self
+    }
+
+    fn from_text(text: &str) -> Json {
+        text.into()
+    }
+}
+
+impl Element for Adds {
+    fn into_text(self) -> Json {
+        let mut text = String::with_capacity(11 * self.stamps().len());
+        self.stamps().iter().for_each(|stamp| Items::push_number(&mut text, stamp.0));
+        text.as_str().into()
+    }
+
+    fn from_text(text: &str) -> Adds {
+        let mut bytes = text.bytes();
+        std::iter::from_fn(|| Items::read_number(|| bytes.next())).map(Stamp).collect()
+    }
+}
 
 /// What is known of a set or a map: all of a small one, or some stretches of a large one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Elements<T> {
     /// Every element that exists within the known stretches.
-    held: BTreeMap<Text, T>,
+    held: PackedMap,
     /// In order and not touching. `None` when everything is known.
     known: Option<Vec<Stretch>>,
     size: Option<u64>,
+    #[serde(skip)]
+    kind: PhantomData<T>,
 }
 
 /// The names from `start` up to but not including `end`.
@@ -56,22 +87,27 @@ fn join(known: &mut Vec<Stretch>) {
     });
 }
 
-impl<T> Elements<T> {
+fn pack<T: Element>(elements: impl IntoIterator<Item = (Text, T)>) -> PackedMap {
+    elements.into_iter().map(|(name, element)| (name, element.into_text())).collect()
+}
+
+impl<T: Element> Elements<T> {
     /// A whole collection.
     pub fn all(elements: impl IntoIterator<Item = (Text, T)>) -> Self {
-        let held = BTreeMap::from_iter(elements);
-        Elements { size: Some(held.len() as u64), held, known: None }
+        let held = pack(elements);
+        let size = held.len() as u64;
+        Elements::within(held, None, Some(size))
     }
 
     /// Nothing but the size.
     pub fn sized(size: u64) -> Self {
-        Elements { held: BTreeMap::new(), known: Some(Vec::new()), size: Some(size) }
+        Elements::within(PackedMap::default(), Some(Vec::new()), Some(size))
     }
 
     /// One element, or its absence.
     pub fn one(name: &str, element: Option<T>) -> Self {
-        let held = element.map(|element| (name.into(), element)).into_iter().collect();
-        Elements { held, known: Some(vec![Stretch::only(name)]), size: None }
+        let held = pack(element.map(|element| (name.into(), element)));
+        Elements::within(held, Some(vec![Stretch::only(name)]), None)
     }
 
     /// The elements that follow `after`, in order, and whether they are the last.
@@ -79,14 +115,33 @@ impl<T> Elements<T> {
         let start = after.map_or_else(Text::default, successor);
         let end = elements.last().map_or_else(|| start.clone(), |(name, _)| successor(name));
         let stretch = Stretch { start, end: (!to_the_end).then_some(end) };
-        Elements { held: BTreeMap::from_iter(elements), known: Some(vec![stretch]), size: None }
+        Elements::within(pack(elements), Some(vec![stretch]), None)
     }
 
+    /// A copy of one element.
+    pub fn element(&self, name: &str) -> Option<T> {
+        self.get(name).map(T::from_text)
+    }
+
+    /// Replaces an element with what `change` makes of it. A change to one that is not known may
+    /// or may not alter the size, so that is forgotten.
+    pub(crate) fn update(&mut self, name: &Text, change: impl FnOnce(Option<T>) -> Option<T>) {
+        if !self.knows(name) {
+            self.size = None;
+            return;
+        }
+        let before = self.held.len() as u64;
+        self.held.put(name, change(self.element(name)).map(T::into_text));
+        self.size = self.size.map(|size| size + self.held.len() as u64 - before);
+    }
+}
+
+impl<T> Elements<T> {
     /// All the elements within some stretches, which may overlap and be in any order, or with `None`
     /// all that there are.
-    pub fn within(held: BTreeMap<Text, T>, mut known: Option<Vec<Stretch>>, size: Option<u64>) -> Self {
+    pub fn within(held: PackedMap, mut known: Option<Vec<Stretch>>, size: Option<u64>) -> Self {
         known.iter_mut().for_each(join);
-        Elements { held, known, size }
+        Elements { held, known, size, kind: PhantomData }
     }
 
     /// The stretches that are known, in order, or `None` if everything is.
@@ -98,13 +153,14 @@ impl<T> Elements<T> {
         self.size
     }
 
-    pub fn get(&self, name: &str) -> Option<&T> {
+    /// One element's text.
+    pub fn get(&self, name: &str) -> Option<&str> {
         self.held.get(name)
     }
 
-    pub fn page(&self, after: Option<&str>, limit: u32) -> impl Iterator<Item = (&Text, &T)> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.held.range::<str, _>((start, Bound::Unbounded)).take(limit as usize)
+    /// The names that follow `after`, with their elements' texts.
+    pub fn page(&self, after: Option<&str>, limit: u32) -> impl Iterator<Item = (&str, &str)> + use<'_, T> {
+        self.held.after(after).take(limit as usize)
     }
 
     pub fn knows(&self, name: &str) -> bool {
@@ -132,35 +188,21 @@ impl<T> Elements<T> {
         begun.last().filter(|stretch| stretch.ends_after(name))
     }
 
-    /// Replaces an element with what `change` makes of it. A change to one that is not known may
-    /// or may not alter the size, so that is forgotten.
-    pub(crate) fn update(&mut self, name: &Text, change: impl FnOnce(Option<T>) -> Option<T>) {
-        if !self.knows(name) {
-            self.size = None;
-            return;
-        }
-        let before = self.held.len() as u64;
-        if let Some(element) = change(self.held.remove(name)) {
-            self.held.insert(name.clone(), element);
-        }
-        self.size = self.size.map(|size| size + self.held.len() as u64 - before);
-    }
-
     pub(crate) fn absorb(&mut self, other: Self) {
         let Some(known) = &mut self.known else { return };
         let Some(stretches) = other.known else { return *self = other };
-        self.held.extend(other.held);
+        self.held.append(other.held);
         self.size = self.size.or(other.size);
         known.extend(stretches);
         join(known);
     }
 
-    pub(crate) fn weight(&self, weigh: impl Fn(&T) -> usize) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         if self.size == Some(0) {
             return 0;
         }
-        let held: usize = self.held.iter().map(|(name, element)| 64 + name.len() + weigh(element)).sum();
-        let tree = if self.held.is_empty() { 0 } else { 512 };
-        size_of::<Self>() + tree + held + self.known.as_ref().map_or(0, Vec::len) * size_of::<Stretch>()
+        size_of::<Self>()
+            + self.held.weight()
+            + self.known.as_ref().map_or(0, Vec::len) * size_of::<Stretch>()
     }
 }

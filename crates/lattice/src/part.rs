@@ -128,15 +128,13 @@ impl Value {
             (Value::Set(set), Selector::Element(member)) => Part::Boolean(set.get(member).is_some()),
             (Value::Set(set), Selector::Page { after, limit }) => {
                 let members = set.page(after.as_deref(), *limit);
-                Part::Members(Items::collect(buffer, members.flat_map(|(member, _)| [member.as_str(), ""])))
+                Part::Members(Items::collect(buffer, members.flat_map(|(member, _)| [member, ""])))
             }
             (Value::Set(set), _) => size(set.size()),
-            (Value::Map(map), Selector::Element(field)) => {
-                map.get(field).map_or(Part::Absent, |json| Part::Json(json))
-            }
+            (Value::Map(map), Selector::Element(field)) => map.get(field).map_or(Part::Absent, Part::Json),
             (Value::Map(map), Selector::Page { after, limit }) => {
                 let fields = map.page(after.as_deref(), *limit);
-                Part::Entries(Items::collect(buffer, fields.flat_map(|(field, json)| [field.as_str(), json])))
+                Part::Entries(Items::collect(buffer, fields.flat_map(|(field, json)| [field, json])))
             }
             (Value::Map(map), _) => size(map.size()),
         }

@@ -164,8 +164,8 @@ impl Value {
             Value::Register(value) => value.as_ref().map_or(0, json),
             Value::Versions(versions) => versions.values().map(json).sum(),
             Value::Counter(_) | Value::Max(_) => 0,
-            Value::Set(set) => set.weight(|_| 0),
-            Value::Map(map) => map.weight(json),
+            Value::Set(set) => set.weight(),
+            Value::Map(map) => map.weight(),
             Value::Feed(feed) => feed.weight(),
         }
     }

@@ -62,7 +62,7 @@ fn join(a: &Deltas, b: &Deltas) -> Deltas {
 
 /// What a function would be told.
 fn answer(value: &Value, selector: &Selector) -> Vec<String> {
-    fn of<T>(elements: &Elements<T>, selector: &Selector, show: fn(&T) -> &str) -> Vec<String> {
+    fn of<T>(elements: &Elements<T>, selector: &Selector, show: fn(&str) -> &str) -> Vec<String> {
         match selector {
             Selector::Element(name) => elements.get(name).map(|it| show(it).into()).into_iter().collect(),
             Selector::Page { after, limit } => elements
@@ -128,12 +128,14 @@ fn whole(kind: Kind) -> Value {
 const EVERYTHING: Selector = Selector::Page { after: None, limit: u32::MAX };
 
 /// The least that a store may send for a selector.
-fn part<T: Clone>(all: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
+fn part<T: Element>(all: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
     Arc::new(match selector {
-        Selector::Element(name) => Elements::one(name, all.get(name).cloned()),
+        Selector::Element(name) => Elements::one(name, all.element(name)),
         Selector::Page { after, limit } => {
-            let page: Vec<_> =
-                all.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone())).collect();
+            let page: Vec<_> = all
+                .page(after.as_deref(), *limit)
+                .map(|(name, it)| (name.into(), T::from_text(it)))
+                .collect();
             let short = page.len() < *limit as usize;
             Elements::stretch(after.as_deref(), page, short)
         }

@@ -415,9 +415,9 @@ fn a_page_is_not_too_large_for_its_requests_own_writes() {
 fn serve_map(executor: &mut Executor, stored: &Elements<Json>, longest: u32, io: &mut Outbox) -> bool {
     let Some((server, id, wants)) = next_read(io) else { return false };
     let read = |want: &Want| match &want.selector {
-        Selector::Element(name) => Ok(Elements::one(name, stored.get(name).cloned())),
+        Selector::Element(name) => Ok(Elements::one(name, stored.element(name))),
         Selector::Page { after, limit } if *limit <= longest => {
-            let page = stored.page(after.as_deref(), *limit).map(|(name, it)| (name.clone(), it.clone()));
+            let page = stored.page(after.as_deref(), *limit).map(|(name, it)| (name.into(), it.into()));
             let page = Vec::from_iter(page);
             let is_last = page.len() < *limit as usize;
             Ok(Elements::stretch(after.as_deref(), page, is_last))

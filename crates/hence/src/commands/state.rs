@@ -79,12 +79,9 @@ fn to_json(value: &Value, limit: u32) -> String {
         Value::Versions(versions) => array(versions.values().map(|json| &**json).collect()),
         Value::Counter(count) => count.to_number().to_string(),
         Value::Max(held) => held.map_or("null".into(), |held| held.to_string()),
-        Value::Set(set) => {
-            json!(Vec::from_iter(set.page(None, limit).map(|(member, _)| member.as_str()))).to_string()
-        }
+        Value::Set(set) => json!(Vec::from_iter(set.page(None, limit).map(|(member, _)| member))).to_string(),
         Value::Map(map) => {
-            let fields =
-                map.page(None, limit).map(|(field, value)| format!("{}:{}", json!(field.as_str()), &**value));
+            let fields = map.page(None, limit).map(|(field, value)| format!("{}:{value}", json!(field)));
             format!("{{{}}}", Vec::from_iter(fields).join(","))
         }
         Value::Feed(feed) => array(feed.newest(limit).collect()),

@@ -21,7 +21,7 @@ const ELEMENTS_A_PREFETCH: usize = 64;
 const ADDS_BYTES: usize = 10;
 
 /// What a set holds for a member, or a map for a field.
-pub trait Element: Serialize + DeserializeOwned {
+pub trait Element: lattice::Element + Serialize + DeserializeOwned {
     /// What one of its own ops makes of it.
     fn apply(held: Option<Self>, delta: Delta) -> Option<Self>;
 

@@ -165,9 +165,14 @@ impl Model {
     }
 }
 
-fn is_part_of<T: PartialEq>(part: &Elements<T>, all: &Elements<T>, plain: impl Fn(&T) -> T) -> bool {
+fn is_part_of<T: lattice::Element + PartialEq>(
+    part: &Elements<T>,
+    all: &Elements<T>,
+    plain: impl Fn(&T) -> T,
+) -> bool {
     part.size().is_none_or(|size| Some(size) == all.size())
-        && (0..NAMES)
-            .map(name)
-            .all(|name| !part.knows(&name) || part.get(&name).map(&plain) == all.get(&name).map(&plain))
+        && (0..NAMES).map(name).all(|name| {
+            !part.knows(&name)
+                || part.element(&name).as_ref().map(&plain) == all.element(&name).as_ref().map(&plain)
+        })
 }
