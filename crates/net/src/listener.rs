@@ -14,6 +14,10 @@ use crate::{Membership, Poller, local, now};
 const UNACKNOWLEDGED: Duration = Duration::from_secs(3);
 /// Only to collect idle connections to hosts that have gone. A fleet has too many to probe often.
 const KEEPALIVE: Duration = Duration::from_secs(20);
+/// That limit runs only from the first retransmission, which a link that was once slow can put off for as long as
+/// it likes. Kernels from Linux 6.15 let that be bounded.
+const MAX_RETRANSMISSION_MILLIS: libc::c_int = 1500;
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 const REST_WHEN_OUT_OF_FILES: Duration = Duration::from_millis(50);
 
 /// A port, which can be bound before the thread that will serve it has started.
@@ -116,6 +120,9 @@ pub(crate) fn node_socket(address: Address) -> io::Result<Socket> {
     let socket = socket(address)?;
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(UNACKNOWLEDGED))?;
+    let (value, length) = (&MAX_RETRANSMISSION_MILLIS as *const libc::c_int, size_of::<libc::c_int>() as _);
+    // SAFETY: `value` is valid for `length` bytes. An older kernel refuses the option, and does without.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value.cast(), length) };
     Ok(socket)
 }
 

@@ -2,8 +2,9 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
 
-use socket2::Socket;
+use socket2::{Socket, TcpKeepalive};
 
 use crate::Poller;
 use crate::poller::{READ, WRITE};
@@ -179,6 +180,11 @@ impl Stream {
             self.flush()?;
         }
         self.socket.shutdown(Shutdown::Write)
+    }
+
+    /// Has the kernel ask whether the other end is still there whenever it has been silent for `silence`.
+    pub(crate) fn probe_after(&self, silence: Duration) -> io::Result<()> {
+        self.socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(silence).with_interval(silence))
     }
 
     /// Returns the other end's address, or `None` unless the connection is established.

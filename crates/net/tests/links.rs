@@ -188,6 +188,28 @@ fn nothing_comes_after_a_close_and_the_next_send_dials_again() {
     round_trips(&mut client, &[1, 2]);
 }
 
+/// As on a link that was so slow that the other end's answer, and then its hanging up, were lost.
+#[test]
+fn a_peer_that_vanishes_in_the_middle_of_a_handshake_is_soon_lost() {
+    const DROP_ALL: socket2::SockFilter =
+        socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut client =
+        Client::new(listener.local_addr().unwrap(), member(&Authority::generate().unwrap())).unwrap();
+    let peer = std::thread::spawn(move || {
+        let (mut socket, _) = listener.accept().unwrap();
+        assert!(socket.read(&mut [0; 4096]).unwrap() > 0);
+        let options = socket2::SockRef::from(&socket);
+        options.set_tcp_quickack(true).unwrap();
+        options.attach_filter(&[DROP_ALL]).unwrap();
+        socket
+    });
+    client.send(Invoke::Pong);
+    let error = client.receive(Duration::from_secs(18)).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::ETIMEDOUT), "{error}");
+    drop(peer.join());
+}
+
 #[test]
 fn a_halted_machine_sends_nothing_more() {
     let (address, _, thread) = echo(None);
