@@ -32,6 +32,8 @@ const MAX_LINK_BACKLOG: usize = 48 << 20;
 const LINK_HEADROOM: usize = 4;
 /// A link that holds no more than this takes an attempt of any size.
 const SHORT_BACKLOG: usize = 1 << 20;
+/// A call whose attempt has found no room for this long goes back to its gateway's queue.
+const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 
 /// By leader, the backup through which it was last reached, and until when to go that way.
 pub type Detours = Table<Address, (Address, Moment)>;
@@ -101,6 +103,13 @@ impl Executor {
         };
         let backlog = io.backlog(Peer::At(to));
         if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * codec::size(&message) > MAX_LINK_BACKLOG {
+            if leader.is_none() {
+                let wait = Wait { node: first, resource: Resource::Commits, time: now.since(job.since) };
+                job.run.waited(Some(wait));
+                if wait.time > MAX_WAIT_FOR_ROOM {
+                    self.refuse(id, Refusal::Overloaded(wait.cause()), io);
+                }
+            }
             return;
         }
         io.send(Peer::At(to), message.into());

@@ -134,8 +134,7 @@ fn with_a_large_and_a_small_attempt(io: &mut Outbox) -> Executor {
 }
 
 #[test]
-#[should_panic(expected = "Unavailable")]
-fn known_issue_a_large_attempt_that_finds_no_room_is_refused_as_unavailable() {
+fn a_large_attempt_that_finds_no_room_is_refused_as_overloaded() {
     let io = &mut Outbox::default();
     io.backlog = 40 << 20;
     let mut executor = with_a_large_and_a_small_attempt(io);
