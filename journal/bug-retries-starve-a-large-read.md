@@ -1,12 +1,15 @@
-# Retries of a large cold read can keep it from ever being answered
-
-**Open.** It gives no wrong answer.
+# Retries of a large cold read could keep it from ever being answered
 
 **How it showed.** In the simulation (seed 6017090 at b7bf7b6, one of 14,400), an audit of about 1,560 keys timed out on every try for 20 s, with no fault. The request limit was 700 ms, a key cost a
 store about 0.5 ms, and the cache was too small to keep the keys.
 
-**Cause,** by the trace. The largest share for one store takes it under 300 ms. But tries overlap, each asks for all the keys again, and slow fetches are hedged to other stores. Fetches also outlive
-their requests, on purpose, so that they fill the cache. So the stores work for tries that have ended.
+**Cause,** by the trace. The reader's zone had one store, which was asked for every key and took 770 ms, while five others were idle. Those answers taught the reader to hedge only after 630 ms.
+When it did, the first store still read all that the others had answered. So it fell 2 s behind, and the next tries joined its fetches.
 
-**Not tried.** It was found too late. Ending such fetches was [considered before](runs/changed-fault-tests.md#four-that-were-still-looser-than-at-first), and would cost the retries that a filled cache saves.
-The seed is no test of it, as any change to messages gives it another course.
+**Fix.** Past 256 keys for one store, a read's keys go to whichever sound replica has been given fewest. And when such a read is over, its other gets are cancelled.
+The first alone made that seed pass, on that commit. A fetch still outlives its request, so that it fills the cache for a retry.
+
+**Tests.** `a_large_cold_read_is_answered_though_its_tries_overlap` (simulated overloads), `a_long_read_that_is_over_cancels_its_other_gets` and `nor_do_reads_that_are_cancelled` (store).
+With a try every 150 ms after a stall, each a second's work for six stores, 2 of the last 15 were answered before, 1 with the sharing alone, and all with both. One try alone takes 160 ms, and took 470.
+
+**Cost.** There is a new message, `Read::Cancel`. Up to two thirds of a long read now cross zones, and warm three stores' memory in place of one's. Not measured.

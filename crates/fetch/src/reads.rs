@@ -25,6 +25,8 @@ use crate::stores::Stores;
 const LAST_RESORT: Duration = Duration::from_millis(100);
 /// A large value takes long to send, so a read of one is not hedged before this.
 const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// A store reads a get's wants one after another. Those past this many are shared with the other replicas.
+const LONG_GET: usize = 256;
 /// A read is cut short once it has more than this. Its values must fit a frame, and a function must not be able to
 /// fill its reader's memory.
 pub const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
@@ -274,8 +276,14 @@ impl<T> Reads<T> {
         self.ask(read, all, true, site, io);
     }
 
-    fn finish(&mut self, read: u64) {
+    fn finish(&mut self, read: u64, io: &mut dyn Io) {
         let Some(mut pending) = self.pending.remove(&read) else { return };
+        // Hedges would multiply a long read's work, and make the next one late enough to be hedged too.
+        if pending.slots.len() > LONG_GET {
+            for (id, get) in self.gets.extract_if(|_, get| get.read == read) {
+                io.send(Peer::At(get.address), Read::Cancel(id).into());
+            }
+        }
         pending.slots.iter_mut().for_each(|slot| slot.land(&mut self.flights, &mut self.landed));
         self.finished.push(pending);
     }
@@ -309,7 +317,7 @@ impl<T> Reads<T> {
     fn ask(&mut self, read: u64, slots: impl Iterator<Item = usize>, any: bool, site: Site, io: &mut dyn Io) {
         let Some(pending) = self.pending.get_mut(&read) else { return };
         if pending.bytes > MAX_ANSWER_BYTES {
-            return self.finish(read);
+            return self.finish(read, io);
         }
         let now = io.now();
         let mut groups: Vec<(NodeId, Address, Vec<usize>)> = Vec::new();
@@ -324,12 +332,16 @@ impl<T> Reads<T> {
             else {
                 continue;
             };
-            let choose = || {
-                let untried =
-                    (0..32).zip(Stores::candidates(range)).filter(|(bit, _)| slot.asked >> bit & 1 == 0);
-                untried
-                    .filter(|&(_, store)| any || !self.stores.is_suspect(store))
+            let untried = || {
+                (0..32)
+                    .zip(Stores::candidates(range))
+                    .filter(|&(bit, store)| {
+                        slot.asked >> bit & 1 == 0 && (any || !self.stores.is_suspect(store))
+                    })
                     .filter_map(|(bit, store)| Some((bit, store, site.map.address(store, Role::Store)?)))
+            };
+            let choose = || {
+                untried()
                     .min_by_key(|&(_, store, _)| self.stores.rank(store, range, site.map, site.node, now))
             };
             let choice = match last_choice {
@@ -341,7 +353,14 @@ impl<T> Reads<T> {
                 _ => choose(),
             };
             last_choice = Some((range, slot.asked, choice));
-            let Some((bit, store, address)) = choice else { continue };
+            let Some(mut choice) = choice else { continue };
+            let share = |store| groups.iter().find(|group| group.0 == store).map_or(0, |group| group.2.len());
+            if share(choice.1) >= LONG_GET {
+                let is_sound = |store| range.replicas.contains(&store) && !self.stores.is_suspect(store);
+                let others = untried().filter(|&(_, store, _)| is_sound(store));
+                choice = others.min_by_key(|&(_, store, _)| share(store)).unwrap_or(choice);
+            }
+            let (bit, store, address) = choice;
             slot.asked |= 1 << bit;
             slot.unanswered += 1;
             match groups.iter_mut().find(|group| group.0 == store) {
@@ -368,7 +387,7 @@ impl<T> Reads<T> {
             let pause = (Hop::backoff(0) + now.since(pending.begun)).min(LAST_RESORT);
             self.retries.push(Reverse((now + pause, read)));
         } else {
-            self.finish(read);
+            self.finish(read, io);
         }
     }
 
@@ -478,7 +497,7 @@ impl<T> Reads<T> {
         };
         if now >= pending.deadline {
             self.gets.remove(&id);
-            return self.finish(read);
+            return self.finish(read, io);
         }
         // The timeout may have grown since the get was sent, if all stores have become slower.
         let least = if pending.is_large { LARGE_READ_TIMEOUT } else { Duration::ZERO };

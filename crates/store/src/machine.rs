@@ -366,6 +366,7 @@ impl Machine for Store {
                     None => get.refuse(Unable::NotHere, io),
                 }
             }
+            (Message::Read(Read::Cancel(id)), _) => self.server.cancel(from, id),
             (Message::Publish(message), Some(replica)) => replica.publish(message, io),
             (Message::Survey(message), _) => self.survey(from, message, io),
             (Message::Stage(message), Some(replica)) => {

@@ -3,7 +3,7 @@
 //! The serving thread answers what it can from memory, and notes what the rest needs of the disk. A
 //! worker then has all of that read at once, and finishes the message. Reads wait for the thread, and
 //! then for the workers, in a [`FairQueue`] each. A long read gives up the thread after each time slice.
-//! A read that is past its deadline is dropped, or a queue of reads that nobody wants could make all new ones late.
+//! A read that is cancelled or past its deadline is dropped, or a queue of reads that nobody wants could make all new ones late.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -117,6 +117,14 @@ impl Server {
         } else {
             get.refuse(overloaded(uplink), io);
         }
+    }
+
+    /// Drops a read, unless a worker has it.
+    pub fn cancel(&mut self, from: Peer, id: u64) {
+        let is_other = |get: &Get| (get.from, get.id) != (from, id);
+        self.held.retain(is_other);
+        self.for_thread.retain(is_other);
+        self.for_workers.retain(|rest| is_other(&rest.get));
     }
 
     /// Answers a read that a worker has finished.

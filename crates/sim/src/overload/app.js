@@ -34,6 +34,10 @@ export const scan = query(async (ctx, { nonce }) => {
   await cells.getMany(ctx, keys(`scan${nonce}`, 100));
 });
 
+export const audit = query(async (ctx) => {
+  await cells.getMany(ctx, keys("audit", 4000));
+});
+
 export const peek = query(async (ctx, { nonce }) => {
   spend(100);
   await cells.getMany(ctx, keys(`peek${nonce}`, 10));

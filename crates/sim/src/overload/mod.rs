@@ -210,6 +210,37 @@ fn caches_fill_while_a_relay_is_short() {
     });
 }
 
+/// One try is a second's work for the stores, and no cache can keep its keys. A stall leaves a backlog of tries.
+#[test]
+fn a_large_cold_read_is_answered_though_its_tries_overlap() {
+    simulate(|round_trip| {
+        let (request_limit, cache_bytes) = (700 * MILLISECOND, Some(16 << 10));
+        let mut rig =
+            Rig::with_settings(round_trip, Settings { request_limit, cache_bytes, ..Settings::default() });
+        rig.cluster.scale_to(MACHINES as u32);
+        rig.offer(&[], SECOND);
+        let stores = rig.cluster.nodes_with(Role::Store);
+        let stores = Vec::from_iter(stores.into_iter().map(|node| rig.cluster.nodes[node].host));
+        let try_often = |rig: &mut Rig, tries| {
+            let start = rig.cluster.world.now();
+            for user in 0..tries {
+                rig.arrive("audit", user);
+                rig.offer(&[], 200 * MILLISECOND);
+            }
+            start..rig.cluster.world.now()
+        };
+        let alone = try_often(&mut rig, 1);
+        stores.iter().for_each(|&host| rig.cluster.world.pause(host));
+        try_often(&mut rig, 6);
+        stores.iter().for_each(|&host| rig.cluster.world.resume(host));
+        try_often(&mut rig, 12);
+        let later = try_often(&mut rig, 12);
+        rig.finish(alone.start);
+        rig.all(&later).assert_all_answered();
+        rig.all(&alone).assert_within(300 * MILLISECOND);
+    });
+}
+
 #[test]
 fn a_refusal_names_the_cache_server_that_is_short() {
     assert_named(Role::Cache, Resource::Reads, 0.9, |message| match message {

@@ -64,6 +64,11 @@ pub struct Rig {
 impl Rig {
     /// The app has no executor yet, and may have one on each machine. `round_trip` is the mean between machines.
     pub fn cold(round_trip: Duration) -> Rig {
+        Rig::with_settings(round_trip, Settings::default())
+    }
+
+    /// The same, with these settings but for routing and relays' caches.
+    pub fn with_settings(round_trip: Duration, settings: Settings) -> Rig {
         // Any change to messages acts like another seed, so a scenario should pass with nearly all of them.
         let seed = std::env::var("HENCE_OVERLOAD_SEED").map_or(1, |seed| seed.parse().expect("a number"));
         let mut random = Random::new(seed);
@@ -75,7 +80,7 @@ impl Rig {
             shared_computers: false,
             separate_relays: 0,
             all_gateways_have_agents: true,
-            settings: Settings { routing: Routing::Local, relay_cache_bytes: 0, ..Settings::default() },
+            settings: Settings { routing: Routing::Local, relay_cache_bytes: 0, ..settings },
             tuning: ledger::Tuning::default(),
             network: world::Config {
                 decode: false,
@@ -174,7 +179,7 @@ impl Rig {
         longest
     }
 
-    fn arrive(&mut self, function: &'static str, user: u64) -> usize {
+    pub fn arrive(&mut self, function: &'static str, user: u64) -> usize {
         self.attempt(function, user, self.requests.len())
     }
 

@@ -72,6 +72,28 @@ fn a_long_read_is_fetched_in_pieces() {
 }
 
 #[test]
+fn a_long_read_that_is_over_cancels_its_other_gets() {
+    let mut cluster = Cluster::found(1, &[("likes", Kind::Counter)]);
+    let keys = Vec::from_iter((0..2000).map(|number| key("likes", Kind::Counter, &number.to_string())));
+    let (unanswered, mut silent) = (Rc::new(Cell::new(0)), None);
+    let seen = unanswered.clone();
+    cluster.world.set_filter(move |envelope| {
+        match envelope.message {
+            Message::Read(Read::Get { .. }) if *silent.get_or_insert(envelope.to) == envelope.to => {
+                seen.update(|count| count + 1)
+            }
+            Message::Read(Read::Cancel(_)) if silent == Some(envelope.to) => seen.update(|count| count - 1),
+            Message::Read(Read::Got { .. }) if silent == Some(envelope.from) => return Fate::Hold,
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    cluster.read(&Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)))).unwrap();
+    cluster.world.run_for(Duration::from_millis(10));
+    assert_eq!(unanswered.get(), 0);
+}
+
+#[test]
 fn many_parts_of_one_set_cost_about_as_much_as_of_many() {
     let [many, one] = [200, 1].map(|sets| {
         let mut cluster = Cluster::found(1, &[("names", Kind::Set)]);

@@ -96,6 +96,11 @@ impl<T, K: Copy + PartialEq> FairQueue<T, K> {
         self.queue(flow).charged += cost;
     }
 
+    /// Keeps only the items that pass a test.
+    pub fn retain(&mut self, test: impl Fn(&T) -> bool) {
+        self.queues.iter_mut().for_each(|queue| queue.items.retain(&test));
+    }
+
     /// Takes the newest item of the flow that has the most, to make room.
     pub fn evict(&mut self) -> Option<T> {
         self.queues.iter_mut().max_by_key(|queue| queue.items.len())?.items.pop_back()

@@ -15,6 +15,8 @@ pub enum Read {
     Get { id: u64, query: Query, time_left: Duration },
     /// One result for each want, in order.
     Got { id: u64, results: Vec<Result<Fill, Unable>>, timing: Timing },
+    /// The `Get` with this id is no longer waited for.
+    Cancel(u64),
 }
 
 /// What one read asks for.
