@@ -69,8 +69,9 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
         }
-        (job.stage, job.since) =
-            (Stage::Committing { attempt, leader: None, sent_to: None, sent: now, again: now }, now);
+        let bytes = codec::size(&attempt);
+        job.stage = Stage::Committing { attempt, bytes, leader: None, sent_to: None, sent: now, again: now };
+        job.since = now;
         self.work.jobs.insert(renamed, job);
         self.submit(renamed, io);
     }
@@ -79,11 +80,14 @@ impl Executor {
     /// way of the next member, in case only the path to the leader is cut.
     pub(crate) fn submit(&mut self, id: JobId, io: &mut dyn Io) {
         let now = io.now();
+        let unjudged = self.bytes_ahead(id).unwrap_or(0);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         if now.since(job.since) > GIVE_UP {
             return self.refuse(id, Refusal::Unavailable, io);
         }
-        let Stage::Committing { attempt, leader, sent_to, sent, again } = &mut job.stage else { return };
+        let Stage::Committing { attempt, bytes, leader, sent_to, sent, again } = &mut job.stage else {
+            return;
+        };
         let Some(directory) = self.link.directory() else { return };
         let ledger = claim::ledger(attempt, directory.ledgers.len());
         let members = &directory.ledgers[usize::from(ledger)];
@@ -101,8 +105,8 @@ impl Executor {
             Some(&backup) => (backup, Append::Detour { id, ledger, attempt }),
             None => (first, Append::Submit { id, ledger, attempt }),
         };
-        let backlog = io.backlog(Peer::At(to));
-        if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * codec::size(&message) > MAX_LINK_BACKLOG {
+        let backlog = io.backlog(Peer::At(to)).max(unjudged);
+        if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * *bytes > MAX_LINK_BACKLOG {
             if leader.is_none() {
                 let wait = Wait { node: first, resource: Resource::Commits, time: now.since(job.since) };
                 job.run.waited(Some(wait));
@@ -117,6 +121,23 @@ impl Executor {
         *sent_to = Some(to);
         *sent = now;
         *again = now + UNANSWERED.min(directory.settings.request_limit / 3);
+    }
+
+    /// For a large attempt that has yet to be sent, the size of those that its ledger has not judged. A leader takes all
+    /// from its links at once, so they do not show its queue.
+    fn bytes_ahead(&self, id: JobId) -> Option<usize> {
+        let Stage::Committing { attempt, bytes: SHORT_BACKLOG.., leader: None, .. } =
+            &self.work.jobs.get(&id)?.stage
+        else {
+            return None;
+        };
+        let ledgers = &self.link.directory()?.ledgers;
+        let own_leader = *ledgers[usize::from(claim::ledger(attempt, ledgers.len()))].first()?;
+        let sizes = self.work.jobs.values().filter_map(|job| match job.stage {
+            Stage::Committing { bytes, leader, .. } if leader == Some(own_leader) => Some(bytes),
+            _ => None,
+        });
+        Some(sizes.sum())
     }
 
     pub(crate) fn lost_leader(&mut self, peer: Peer, now: Moment) {
@@ -138,7 +159,7 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing { attempt, leader, sent_to, sent, again } = &mut job.stage else { return };
+        let Stage::Committing { attempt, leader, sent_to, sent, again, .. } = &mut job.stage else { return };
         if let (Some(leader), Peer::At(member)) = (*leader, from)
             && member != leader
             && !matches!(verdict, Verdict::NotNow)

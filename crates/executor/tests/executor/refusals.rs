@@ -150,6 +150,21 @@ fn a_large_attempt_that_finds_no_room_is_refused_as_overloaded() {
 }
 
 #[test]
+fn large_attempts_do_not_pile_up_at_a_leader_that_takes_them_all_from_its_link() {
+    let io = &mut Outbox::default();
+    let mut executor = with_a_large_and_a_small_attempt(io);
+    for id in 3..14 {
+        let key = Some(IdempotencyKey::Client { key: id.to_string().into(), sent: Time::ZERO });
+        executor.receive(CALLER, Invoke::Request(Request { key, ..query(id, "large") }).into(), io);
+    }
+    for _ in 0..30 {
+        executor.poll(io);
+        io.now = io.now + Duration::from_millis(10);
+    }
+    assert_eq!(io.appends.len(), 10, "nine of the twelve large ones have room, and the small one");
+}
+
+#[test]
 fn a_large_attempt_waits_for_room_on_the_link_and_leaves_it_to_small_ones() {
     let io = &mut Outbox::default();
     let mut executor = with_a_large_and_a_small_attempt(io);
