@@ -10,3 +10,17 @@ After 30 s it is given another try.
 **Test.** `an_agent_that_cannot_start_executors_gives_up_its_slots_until_it_can`.
 
 **What it cost.** A roll has one more field.
+
+## Executors that started, and then died or froze at once
+
+**How it showed.** An independent check killed or stopped each executor of two machines just after it had started. An idle app never woke, beside a sound machine, and `hence status` said nothing. A start that hung cost 20 s.
+
+**The cause.** Only starts that failed were counted, and any that got as far as being ready cleared the count.
+
+**The fix** (`agent/setbacks.rs`). A roll also names the apps that do not get going there: 17 executors of one slot in a row have ended before they were seen to work, one has frozen before that, or a start has taken 5 s.
+That app's slots go to any other machine, and `hence status` warns of it. It is judged for each app, or one that kills its own executors would drive all others off each machine in turn.
+A slow start goes on until a successor serves, so machines that are all slow do not pass a slot round for ever.
+
+**Test.** `a_slot_leaves_the_machines_where_its_executors_die_young_freeze_or_hang`.
+
+**What it cost.** A roll has one more field. Each bad machine that is tried still costs about 2 s if its executors die, 5 s if they hang, and 7 s if they freeze. An app may have a second executor started while the first is slow.

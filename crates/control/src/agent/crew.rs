@@ -18,14 +18,17 @@ use wire::message::fleet::{Assignment, Berth, Stage};
 use wire::message::invoke::Invoke;
 use wire::{Address, Io, Moment, Peer};
 
+use super::setbacks::Setbacks;
 use super::{Launch, Launcher};
 
 /// More would only compete for the cores with executors that are serving.
 const STARTING_AT_ONCE: usize = 8;
+/// A start that takes this long goes on, but another machine may try too.
+const SLOW_START: Duration = Duration::from_secs(5);
 const START_LIMIT: Duration = Duration::from_secs(20);
 /// So many starts in a row may fail for ports that are in use.
-const MAX_FAILURES: u32 = 2 * STARTING_AT_ONCE as u32;
-const TRY_AGAIN: Duration = Duration::from_secs(30);
+pub(super) const MAX_FAILURES: u32 = 2 * STARTING_AT_ONCE as u32;
+pub(super) const TRY_AGAIN: Duration = Duration::from_secs(30);
 /// Time for gateways to hear that an executor has left the roster, before it refuses them.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A process that dies younger than this is not replaced until it would have been this old.
@@ -50,6 +53,8 @@ struct Executor {
     cpu: Duration,
     cpu_at_ping: Duration,
     unanswered_pings: u32,
+    /// Whether its process has answered a ping, or has run since one.
+    is_proven: bool,
 }
 
 pub struct Crew {
@@ -62,6 +67,7 @@ pub struct Crew {
     /// Starts that have failed in a row, and when to try the next.
     failures: u32,
     start_after: Moment,
+    pub setbacks: Setbacks,
     pub replacements: u64,
     /// The berths have changed since the last roll.
     pub changed: bool,
@@ -82,6 +88,7 @@ impl Crew {
             launches: 0,
             failures: 0,
             start_after: Moment(0),
+            setbacks: Setbacks::default(),
             replacements: 0,
             changed: true,
         }
@@ -134,6 +141,9 @@ impl Crew {
         let Some(executor) = self.executors.get_mut(&port_of(id)) else { return };
         io.close(Peer::At(executor.berth.address));
         self.changed = true;
+        if executor.berth.stage != Stage::Leaving {
+            self.setbacks.ended(&executor.app, executor.berth.slot, executor.is_proven, io.now());
+        }
         let was_ready = executor.berth.pid.take().is_some();
         if was_ready && executor.berth.stage == Stage::Serving {
             (executor.process, executor.due) = (None, executor.launched + SHORTEST_LIFE);
@@ -152,6 +162,7 @@ impl Crew {
     pub fn pong(&mut self, from: Address) {
         if let Some(executor) = self.executors.get_mut(&from.port()) {
             executor.unanswered_pings = 0;
+            executor.is_proven = true;
         }
     }
 
@@ -170,6 +181,7 @@ impl Crew {
 
     /// Sends away the executors that are not assigned, and gives a berth to the slots that have none.
     pub fn follow(&mut self, assignment: &Assignment, now: Moment) {
+        self.setbacks.forget(assignment, now);
         let staying = self.executors.values().filter(|executor| executor.berth.stage != Stage::Leaving);
         let berthed: BTreeSet<_> =
             staying.map(|executor| (executor.app.clone(), executor.berth.slot)).collect();
@@ -200,6 +212,7 @@ impl Crew {
                 cpu: Duration::ZERO,
                 cpu_at_ping: Duration::ZERO,
                 unanswered_pings: 0,
+                is_proven: false,
             };
             self.executors.insert(port, executor);
         }
@@ -223,7 +236,15 @@ impl Crew {
                         .start(id, Launch { app: executor.app.clone(), listen: address, cache_server });
                     (executor.process, executor.launched) = (Some(id), now);
                     executor.unanswered_pings = 0;
-                    START_LIMIT
+                    executor.is_proven = false;
+                    SLOW_START
+                }
+                (Some(_), Stage::Starting | Stage::Serving, None)
+                    if now < executor.launched + START_LIMIT =>
+                {
+                    self.setbacks.give_up(&executor.app, now);
+                    self.changed = true;
+                    (executor.launched + START_LIMIT).since(now)
                 }
                 (Some(id), Stage::Leaving, _) if !executor.drained => {
                     self.launcher.drain(id);
@@ -232,8 +253,10 @@ impl Crew {
                 }
                 (Some(id), Stage::Serving, Some(_)) if !executor.seems_frozen(self.launcher.cpu(id)) => {
                     io.send(Peer::At(address), Invoke::Ping.into());
+                    let cpu = self.launcher.cpu(id);
+                    executor.is_proven |= executor.unanswered_pings > 0 && cpu > executor.cpu_at_ping;
                     executor.unanswered_pings += 1;
-                    executor.cpu_at_ping = self.launcher.cpu(id);
+                    executor.cpu_at_ping = cpu;
                     if executor.unanswered_pings > 1 { PING_AGAIN } else { PING_EVERY }
                 }
                 (Some(id), ..) => {
@@ -241,6 +264,9 @@ impl Crew {
                     if pid.is_none() && stage != Stage::Leaving {
                         // A start that hangs is no matter of ports, and many more would take minutes.
                         self.failures = self.failures.max(MAX_FAILURES);
+                    }
+                    if !executor.is_proven && stage != Stage::Leaving {
+                        self.setbacks.give_up(&executor.app, now);
                     }
                     self.launcher.kill(id);
                     START_LIMIT

@@ -7,6 +7,7 @@ mod launcher;
 mod logs;
 mod processes;
 mod processors;
+mod setbacks;
 mod shares;
 
 use std::collections::BTreeSet;
@@ -93,6 +94,7 @@ impl Agent {
             cores: self.cores,
             room,
             is_failing: self.crew.is_failing(now),
+            failing_apps: self.crew.setbacks.failing_apps(),
             apps: self.crew.berths(),
         })
     }
@@ -206,6 +208,9 @@ impl Machine for Agent {
                     .cannot_start()
                     .then(|| "an executor to start: this node's log says why none does".to_owned()),
             ),
+            warnings: Vec::from_iter(self.crew.setbacks.failing_apps().iter().map(|app| {
+                format!("executors of {app} have lately died young or hung here: this node's log says how")
+            })),
             gauges: vec![
                 ("executors".into(), self.crew.count() as f64),
                 ("executors_replaced".into(), self.crew.replacements as f64),

@@ -321,7 +321,11 @@ impl Fleet {
                 .flat_map(|(&node, agent)| agent.berths(name).map(move |&berth| (node, berth)))
                 .collect();
             let plan = app.plan.get_or_insert_with(|| Plan::adopt(&berths, now));
+            let fails = |node: &NodeId| self.agents[node].roll.failing_apps.contains(name);
+            let has_choice = !offers.keys().all(fails);
+            let withheld = Vec::from_iter(offers.extract_if(.., |node, _| has_choice && fails(node)));
             plan.revise(&app.scaler, &berths, &mut offers, now);
+            offers.extend(withheld);
             for (node, slot) in plan.holders(&berths) {
                 assignments.entry(node).or_default().entry(name.clone()).or_default().insert(slot);
             }

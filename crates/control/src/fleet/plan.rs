@@ -227,7 +227,7 @@ impl Plan {
     }
 
     /// Who is to run each slot. An agent that a slot has moved from keeps it until its successor
-    /// serves, so that the slot is never empty.
+    /// serves, so that the slot is never empty, and a slow start is not wasted.
     pub fn holders(&self, berths: &[(NodeId, Berth)]) -> impl Iterator<Item = (NodeId, u32)> {
         let serving = || berths.iter().filter(|(_, berth)| berth.stage == Stage::Serving);
         let mut settled = vec![false; self.slots.len()];
@@ -236,7 +236,8 @@ impl Plan {
                 settled[berth.slot as usize] = true;
             }
         }
-        let caretakers = serving().filter(move |(_, berth)| settled.get(berth.slot as usize) == Some(&false));
+        let staying = berths.iter().filter(|(_, berth)| berth.stage != Stage::Leaving);
+        let caretakers = staying.filter(move |(_, berth)| settled.get(berth.slot as usize) == Some(&false));
         let planned = (0..).zip(&self.slots).filter_map(|(slot, planned)| match *planned {
             Slot::On(node) => Some((node, slot)),
             Slot::Wanted | Slot::Orphan => None,

@@ -290,6 +290,27 @@ fn ports_in_use_are_skipped_and_logs_are_read_once() {
 }
 
 #[test]
+fn a_slot_leaves_the_machines_where_its_executors_die_young_freeze_or_hang() {
+    for (fault, limit) in [("dies", 5000), ("freezes", 15_000), ("hangs", 11_000)] {
+        let mut cluster = Cluster::scaled(0, 0);
+        cluster.launchers[..2]
+            .iter()
+            .for_each(|launcher| launcher.0.lock().unwrap().hangs = fault == "hangs");
+        cluster.scale(1, 1);
+        for _ in 0..limit / 50 {
+            cluster.load(0.0, ms(50));
+            for launcher in &mut cluster.launchers[..2] {
+                let running = Vec::from_iter(launcher.0.lock().unwrap().running.keys().copied());
+                running.into_iter().filter(|_| fault == "dies").for_each(|id| launcher.kill(id));
+                launcher.0.lock().unwrap().is_frozen = fault == "freezes";
+            }
+        }
+        let served_at = Vec::from_iter(cluster.roster().slots.iter().flatten().map(|address| address.ip()));
+        assert_eq!(served_at, [cluster.agents[2].address(0).ip()], "it {fault}");
+    }
+}
+
+#[test]
 fn an_agent_that_cannot_start_executors_gives_up_its_slots_until_it_can() {
     for (hangs, limit) in [(false, 4000), (true, 23_000)] {
         let mut cluster = Cluster::scaled(0, 0);

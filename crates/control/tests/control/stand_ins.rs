@@ -94,6 +94,8 @@ pub struct Pretended {
     pub ports_in_use: Vec<u16>,
     /// Its executors never become ready.
     pub hangs: bool,
+    /// Its executors use no CPU time.
+    pub is_frozen: bool,
     /// Its executors end only if they are killed.
     pub ignores_drain: bool,
     events: VecDeque<Launched>,
@@ -127,7 +129,8 @@ impl Launcher for Pretend {
     }
 
     fn cpu(&mut self, id: u64) -> Duration {
-        self.0.lock().unwrap().running.get(&id).map_or(Duration::ZERO, |(_, cpu)| *cpu)
+        let state = self.0.lock().unwrap();
+        state.running.get(&id).filter(|_| !state.is_frozen).map_or(Duration::ZERO, |(_, cpu)| *cpu)
     }
 
     fn machine_busy(&mut self) -> f32 {

@@ -41,6 +41,8 @@ pub struct Roll {
     pub room: u32,
     /// Whether it has lately been unable to start any.
     pub is_failing: bool,
+    /// The apps whose executors have lately died young or hung here.
+    pub failing_apps: Vec<Text>,
     pub apps: BTreeMap<Text, Vec<Berth>>,
 }
 
