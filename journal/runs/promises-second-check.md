@@ -44,7 +44,7 @@ Someone else then went through the whole record.
 
 - **(c)** was run again with about 200 MB of receipts a ledger, and writes resumed at once. So they did on 53b0e3c, which says nothing of the fix. In that fault reads wait while the check itself copies the
   folders of the nodes that it has killed: 13 s in the whole run, of the 15 allowed.
-- **The slow link** below was run three more times. Where the record was read, the gateway had leases again 3 s after the healing, but its barriers waited until 7.5 and 8.8 s. That TCP was backing off is a guess.
+- **The slow link** below was run three more times. Where the record was read, the gateway had leases again 3 s after the healing, but its barriers waited until 7.5 and 8.8 s. It has since been [traced and fixed](../bug-slow-link-heals-slowly.md).
 - **`/health`** was 503 after 2.4 s where the machine had an executor. A cache with none wants no relay, which would explain the 5 s below.
 
 ## Promises that `hence-check run` does not try
