@@ -20,7 +20,8 @@ After 30 s it is given another try.
 **The fix** (`agent/setbacks.rs`). A roll also names the apps that do not get going there: 17 executors of one slot in a row have ended before they were seen to work, one has frozen before that, or a start has taken 5 s.
 That app's slots go to any other machine, and `hence status` warns of it. It is judged for each app, or one that kills its own executors would drive all others off each machine in turn.
 A slow start goes on until a successor serves, so machines that are all slow do not pass a slot round for ever.
+And a call that is under way now keeps its app from being idle. With a short `--idle-s`, an executor that froze with one was sent away before it was found to be frozen.
 
-**Test.** `a_slot_leaves_the_machines_where_its_executors_die_young_freeze_or_hang`.
+**Tests.** `a_slot_leaves_the_machines_where_its_executors_die_young_freeze_or_hang` and `an_app_is_not_idle_while_a_call_is_under_way`.
 
 **What it cost.** A roll has one more field. Each bad machine that is tried still costs about 2 s if its executors die, 5 s if they hang, and 7 s if they freeze. An app may have a second executor started while the first is slow.

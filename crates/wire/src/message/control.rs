@@ -319,7 +319,7 @@ pub struct Pulse {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
     pub app: Text,
-    /// Since the last report.
+    /// Since the last report, and at least one while any is under way.
     pub requests: u32,
     /// Requests that are held because no executor can take them.
     pub held: u32,
