@@ -44,6 +44,50 @@ fn a_record_is_stamped_above_all_that_it_saw() {
     assert!(stamp_of(script.ask(attempt)).time() > ahead);
 }
 
+/// Runs a quick guarded request in each step of about 20 ms, beside requests 1 and 2, which take 15 and 5 steps. Each is run again as
+/// an executor would, but request 1 only so many times. Returns the requests that were saved in 200 steps, in order.
+fn contend(runs_of_the_slowest: usize) -> Vec<u64> {
+    let mut script = Script::new(3, Tuning::default());
+    let mut requests = [(100, 1, usize::MAX), (2, 5, usize::MAX), (1, 15, runs_of_the_slowest)]
+        .map(|(key, steps, runs)| (key, steps, runs, View::default()));
+    let mut ask_once = |key, view: &View| {
+        let attempt = Attempt { guard: Some(7), view: view.clone(), ..script.attempt(key) };
+        script.submit(script.members()[0], attempt);
+        script.wait(millis(10));
+        script.verdicts().pop().expect("it has been judged")
+    };
+    let mut saved = Vec::new();
+    for step in 1..=200 {
+        for (key, _, runs, view) in requests.iter_mut().filter(|it| step % it.1 == 0 && it.2 > 0) {
+            let mut verdict = ask_once(*key, view);
+            if let (Verdict::Behind(token), 100..) = (&verdict, *key) {
+                verdict = ask_once(*key, token);
+            }
+            match verdict {
+                Verdict::Saved(_) => {
+                    saved.push(*key);
+                    if *key < 100 { *runs = 0 } else { *key += 1 }
+                }
+                Verdict::Behind(token) => (*view, *runs) = (token, *runs - 1),
+                _ => {}
+            }
+        }
+    }
+    saved
+}
+
+#[test]
+fn a_slow_guarded_request_gets_its_turn_among_quick_ones() {
+    let saved = contend(usize::MAX);
+    assert!(saved.contains(&1) && saved.contains(&2) && saved.len() > 150, "{saved:?}");
+}
+
+#[test]
+fn a_guard_is_not_kept_long_for_a_request_that_has_gone() {
+    let saved = contend(2);
+    assert!(!saved.contains(&1) && saved.contains(&2) && saved.len() > 130, "{saved:?}");
+}
+
 #[test]
 fn a_guard_is_remembered_from_memory_from_disk_and_by_the_horizon() {
     let mut script = Script::new(3, small());

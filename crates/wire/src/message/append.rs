@@ -100,6 +100,6 @@ pub enum Verdict {
     Outdated,
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,
-    /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
+    /// This node does not lead the ledger, or not yet, or has too much in flight, or keeps the guard for another. Send it again.
     NotNow,
 }
