@@ -24,4 +24,16 @@ reaches, halved the waits of 195 ms or more but saved neither seed. In one a cal
 the fourth round of growth came only after 165 ms, and with fewer rounds a stall would shed. So that was undone too.
 
 **A third try** shortened the time in flight. With rounds of 40 ms, one seed of 300 still failed, at 210 ms. With a target of 7 ms for the bottleneck's queue none did, and the longest wait stayed under 195 ms, but the second
-scenario then failed with 3 seeds of 200. So neither was kept. There is no test of the miss, as any change to messages can move it to other seeds. `HENCE_OVERLOAD_SEED=240` showed it at c32a9ce.
+scenario then failed with 3 seeds of 200. So neither was kept. `HENCE_OVERLOAD_SEED=240` showed it at c32a9ce.
+
+**A fourth try** went to the cause: the oldest call's wait says what the queue was like 150 ms ago, and so cannot tell a queue that still grows from one that has peaked. Its length over the rate at which it is served can,
+by Little's law. In the first scenario that foretells 160 ms or more when the oldest has waited about 110. In 260 runs of the second it never passed 125 while the queue was growing. So a growing queue now also sheds once its oldest
+call has waited 110 ms and its newest is bound to wait 160. No test's limit, load or seed changed.
+
+| The first scenario's longest wait | Under 150 ms | 150 to 179 | 180 to 189 | 190 to 199 | 200 or more |
+|---|--:|--:|--:|--:|--:|
+| Before: the onsets of seeds 1 to 130, at both distances | 0 | 32 | 209 | 18 | 1 |
+| After: those of seeds 1 to 240 | 283 | 186 | 10 | 1 | 0 |
+
+The second refused nothing in those 480 runs. `a_steady_overload_sheds_while_the_calls_that_it_sends_still_have_time` is the scripted form, which no seed moves.
+The cost is that an excess which would have ended by itself, with waits of 160 ms and more, is refused a little sooner. The few long waits that remain are likely those in which the fourth round of growth comes late.

@@ -26,6 +26,9 @@ use crate::lane::ROUND;
 
 /// A queue does not begin to shed until its oldest call has waited this long.
 const LONG_WAIT: Duration = Duration::from_millis(150);
+/// Or until it has waited this long, if the newest is bound to wait longer still. That leaves time for the calls that are sent.
+const WARNING_WAIT: Duration = Duration::from_millis(110);
+const FORESEEN_WAIT: Duration = Duration::from_millis(160);
 /// Nor until it has reached a new height in this many busy rounds. One stall can look like two or three.
 const GROWING_ROUNDS: u32 = 4;
 /// That count begins again after this long without one, so that clients who come and go do not add up.
@@ -37,6 +40,14 @@ const SHORT_WAIT: Duration = Duration::from_millis(30);
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
 const SHEDDING_LASTS: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy)]
+struct Call {
+    ticket: Ticket,
+    arrived: Moment,
+    /// How many had been sent by then.
+    sent_before: u64,
+}
+
 struct Retry {
     ticket: Ticket,
     arrived: Moment,
@@ -46,7 +57,7 @@ struct Retry {
 #[derive(Default)]
 pub struct Queue {
     /// The calls, in order of arrival.
-    calls: VecDeque<(Ticket, Moment)>,
+    calls: VecDeque<Call>,
     /// The calls that have been refused before, the most senior first, and whether one of them goes next.
     retries: VecDeque<Retry>,
     is_turn_of_retries: bool,
@@ -59,8 +70,9 @@ pub struct Queue {
     /// Whether it has risen steeply, and did in the last round, and that was busy; and in how many busy rounds it has risen.
     is_surging: bool,
     growing_rounds: u32,
-    /// This function's backlog when that count began, and how many calls have been sent since.
+    /// This function's backlog when that count began, and how many calls had been sent then and have been in all.
     calm_own: u64,
+    calm_sent: u64,
     sent: u64,
     shedding_until: Moment,
 }
@@ -80,14 +92,21 @@ impl Queue {
     }
 
     fn longest_wait(&self, now: Moment) -> Duration {
-        self.calls.front().map_or(Duration::ZERO, |&(_, arrived)| now.since(arrived))
+        self.calls.front().map_or(Duration::ZERO, |call| now.since(call.arrived))
+    }
+
+    /// By Little's law, the newest call will wait for as long as it takes to send them all at the rate of late.
+    fn is_long(&self, now: Moment) -> bool {
+        let Some(oldest) = self.calls.front() else { return false };
+        let (wait, sent) = (now.since(oldest.arrived), (self.sent - oldest.sent_before) as u32);
+        wait >= LONG_WAIT || wait >= WARNING_WAIT && wait * self.len() as u32 >= FORESEEN_WAIT * sent
     }
 
     /// Begins to shed as soon as a growing queue is long, which is seldom just when a round ends. Chance may
     /// keep an overload's from a new height for one round.
     fn judge(&mut self, now: Moment) {
         let is_growing = self.growing_rounds >= GROWING_ROUNDS && now.since(self.grew_at) < 2 * ROUND;
-        if is_growing && self.longest_wait(now) >= LONG_WAIT {
+        if is_growing && self.is_long(now) {
             self.shedding_until = now + SHEDDING_LASTS;
         }
     }
@@ -109,8 +128,9 @@ impl Queue {
 
     /// Adds a call. One that is to be sent again keeps its seniority.
     pub fn push(&mut self, ticket: Ticket, arrived: Moment) {
-        let place = self.calls.partition_point(|&(_, other)| other <= arrived);
-        self.calls.insert(place, (ticket, arrived));
+        let place = self.calls.partition_point(|other| other.arrived <= arrived);
+        let sent_before = self.calls.get(place).map_or(self.sent, |next| next.sent_before);
+        self.calls.insert(place, Call { ticket, arrived, sent_before });
     }
 
     /// Adds a call that has been refused before. If there is no room, the most junior is soon [excess](Queue::pop_excess).
@@ -131,14 +151,14 @@ impl Queue {
         let is_newest_first = self.is_surging
             && self.growing_rounds > 1
             && (LONG_WAIT / 2..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
-        if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|(ticket, _)| ticket)
+        if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|call| call.ticket)
     }
 
     /// Takes a call that is to be refused, as a queue that is shedding has no room for it or has kept it too long.
     /// The most senior retry is never refused, so it is sure to be sent.
     pub fn pop_excess(&mut self, window: f32, now: Moment) -> Option<Ticket> {
         if self.sheds(self.longest_wait(now) > SHORT_WAIT, now) {
-            return self.calls.pop_front().map(|(ticket, _)| ticket);
+            return self.calls.pop_front().map(|call| call.ticket);
         }
         let is_excess = |(place, retry): &(usize, &Retry)| {
             *place >= window as usize || now.since(retry.arrived) > SHORT_WAIT
@@ -149,7 +169,7 @@ impl Queue {
 
     /// Drops the calls that have ended some other way.
     pub fn retain(&mut self, is_pending: impl Fn(Ticket) -> bool) {
-        self.calls.retain(|&(ticket, _)| is_pending(ticket));
+        self.calls.retain(|call| is_pending(call.ticket));
         self.retries.retain(|retry| is_pending(retry.ticket));
     }
 
@@ -163,12 +183,13 @@ impl Queue {
     pub fn end_round(&mut self, in_flight: u32, backlog: u64, was_busy: bool, now: Moment) {
         let own = u64::from(in_flight) + self.len() as u64 + self.unserved;
         let has_grown = backlog > self.highest_backlog && own > self.highest_own;
-        let is_steep = own.saturating_sub(self.calm_own) as f64 >= STEEP * self.sent as f64;
+        let is_steep =
+            own.saturating_sub(self.calm_own) as f64 >= STEEP * (self.sent - self.calm_sent) as f64;
         self.is_surging = has_grown && was_busy && is_steep;
         if self.is_empty() || now.since(self.grew_at) >= CALM {
             self.growing_rounds = 0;
             self.calm_own = own;
-            self.sent = 0;
+            self.calm_sent = self.sent;
         }
         if self.is_empty() {
             self.highest_backlog = backlog;
@@ -233,6 +254,29 @@ mod tests {
     fn a_queue_is_judged_as_soon_as_it_is_long_but_not_once_it_has_stopped_growing() {
         assert!(!grown(140).admits(10.0, at(1010)));
         assert!(grown(40).admits(10.0, at(1110)));
+    }
+
+    /// Calls come at 1.6 times the rate at which they leave, as on a step to cold caches, and take up to 50 ms once sent.
+    #[test]
+    fn a_steady_overload_sheds_while_the_calls_that_it_sends_still_have_time() {
+        let (mut queue, mut arrivals) = (Queue::default(), Vec::new());
+        for now in (500..1500).step_by(5).map(at) {
+            for _ in 0..8 {
+                if !queue.admits(1000.0, now) || queue.is_shedding(now) {
+                    return;
+                }
+                queue.push(arrivals.len() as Ticket, now);
+                arrivals.push(now);
+            }
+            for _ in 0..5 {
+                let wait = now.since(arrivals[queue.pop(now).unwrap() as usize]);
+                assert!(wait <= Duration::from_millis(120), "a call is sent after {wait:?}");
+            }
+            if now.0 % 50_000 == 0 {
+                queue.end_round(0, queue.len() as u64, true, now);
+            }
+        }
+        panic!("it never sheds");
     }
 
     #[test]
