@@ -16,6 +16,10 @@ now keeps each list's checksum (rule 146, about 10 bytes a table). And lists wer
 footers, no older key could be read. The round after the one that finds such a piece now treats it as a lost table. On real processes that healed at once, and
 in 8 s with 12,000 ids and a kill of each store.
 
+**If every store lacks the same ids,** the first 2,048 are never repaired, so the rest of the span stays unreadable until `hence storage recover`. Telling all apart at once was tried again, with 9,000 ids.
+The other keys could then be read. But each hole cuts every run, so the manifest, which each commit writes, was 1.3 MB at rest and 3.8 MB under writes, and a table may have a million ids.
+A heartbeat also lists only 4,096 spans, so the command no longer knew that it needed more passes (rule 147). It was not kept. A fix needs rows that mark an id as lost inside a whole span, which is another format.
+
 **What stays.** A table with no list still costs its whole span, and a lost piece of its index costs the span of that piece. The oldest run has no lists, as it has nearly every id, and they
 broke the bound on files in `weeks_of_writes_wear_nothing_out`. Those keys are refused, and none is given up unasked. The files that are left do not show which are sound: take one run in which
 the lost tables had no row of a key, and one in which each had its last write. Every store then has the same older value in both.

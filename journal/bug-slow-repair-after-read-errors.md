@@ -14,7 +14,8 @@ and nine requests waited over 15 s. Nothing was lost.
 **A second fix.** A scan read and decoded a piece of the index again for each span, in each run. It now keeps a piece that goes on beyond its span. That serves the merges and comparisons that follow, too.
 
 **Measured.** Three stores with 1.4 million keys each, under reads and writes, in a debug build on a few cores of a crowded host. A fifth of all reads failed for 8 s, four times, which left 26,000 to 62,000 spans a store.
-The stores were whole 1.4 s after the last error, and `hence verify` had passed within 2.7 s. The cores were not kept saturated, and the earlier build was not run so. With saturated cores, the first fix alone took up to 6.1 s.
+The stores were whole 1.4 s after the last error, and `hence verify` had passed within 2.7 s. With the whole cluster and its load on one core, twice, that was 4.4 and 7.3 s at most.
+The earlier build was not run in this way. The time still grows with the damage, so this is no bound for larger stores.
 
 In the [whole check](runs/promises-third-check.md) that missed the limit after this fault, the stores were whole within 5 s. The rest was ledgers' failovers, and `verify` [reading their receipts](bug-verify-decodes-every-receipt.md).
 
