@@ -24,7 +24,7 @@ draw on the same allowance, at a 32nd of their size (`large_feeds_are_dropped_if
 **Fix.** Its elements now lie end to end, in memory as in a message, with changes kept beside them (`lattice/src/packed_map.rs`). A store's worker packs them, and the shared threads only check and copy bytes.
 So a large map costs them little more than a register of its size. On three cores, the other app then waited 195 ms at most, where it had waited 0.8 to 1.0 s on two.
 
-**Tests.** `a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_being_taken_apart` counts allocations: there was one or more for each element. `it_behaves_as_a_tree_does` checks the new form.
+**Tests.** `a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_being_taken_apart` counts allocations: a map of 200,000 fields took 703,180, and now takes under 1,000. `it_behaves_as_a_tree_does` checks the new form.
 The first replaces an expected failure which asked that no turn pack over 4 MB. Not to cache such a map would have passed that, and spared only the packing.
 
 **Cost.** Sets and maps have another form in messages, and none on a disk. A store copies each value once more, and a member's stamp takes two more bytes. Not measured.

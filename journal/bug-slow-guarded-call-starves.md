@@ -11,4 +11,7 @@ and it keeps that seniority across retries with the same key. The slow call then
 **Tests.** `a_slow_guarded_request_gets_its_turn_among_quick_ones` and `a_guard_is_not_kept_long_for_a_request_that_has_gone`.
 
 **Cost.** The quick calls wait while a slow one runs, as they would for a lock: they had 7,380 answers, and waited 149 ms at most. If the favoured request never comes back, its guard stands idle for twice as long as it
-had been losing, and 3 s at most. So a run that takes longer than that can still lose. No message or format changed.
+had been losing, and 3 s at most. No message or format changed.
+
+**What is left.** A run of over 3 s can still lose (`known_issue_a_guarded_run_of_over_three_seconds_loses_to_quick_ones`). The leader cannot tell it from one that has gone, and to wait for the whole request limit
+would stall the guard for 30 s. Executors would have to say that they are still running, which was not tried.

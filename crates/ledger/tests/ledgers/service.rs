@@ -44,12 +44,13 @@ fn a_record_is_stamped_above_all_that_it_saw() {
     assert!(stamp_of(script.ask(attempt)).time() > ahead);
 }
 
-/// Runs a quick guarded request in each step of about 20 ms, beside requests 1 and 2, which take 15 and 5 steps. Each is run again as
-/// an executor would, but request 1 only so many times. Returns the requests that were saved in 200 steps, in order.
-fn contend(runs_of_the_slowest: usize) -> Vec<u64> {
+/// Runs a quick guarded request in each step of about 20 ms, beside request 2, which takes 5 steps, and request 1, the
+/// slowest. Each is run again as an executor would. Returns the requests that were saved, in order.
+fn contend(steps_of_the_slowest: u32, runs_of_the_slowest: usize, steps: u32) -> Vec<u64> {
     let mut script = Script::new(3, Tuning::default());
-    let mut requests = [(100, 1, usize::MAX), (2, 5, usize::MAX), (1, 15, runs_of_the_slowest)]
-        .map(|(key, steps, runs)| (key, steps, runs, View::default()));
+    let mut requests =
+        [(100, 1, usize::MAX), (2, 5, usize::MAX), (1, steps_of_the_slowest, runs_of_the_slowest)]
+            .map(|(key, steps, runs)| (key, steps, runs, View::default()));
     let mut ask_once = |key, view: &View| {
         let attempt = Attempt { guard: Some(7), view: view.clone(), ..script.attempt(key) };
         script.submit(script.members()[0], attempt);
@@ -57,7 +58,7 @@ fn contend(runs_of_the_slowest: usize) -> Vec<u64> {
         script.verdicts().pop().expect("it has been judged")
     };
     let mut saved = Vec::new();
-    for step in 1..=200 {
+    for step in 1..=steps {
         for (key, _, runs, view) in requests.iter_mut().filter(|it| step % it.1 == 0 && it.2 > 0) {
             let mut verdict = ask_once(*key, view);
             if let (Verdict::Behind(token), 100..) = (&verdict, *key) {
@@ -78,13 +79,19 @@ fn contend(runs_of_the_slowest: usize) -> Vec<u64> {
 
 #[test]
 fn a_slow_guarded_request_gets_its_turn_among_quick_ones() {
-    let saved = contend(usize::MAX);
+    let saved = contend(15, usize::MAX, 200);
     assert!(saved.contains(&1) && saved.contains(&2) && saved.len() > 150, "{saved:?}");
 }
 
 #[test]
+#[should_panic(expected = "it never gets its turn")]
+fn known_issue_a_guarded_run_of_over_three_seconds_loses_to_quick_ones() {
+    assert!(contend(250, usize::MAX, 1500).contains(&1), "it never gets its turn");
+}
+
+#[test]
 fn a_guard_is_not_kept_long_for_a_request_that_has_gone() {
-    let saved = contend(2);
+    let saved = contend(15, 2, 200);
     assert!(!saved.contains(&1) && saved.contains(&2) && saved.len() > 130, "{saved:?}");
 }
 
