@@ -30,6 +30,21 @@ That was in [the third check](runs/promises-third-check.md). Each thread's time 
 | Copies were made for nothing, after [a thaw](bug-thawed-backups-replace-their-leader.md). | See there. | |
 
 The first and the last were seen in runs. The others were found by reading, and shown by their tests. A node also scrubs two ledgers at once, into memory that it uses again.
-`verify` reads and compares all that it did, and waits no longer for a copy.
+`verify` reads and compares all that it did, and waits for a copy just as long as before. On one core beside four busy loops, comparing 600,000 keys took 1.3 s at the low priority and 0.65 s at the ordinary one.
 
 **Cost.** On a machine with no core free, a comparison takes a whole thread's share from requests, and not a third of one. Other chores may wait behind 16 MB of a scrub, and eight files of a copy. Neither was measured.
+
+## What is still open
+
+The whole run was repeated once with its seed, 1110550, on three cores of a machine whose load average was 55 to 85. That build had all these fixes but the first. It kept 24 promises over 1.7 million operations,
+and **missed convergence twice**. No whole run has been made here with the first fix.
+
+| Fault | Before | After | What took the time |
+|---|--:|--:|---|
+| Fail 20% of stores' reads | 11.3 s | **12.5 s** | Two stores were not yet whole after 4.8 s, and each `verify` took about 4 s |
+| Restart storage nodes in turn | 12.8 s | 8.0 s | |
+| Fail all ledgers' reads, restart | 12.9 s | **11.7 s** | All four ledgers had failed over to the same three nodes, which had most of their receipts to copy |
+| Outlast requests' time limit | 10.4 s | 8.7 s | |
+
+In the third, former members with whole copies were back within seconds. A leader hands over to one of those (rule 192), but the other two newcomers go on copying:
+`known_issue_newcomers_go_on_copying_though_former_members_with_whole_copies_are_back`. A planned move from a member that is not whole to a former one that is should end that. It has not been tried.
