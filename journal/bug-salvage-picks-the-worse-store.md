@@ -12,5 +12,6 @@ held the id's other keys too, and on another it did not. With `--without-missing
 **Cost.** A field in stores' reports, and up to 4,096 more places in them. Rows that stay damaged are read once more in each round. That was not measured.
 
 **What is left.** That mended four of the six seeds. In 9100859 and 9100940 two stores each had a key that the other had lost, and only one store's are kept.
-`known_issue_a_salvage_takes_all_of_an_ids_keys_from_one_store` shows it, and the simulation does not judge such ids' keys. Without the flag the command refuses, and erases nothing.
+`known_issue_a_salvage_takes_all_of_an_ids_keys_from_one_store` shows it, and the simulation does not judge such ids' keys. Without the flag `hence storage recover` refuses, and erases nothing.
+For the same reason `hence ledger recover` goes on from a replica that has an id whole, though one that is damaged there had more of the lost records in its sound keys (9103449 and 9103666).
 A whole fix is possible, and was not built: the chosen store would fetch the others' sound keys, each as of its own time and on its own side of any import, and replay every key from there.

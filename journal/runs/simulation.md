@@ -28,7 +28,7 @@ The builds from 72d0a22 to b7bf7b6 also ran 6,800 of its seeds, the first 400 of
 
 | Seeds | Cause |
 |---|---|
-| 6000078 | A misread at 72d0a22, not traced. It passes with the fix for memos |
+| 6000078 | [A memo that outlasted a loss](../bug-cache-outlasts-a-hole.md), as a replay at 72d0a22 has since shown. One request read a counter as 68,629 through a memo from before the loss, and as 67,456 directly, which was right. 721ccfc fixed that |
 | 6001011 | [A leaving replica dropped the best rows](../bug-leaving-replica-drops-the-best-rows.md) |
 | 6015140 | [Receipts were made from a hole](../bug-receipts-made-from-a-hole.md) |
 | 6015293 | [A salvage that found damage was waited for in vain](../bug-salvage-finds-damage.md) |

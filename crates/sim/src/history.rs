@@ -23,6 +23,9 @@ use wire::message::replicate::{Replicate, Step};
 use crate::workload::program::{Family, Program};
 pub use losses::{Losses, Portion};
 
+/// An import comes after all other records of its time, so its stamp here names this ledger. The first one saves it.
+const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
+
 pub struct History {
     pub requests: Vec<Request>,
     pub sends: Vec<Send>,
@@ -270,7 +273,7 @@ impl History {
             return self.complaints.push(format!("the import {id:?} has a record, though nobody sent it"));
         };
         let earlier = self.records.extract_if(.., |_, other| *other == run).next();
-        let stamp = Stamp::new(time, (Stamp::MAX_LEDGERS - 1) as LedgerId);
+        let stamp = Stamp::new(time, IMPORTS);
         self.records.insert(earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp)), run);
     }
 

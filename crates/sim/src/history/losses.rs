@@ -45,7 +45,8 @@ impl Portion {
     }
 
     pub fn contains(&self, stamp: Stamp, id: &str) -> bool {
-        self.ledger.is_none_or(|ledger| ledger == stamp.ledger())
+        let saved_by = if stamp.ledger() == super::IMPORTS { 0 } else { stamp.ledger() };
+        self.ledger.is_none_or(|ledger| ledger == saved_by)
             && self.stretch.contains(stamp.time())
             && self.spans.contains(Place::of(id))
     }

@@ -1,5 +1,6 @@
 //! What a disk has truly lost. The simulation holds what an operator gives up against this.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lattice::Span;
@@ -9,26 +10,36 @@ use super::salvage::{Keys, sound_part};
 use crate::engine::{Engine, MemoryDisk, Pass, Result};
 
 /// The damage on a store's disk, whether or not the store has found it.
+#[derive(Default)]
 pub struct Unreadable {
-    /// The places at which some row cannot be read.
+    /// The places at which some row cannot be read. A table that does not open, or a piece of an index that is lost,
+    /// counts with its whole span.
     pub spans: Spans,
-    /// The keys there that can be read in full.
+    /// The keys that can be read in full, at the others of those places.
     pub sound_keys: Keys,
+    /// What is whole, and has no damage.
+    pub unharmed: Spans,
 }
 
 impl Unreadable {
     /// Scrubs a copy of the disk.
     pub fn on(disk: &MemoryDisk) -> Unreadable {
-        Self::scrub(&disk.fork()).unwrap_or(Unreadable { spans: Span::ALL.into(), sound_keys: Keys::new() })
+        Self::scrub(&disk.fork()).unwrap_or(Unreadable { spans: Span::ALL.into(), ..Unreadable::default() })
     }
 
     fn scrub(disk: &MemoryDisk) -> Result<Unreadable> {
         let (engine, mut pass) = (Engine::open(disk, 1 << 20)?, Pass::default());
         while pass.step(&engine)? {}
-        let (version, mut sound_keys) = (engine.version(), Keys::new());
-        let spans = engine.take_damage().iter().fold(version.damaged(), |all, it| all.union(&it.spans));
+        let (version, damage, mut sound_keys) = (engine.version(), engine.take_damage(), Keys::new());
+        let mut files = Vec::from_iter(damage.iter().filter_map(|it| it.unindexed.clone()));
+        for kept in &version.set_aside {
+            files.extend(engine.reopen(kept, &BTreeSet::new())?.1.files);
+        }
+        let unlisted = version.damaged().union(&files.iter().map(|file| file.span).collect());
+        let spans = damage.iter().fold(unlisted.clone(), |all, it| all.union(&it.spans));
         let runs = Vec::from_iter(version.runs.iter().cloned().map(Arc::unwrap_or_clone));
-        sound_part(&engine, &runs, &spans, &mut sound_keys)?;
-        Ok(Unreadable { spans, sound_keys })
+        sound_part(&engine, &runs, &spans.difference(&unlisted), &mut sound_keys)?;
+        let unharmed = version.checkpoint.as_ref().map(|it| it.whole.difference(&spans)).unwrap_or_default();
+        Ok(Unreadable { spans, sound_keys, unharmed })
     }
 }
