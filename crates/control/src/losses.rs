@@ -93,4 +93,11 @@ fn add(settlement: &mut Settlement, mut remnants: Vec<&Remnant>, version: u64) {
             settlement.kept.push(Kept { spans, prefix: common.unwrap_or(alike[0].prefix), version });
         }
     }
+    // Rule 214. Where nothing else is left they go on with none of it, so a store that is down must come to know that.
+    let set_aside = Spans::from_iter(remnants.iter().flat_map(|remnant| &remnant.set_aside).copied());
+    let spans = Vec::from_iter(set_aside.difference(&settlement.spans(|_| true)).iter());
+    if !spans.is_empty() {
+        let prefix = Prefix { frontier: settlement.loss.after, newest: Time::ZERO };
+        settlement.kept.push(Kept { spans, prefix, version });
+    }
 }

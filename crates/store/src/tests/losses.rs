@@ -243,6 +243,38 @@ fn rule_176_rows_that_can_be_read_again_count_towards_a_loss_that_left_no_trace(
     assert_whole(&mut cluster);
 }
 
+/// The third store has all of a hole, and is down while it is settled. The others have some of it, but not in an id whose
+/// rows they had set aside. Those go on without the hole, so the settlement must say so.
+#[test]
+fn rule_214_rows_that_are_read_again_past_a_hole_agree_with_a_store_that_was_down() {
+    (0..4).for_each(return_with_all_of_a_hole);
+}
+
+fn return_with_all_of_a_hole(seed: u64) {
+    let mut cluster = Cluster::new(seed, 3, 3);
+    cluster.with_ledger(|ledger| ledger.trims = false);
+    put_extra(&mut cluster, &["aside"]);
+    break_copies(&mut cluster);
+    (0..2).for_each(|store| corrupt(&mut cluster, store, "aside"));
+    cluster.world.run_for(seconds(3));
+    let after = cluster.ledger().closed;
+    put_unread(&mut cluster, &["aside"]);
+    (0..2).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let hole = Stretch { after, through: cluster.ledger().closed + seconds(1) };
+    cluster.world.run_for(seconds(4));
+    cluster.world.kill(cluster.stores[2].0);
+    cluster.with_ledger(|ledger| ledger.lose(hole));
+    for store in 0..2 {
+        assert!(cluster.stores[store].1.corrupt_text(b"walue of aside.") > 0);
+        cluster.start(store);
+    }
+    cluster.world.clear_filter();
+    cluster.world.run_for(seconds(5));
+    cluster.start(2);
+    cluster.world.run_for(seconds(8));
+    assert_eq!(cluster.problems(), [""; 0], "the replicas differ");
+}
+
 /// An id is lost, and then the ledger's end. Its rows come back, or are given up with the writes since kept.
 #[test]
 fn rows_that_are_set_aside_outlast_a_loss_of_which_no_store_had_anything() {
