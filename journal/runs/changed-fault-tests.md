@@ -283,10 +283,10 @@ This covers changes up to `d37cfbe`, by someone who wrote none of them. It is by
 |---|---|
 | A key costs 300 µs only in long runs at the shortest limit (`fe1ddde`) | Stricter than what it replaced, with the same draws. It can hide only a late answer, and [such a stall](../bug-retries-starve-a-large-read.md) still shows |
 | `rule_177_a_cache_keeps_nothing…` waits 500 ms before it reads (`9493f1e`) | Justified. Rule 178 feeds no cache until its relay has the map, so the old form asked for what is now unsafe. The assertions are the same, and the row must be cached for the last to count. A fill just after the reset has its own test in the cache |
-| A ledger's loss comes with damaged rows in one case of four (`b821eb3`) | New faults, but **eased for those cases**. They note no surviving copies for any id, where only the damaged ids needed the excuse. So a recovery that gave up more than it had to would pass there. The other three in four still check it. Not restored |
+| A ledger's loss comes with damaged rows in one case of four (`b821eb3`) | New faults, but **eased for those cases**. They note no surviving copies for any id, where only the damaged ids needed the excuse. So a recovery that gave up more than it had to would pass there. The other three in four still check it. Since restored, by the true state of each disk |
 | Destroyed stores need not return, as with `--without-down-stores` (`b821eb3`) | Sound for data: only destroyed nodes are passed over, and the check of copies stands. A little looser for progress: rows may now be given up as soon as the stores are back, so it no longer shows that their return alone is enough |
 | The model: a discard drops what a ledger had lost (`b821eb3`), and so may a sound key of a salvaged id (`c32a9ce`) | The old model asked for records that no replay can have, and the new one covers only lost records in those spans. But **these are writes that the first recovery had kept**, and the guide says that sound keys stay. Now [a known issue](../bug-discard-after-a-ledger-loss.md) |
-| The model: a discard passes over an import whose record is lost (`b76a5c7`) | Right if the stores lost the import too. It does not ask whether they did, so **it accepts the return of writes that a kept import had replaced**. The guide promised otherwise, so there the old model was right. The same known issue; not restored |
+| The model: a discard passes over an import whose record is lost (`b76a5c7`) | Right if the stores lost the import too. It does not ask whether they did, so **it accepts the return of writes that a kept import had replaced**. The guide promised otherwise, so there the old model was right. Since fixed, and restored |
 | The model: a repeat of an import bounds neither a salvage (`fa6bd5b`) nor a discard that meets the first record (`e78bb32`) | Stricter: more writes must be kept. It still expects the loss where the first record is trimmed, which is a known issue with its own test |
 | A key that reuses a lost receipt's may get 410 (`7ba313f`) | Justified. It is as old as the key that it reuses, and nothing is applied |
 | The helper of the lost tables' tests (`1feec44`, `5de918f`, `fee64bd`) | As strict. The ids have other names, but as many, still different on each store, with the same wait and assertions. The large table now has a list of ids, as new tables do, and the old form stays as a known issue. `604b741` only adds a test |
