@@ -11,5 +11,6 @@ So a store that came back with all of a hole had no reason to give way.
 
 **Cost.** If those rows then prove damaged, a store that returns with more of the loss gives way all the same, and `hence storage recover` has to go back to its rows.
 
-**What is left,** by reading. Rows that are known to be unreadable at the settlement are not listed, nor are those of a store that has nothing whole. If they are mended later, while a store that has all of a hole is still down,
+**What is left.** Rows that are known to be unreadable at the settlement are not listed, nor are those of a store that has nothing whole. If they are mended later, while a store that has all of a hole is still down,
 the replicas differ there, and `hence verify` says so. To list them would make the only good copy give way to rows that are most likely lost.
+`known_issue_rows_that_are_mended_after_a_hole_is_settled_differ_from_a_store_that_was_down` shows it.

@@ -247,10 +247,16 @@ fn rule_176_rows_that_can_be_read_again_count_towards_a_loss_that_left_no_trace(
 /// rows they had set aside. Those go on without the hole, so the settlement must say so.
 #[test]
 fn rule_214_rows_that_are_read_again_past_a_hole_agree_with_a_store_that_was_down() {
-    (0..4).for_each(return_with_all_of_a_hole);
+    (0..4).for_each(|seed| return_with_all_of_a_hole(seed, false));
 }
 
-fn return_with_all_of_a_hole(seed: u64) {
+#[test]
+#[should_panic(expected = "the replicas differ: node")]
+fn known_issue_rows_that_are_mended_after_a_hole_is_settled_differ_from_a_store_that_was_down() {
+    return_with_all_of_a_hole(0, true);
+}
+
+fn return_with_all_of_a_hole(seed: u64, is_mended_late: bool) {
     let mut cluster = Cluster::new(seed, 3, 3);
     cluster.with_ledger(|ledger| ledger.trims = false);
     put_extra(&mut cluster, &["aside"]);
@@ -264,15 +270,25 @@ fn return_with_all_of_a_hole(seed: u64) {
     cluster.world.run_for(seconds(4));
     cluster.world.kill(cluster.stores[2].0);
     cluster.with_ledger(|ledger| ledger.lose(hole));
-    for store in 0..2 {
-        assert!(cluster.stores[store].1.corrupt_text(b"walue of aside.") > 0);
-        cluster.start(store);
+    if is_mended_late {
+        // They find that they cannot read the rows before they come to the hole.
+        cluster.world.set_filter(|envelope| match envelope.message {
+            wire::Message::Publish(_) => world::Fate::Hold,
+            _ => world::Fate::Deliver,
+        });
+        (0..2).for_each(|store| cluster.start(store));
+        cluster.world.run_for(seconds(2));
+        cluster.world.clear_filter();
+        cluster.world.run_for(seconds(3));
     }
+    (0..2).for_each(|store| {
+        restart(&mut cluster, store, |disk| assert!(disk.corrupt_text(b"walue of aside.") > 0))
+    });
     cluster.world.clear_filter();
     cluster.world.run_for(seconds(5));
     cluster.start(2);
     cluster.world.run_for(seconds(8));
-    assert_eq!(cluster.problems(), [""; 0], "the replicas differ");
+    assert_eq!(cluster.problems(), [""; 0]);
 }
 
 /// An id is lost, and then the ledger's end. Its rows come back, or are given up with the writes since kept.
