@@ -25,4 +25,4 @@ After the fixes that share passed on two cores. `scenario failover --rounds 5`, 
 
 **What is left.** Syncs or turns that jump to seconds still cause failovers until the estimates catch up (`known_issue_ledgers_fail_over_in_vain_when_all_syncs_jump_to_seconds`).
 A member that has not yet met the stall cannot tell it from one failed disk, which it must replace within a second.
-With a whole cluster on one core, `hence-check` also failed `progress`, as a guarded write waited 16 s. The likely cause, that [a slow guarded call could lose every race](bug-slow-guarded-call-starves.md), has since been fixed.
+With a whole cluster on one core, `hence-check` also failed `progress`, as a guarded write waited 16 s. The likely cause, that [a slow guarded call could lose every race](bug-slow-guarded-call-starves.md), has since been fixed. Two more runs on one core were cut short before their verdicts.
