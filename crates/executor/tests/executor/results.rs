@@ -1,10 +1,12 @@
 //! What may pass from a callee to its caller.
 
+use std::time::Duration;
+
 use runtime::Limits;
 use wire::Machine;
 use wire::message::invoke::{Invoke, Outcome};
 
-use crate::rig::{Outbox, call, connect_cache, request, start};
+use crate::rig::{CALLER, Outbox, call, connect_cache, request, start};
 
 #[test]
 fn only_a_client_is_given_an_empty_object_for_a_set() {
@@ -27,4 +29,26 @@ fn only_a_client_is_given_an_empty_object_for_a_set() {
     }));
     refusals.sort_unstable();
     assert_eq!(refusals, [(0, false), (1, true), (2, true)]);
+}
+
+#[test]
+fn a_client_is_given_the_same_by_the_slow_lane() {
+    let app = |spins| {
+        format!(
+            "import {{ query }} from 'hence'; export const main = query(() => {{ while ({spins}); return new Set([1]) }});"
+        )
+    };
+    let io = &mut Outbox::default();
+    let sliced =
+        Limits { slice: Some(Duration::from_millis(20)), cpu: Duration::from_secs(60), ..Limits::default() };
+    let mut executor = start(&app(true), sliced, io);
+    request(&mut executor, 0, "main", io);
+    connect_cache(&mut executor, io);
+    let (_, moved) = io.sent.pop().expect("it goes to the slow lane");
+
+    let mut lane = start(&app(false), Limits::default(), io);
+    lane.receive(CALLER, moved.into(), io);
+    connect_cache(&mut lane, io);
+    let Some((_, Invoke::Return { returned, .. })) = io.sent.pop() else { panic!("it did not return") };
+    assert_eq!(returned.unwrap().outcome, Outcome::Returned("{}".into()));
 }
