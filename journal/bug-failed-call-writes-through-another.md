@@ -11,3 +11,6 @@ and its `call` ran a mutation as the holder's callee. Those writes were saved.
 **Test.** `work_that_a_failed_call_has_left_makes_no_call_for_another`, in `runtime/tests/unawaited.rs`. On a cluster, 127 of 240 such requests had got a 422 and been applied, and now none.
 
 **Cost.** Two more objects for each call and each run of a memo. Not measured. If nothing catches the error of such work, the lock's holder fails too, as it always did for `ctx.call(…)` or a write.
+
+**An independent check** found the wider cause, [requests that meet in a module](bug-requests-meet-in-a-module.md). A request that waits for such a lock no longer fails, nor gets another's `now`.
+The test's second request now fails by itself, and leaves a callback, which only this rule stops.

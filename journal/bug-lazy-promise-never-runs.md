@@ -15,3 +15,5 @@ separate path for values that are ready is gone.
 
 **An independent check** compared about 8,000 uses of frozen values, memos' results and thenables with Node. It found that the short cut also passed over an app's own `Promise.resolve`, `then` or
 iterator of arrays. It now looks at those first (`promise_all_uses_the_built_ins_that_an_app_has_replaced`), for four lookups a call.
+Three smaller differences from Node that it found are mended, with tests in `runtime/tests/language.rs`: `Promise.all.length` was 0, a frozen array of one element could not be sorted, and
+`Error.captureStackTrace` did not throw for a frozen object.

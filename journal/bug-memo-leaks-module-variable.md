@@ -60,3 +60,4 @@ a property of one of Hence's own functions, and the global object's prototype. T
 
 **An independent check** ran the runtime's tests with the C under AddressSanitizer and UBSan, which reported nothing, and test262, which fails nothing that the stock engine passes.
 It found that an error's `stack` in a memo listed the frames of whoever called it first. A run now begins with no frames (`a_memo_sees_nothing_of_its_callers_stack`).
+A second found that a result outlasted a global's becoming read-only or permanent, or the global object's being closed. Those are now compared too (`a_result_follows_changes_to_what_its_code_does_not_name`).

@@ -8,6 +8,11 @@
 /* Where the engine would keep the first of those functions. Its collector looks there. */
 #define PROMISE_OF(call) ((call)->resolving_funcs[0])
 
+static void note_maker(JSContext *ctx, JSPromiseData *state) {
+    state->maker = ctx->rt->extras.parked.call;
+    ctx->rt->extras.parked.promises++;
+}
+
 static JSValue new_pending_promise(JSContext *ctx) {
     JSValue promise = JS_NewObjectClass(ctx, JS_CLASS_PROMISE);
     JSPromiseData *state = JS_IsException(promise) ? NULL : js_malloc(ctx, sizeof(*state));
@@ -16,6 +21,7 @@ static JSValue new_pending_promise(JSContext *ctx) {
         return JS_EXCEPTION;
     }
     *state = (JSPromiseData){.promise_state = JS_PROMISE_PENDING, .promise_result = JS_UNDEFINED};
+    note_maker(ctx, state);
     init_list_head(&state->promise_reactions[0]);
     init_list_head(&state->promise_reactions[1]);
     JS_SetOpaqueInternal(promise, state);

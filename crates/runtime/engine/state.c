@@ -149,6 +149,7 @@ static bool list_contents(struct Listing *list, struct State *state) {
     FOR_EACH_IN(JSAtom, name, state->globals) {
         JSProperty *property;
         JSShapeProperty *key = find_own_property(&property, global, *name);
+        list_value(list, js_int32(key ? key->flags & JS_PROP_C_W_E : -1 - global->extensible));
         if (key)
             list_property(list, key, property);
     }

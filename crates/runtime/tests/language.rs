@@ -146,3 +146,22 @@ fn a_date_has_one_year() {
 fn a_frozen_array_cannot_be_sorted_even_if_it_is_in_order() {
     assert!(evaluate("return Object.freeze([1, 2]).sort()").starts_with("threw: TypeError"));
 }
+
+/// Node's does not write to it either.
+#[test]
+fn a_frozen_array_of_one_element_needs_no_sorting() {
+    assert_eq!(evaluate("return Object.freeze([1]).sort()"), "[1]");
+}
+
+#[test]
+fn a_frozen_object_is_given_no_stack() {
+    assert!(evaluate("Error.captureStackTrace(Object.freeze({}))").starts_with("threw: TypeError"));
+}
+
+#[test]
+fn built_ins_that_are_replaced_keep_their_lengths() {
+    assert_eq!(
+        evaluate("return [Promise.all.length, ''.localeCompare.length, Math.random.length]"),
+        "[1,1,0]"
+    );
+}

@@ -141,6 +141,21 @@ fn a_result_follows_changes_to_what_its_code_does_not_name() {
         ("", "globalThis.s = who", "(0, eval)('s')"),
         ("", "globalThis.s = who", "(() => {}).constructor('return this.s')()"),
         ("", "Object.setPrototypeOf(globalThis, { s: who })", "s"),
+        (
+            "globalThis.s = 0; const f = Function('return delete s ? (s = 0) + 1 : 2')",
+            "who == 2 && Object.defineProperty(globalThis, 's', { configurable: false })",
+            "f()",
+        ),
+        (
+            "globalThis.s = 0; const f = Function('s = 1; const seen = s; s = 0; return 2 - seen')",
+            "who == 2 && Object.defineProperty(globalThis, 's', { writable: false })",
+            "f()",
+        ),
+        (
+            "const f = Function('s = 1; const seen = typeof s; delete s; return seen == `number` ? 1 : 2')",
+            "who == 2 && Object.preventExtensions(globalThis)",
+            "{ try { return f() } catch { return 2 } }",
+        ),
         ("Object.prototype.__defineGetter__('s', function () { return this.t })", "globalThis.t = who", "s"),
         ("const s = new DisposableStack", "who == 2 && s.dispose()", "1 + s.disposed"),
         ("const s = /a/", "s.compile(who)", "+s.source"),

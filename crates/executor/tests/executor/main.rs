@@ -11,3 +11,4 @@ mod references;
 mod refusals;
 mod results;
 mod rig;
+mod sharing;

@@ -103,6 +103,7 @@ struct PromiseState {
     reactions: [Link; 2],
     handled: bool,
     result: sys::JSValue,
+    maker: usize,
 }
 
 /// # Safety
