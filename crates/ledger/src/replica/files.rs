@@ -41,9 +41,10 @@ pub fn folder_format() -> medium::Format {
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
         // It only added last variants to `Op` and to `Issued`, and files that may be missing.
-        "3-3444ae7c60abf342" => {
-            medium::Format::new(version).extending("3-9443fc1165872ba3").extending("3-966c5c00e9a0df73")
-        }
+        "3-fefc7d62855463c1" => medium::Format::new(version)
+            .extending("3-9443fc1165872ba3")
+            .extending("3-966c5c00e9a0df73")
+            .extending("3-3444ae7c60abf342"),
         _ => medium::Format::new(version),
     }
 }
