@@ -7,6 +7,9 @@ And one that had stopped at a family which the app lacked still refused that lin
 
 **Fix.** The edit that resumes an import takes in the families that are new. It is refused if one has another kind or `keep`, since the stores' batches were parsed with the old one.
 
-**Test.** `a_resumed_import_goes_by_the_families_that_are_deployed`.
+**Test.** `an_import_goes_by_the_families_that_are_deployed`, `rule_270_no_family_changes_under_an_import`.
 
-**Cost.** After such a deploy the import must be aborted and sent again, even if none of its lines names that family. A command that is running when the deploy is made goes on as it began.
+An independent check found that a command which was running, or had sent all its lines, when the deploy was made still went by the old `keep` or kind.
+So such a deploy or rollback is now refused until the import has taken effect or been aborted (rule 270). Only an import that an earlier build left can meet the refusal above.
+
+**Cost.** That deploy waits for the import, even if none of its lines names the family. Letting the deploy abort the import would throw hours of work away unasked.

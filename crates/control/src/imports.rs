@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Time, View, rules};
-use lattice::{Json, Place, Span, Write};
+use lattice::{Json, Place, Span, Text, Write};
 use wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
 use wire::map::{App, Map, NodeId, Range, Role};
 use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
@@ -74,18 +74,39 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
     }
 }
 
-/// Takes in the families that have been deployed since it began. What stores have of the others was parsed as they were.
+/// Takes in the families that have been deployed since it began.
 fn resume(import: &mut Import, app: &App) -> Result<(), String> {
+    // Only an earlier build lets a deploy do this.
+    if let Some(name) = changed_family(import, app) {
+        return Err(format!(
+            "a deploy has changed the family {name} since this import began: `hence import {} --abort`, and \
+             begin again",
+            import.app
+        ));
+    }
     for (name, declared) in &app.manifest.families {
-        if import.families.entry(name.clone()).or_insert_with(|| declared.clone()) != declared {
-            return Err(format!(
-                "a deploy has changed the family {name} since this import began: `hence import {} --abort`, and \
-                 begin again",
-                import.app
-            ));
-        }
+        import.families.entry(name.clone()).or_insert_with(|| declared.clone());
     }
     Ok(())
+}
+
+/// Rule 270: refuses the map that a deploy or a rollback of `app` has made, if it changes a family under an import.
+pub fn check_deploy(app: &Text, map: &Map) -> Result<(), String> {
+    let import = map.import.as_ref().filter(|import| import.app == *app);
+    let Some(name) = import.and_then(|import| changed_family(import, &map.apps[app])) else { return Ok(()) };
+    Err(format!(
+        "this would change the family {name} while an import into {app} is under way: finish that first, or \
+         `hence import {app} --abort`"
+    ))
+}
+
+/// One that `app` declares otherwise than the lines of an import that has yet to take effect are parsed.
+fn changed_family<'a>(import: &Import, app: &'a App) -> Option<&'a Text> {
+    let is_pending = matches!(import.phase, Phase::Staging | Phase::Committing);
+    app.manifest
+        .families
+        .iter()
+        .find_map(|(name, declared)| (is_pending && import.families.get(name)? != declared).then_some(name))
 }
 
 fn edit_id(edit: &ImportEdit) -> Time {

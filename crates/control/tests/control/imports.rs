@@ -5,14 +5,24 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use causal::Time;
-use wire::import::{ImportEdit, Phase};
-use wire::map::Manifest;
+use lattice::Kind;
+use wire::import::{Import, ImportEdit, Phase};
+use wire::map::{Declaration, Manifest};
 use wire::message::admin::Edit;
 use wire::message::append::Append;
 use wire::{Message, Moment};
 use world::Fate;
 
 use crate::cluster::{Cluster, deploy, ms};
+
+/// Changes the import in the registry, past the controllers.
+fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut Import)) {
+    let mut map = cluster.registry.map();
+    map.version += 1;
+    change(map.import.as_mut().unwrap());
+    let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    cluster.registry.client().submit(swap, Moment(0));
+}
 
 /// Stores tell imports' rows apart by the millisecond of their ids, and a command's edit may come late.
 #[test]
@@ -46,11 +56,32 @@ fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
         }
         Fate::Deliver
     });
-    let mut map = cluster.registry.map();
-    map.version += 1;
-    map.import.as_mut().unwrap().phase = Phase::Committing;
-    let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
-    cluster.registry.client().submit(swap, Moment(0));
+    rewrite(&mut cluster, |import| import.phase = Phase::Committing);
     cluster.world.run_for(ms(10_000));
     assert_eq!(sent.get(), 1);
+}
+
+#[test]
+fn rule_270_no_family_changes_under_an_import() {
+    let declaring = |kind| Manifest {
+        families: [("x".into(), Declaration { kind, keep: u64::MAX })].into(),
+        ..Manifest::default()
+    };
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("set", declaring(Kind::Set))).unwrap();
+    let Edit::Deploy { app, bundle, manifest, .. } = deploy("map", declaring(Kind::Map)) else { panic!() };
+    let allow_loss = vec!["x".into()];
+    let change = Edit::Deploy { app: app.clone(), bundle, manifest, allow_loss: allow_loss.clone() };
+    let from = cluster.edit(0, change).map(|_| cluster.registry.map().apps["app"].code).unwrap();
+    let begin = ImportEdit::Begin { id: Time(5_000), app: app.clone(), name: "".into(), parts: 1 };
+    cluster.edit(0, Edit::Import(begin.clone())).unwrap();
+    let roll_back = Edit::Rollback { app, from, allow_loss };
+    assert!(cluster.edit(0, roll_back.clone()).is_err());
+
+    // An earlier build may have left it so.
+    rewrite(&mut cluster, |import| import.families = declaring(Kind::Counter).families);
+    cluster.world.run_for(ms(3000));
+    assert!(cluster.edit(0, Edit::Import(begin)).is_err());
+    cluster.edit(0, Edit::Import(ImportEdit::Abort { id: Time(5_000) })).unwrap();
+    cluster.edit(0, roll_back).unwrap();
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use serde_json::{Value, json};
 
 use crate::full_disks::BRISK;
-use crate::harness::{Client, Cluster, eventually};
+use crate::harness::{Client, Cluster, eventually, fails};
 
 /// The lines of [`numbered`] make four batches.
 const KEYS: usize = 12_000;
@@ -183,32 +183,33 @@ fn a_bad_line_is_named_and_the_import_goes_on_once_it_is_mended() {
 }
 
 #[test]
-fn a_resumed_import_goes_by_the_families_that_are_deployed() {
+fn an_import_goes_by_the_families_that_are_deployed() {
     let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
-    let deploy = |keep: u32, more: &str| {
+    let app = |keep: u32, more: &str| {
         let source = format!(
             "import {{ counter, feed, query, register }} from 'hence';
             counter('counter'); register('register'); {more}
             const entries = feed('feed', {{ keep: {keep} }});
             export const size = query((ctx) => entries.size(ctx, 'a'));"
         );
-        cluster.deploy(&cluster.write_app("contract", &source))
+        cluster.write_app("contract", &source)
     };
     let text = numbered(1) + &line("feed", "a", (0..50).collect()) + &line("added", "a", 1.into());
     write_file(&cluster, "lines", &text);
 
-    end(begin(&cluster, &text));
-    deploy(100, "");
-    let complaint = cluster.refuses("import contract lines");
+    let running = Running(begin(&cluster, &text));
+    let complaint = fails(cluster.command("deploy").arg(app(100, "")));
     assert!(complaint.contains("family feed") && complaint.contains("--abort"), "{complaint}");
+    drop(running);
     cluster.run("import contract --abort");
+    cluster.deploy(&app(100, ""));
 
     assert!(
         cluster
             .refuses("import contract lines")
             .contains("no family named \"added\"; nothing is visible yet")
     );
-    let mut client = deploy(100, "register('added');");
+    let mut client = cluster.deploy(&app(100, "register('added');"));
     cluster.run("import contract lines");
     assert_eq!(client.call("size", json!({})).ok(), 50);
 }
