@@ -4,8 +4,10 @@
 
 **Cause.** One try could take as long as all the tries together.
 
-**Fix.** While there is another gateway, the first two tries that go unanswered are ended after 5 s each. Later ones have 30 s, as before.
+**Fix.** After 5 s of silence the call is sent to another gateway too, with the same key, and the first answer counts. Up to three are under way, each for 30 s.
 
-**Test.** `the_command_line_leaves_a_silent_gateway_for_another`.
+The first fix ended the silent try instead. An independent check found that a call which took over 5 s then failed if the next gateway was frozen, though its own would have answered.
 
-**Cost.** A call that takes over 5 s is sent again with its key, so a slow query can take up to 10 s longer.
+**Tests.** `the_command_line_leaves_a_silent_gateway_for_another`, `the_command_line_takes_a_late_answer_though_the_next_gateway_is_silent`.
+
+**Cost.** A call that takes over 5 s may run two or three times at once. A mutation is applied once.

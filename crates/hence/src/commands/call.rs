@@ -1,6 +1,8 @@
 //! The command line as a client, through a gateway like any other.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,8 +17,9 @@ use crate::cluster::{Cluster, app_named, lock, write_file};
 use crate::terminal::{print, spinner};
 
 const GIVE_UP: Duration = Duration::from_secs(30);
-/// How long each of the first tries waits, if there is another gateway. Two machines may be frozen or cut off.
-const FIRST_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5); 2];
+const HEDGE_AFTER: Duration = Duration::from_secs(5);
+/// How many may be under way at once. Two machines may be frozen or cut off.
+const MAX_ATTEMPTS: usize = 3;
 /// Clocks that differ by less than this agree.
 const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
 /// Each call that runs beside others leaves a token, and proxies and gateways take only so long a header.
@@ -79,30 +82,35 @@ impl Call {
         };
 
         let (spinner, began) = (spinner(format!("Calling {function}")), net::now());
-        let mut timeouts = FIRST_TIMEOUTS.into_iter().take(gateways.len() - 1).peekable();
-        let mut gateways = gateways.iter().cycle();
+        let (mut attempts, mut problem) = (Attempts::new(gateways), String::new());
         let mut is_in_doubt = false;
         loop {
-            let gateway = gateways.next().expect("there is at least one");
-            let held = std::fs::read_to_string(&session).unwrap_or_default();
-            let tokens = first_tokens(&held);
-            // Too many for one header are first joined, a part at a time.
-            let is_call = tokens.len() == held.len();
-            let path = if is_call { &call_path } else { "session" };
-            let sent = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
-                .header("Authorization", format!("Bearer {key}"))
-                .header("Idempotency-Key", idempotency_key.as_bytes())
-                .header("Hence-Session", tokens)
-                .config()
-                .timeout_global(Some(timeouts.peek().copied().unwrap_or(GIVE_UP)))
-                .build()
-                .send(&arguments)
-                .and_then(|mut answer| Ok((answer.body_mut().read_to_string()?, answer)));
-            let problem = match sent {
-                Ok((body, answer)) => {
+            if (!is_in_doubt || net::now().since(began) <= give_up)
+                && let Some(gateway) = attempts.free_gateway()
+            {
+                let held = std::fs::read_to_string(&session).unwrap_or_default();
+                let tokens = first_tokens(&held).to_owned();
+                // Too many for one header are first joined, a part at a time.
+                let is_call = tokens.len() == held.len();
+                let path = if is_call { &call_path } else { "session" };
+                let request = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
+                    .header("Authorization", format!("Bearer {key}"))
+                    .header("Idempotency-Key", idempotency_key.as_bytes())
+                    .header("Hence-Session", &tokens);
+                let arguments = arguments.clone();
+                is_in_doubt |= attempts.under_way > 0;
+                attempts.start(gateway, move || {
+                    let mut answer = request.send(arguments)?;
+                    Ok((answer.body_mut().read_to_string()?, answer, tokens, is_call))
+                });
+            }
+            ensure!(attempts.under_way > 0, unknown(&problem, &idempotency_key));
+            problem = match attempts.wait() {
+                None => continue,
+                Some(Ok((body, answer, tokens, is_call))) => {
                     if let Some(token) = answer.headers().get("Hence-Session") {
                         // A read-only folder makes each call a session of its own.
-                        let replaced = replace_tokens(&session, tokens, token.to_str()?);
+                        let replaced = replace_tokens(&session, &tokens, token.to_str()?);
                         if !is_call {
                             replaced?;
                             continue;
@@ -125,16 +133,46 @@ impl Call {
                         _ => bail!(unknown(&detail, &idempotency_key)),
                     }
                 }
-                Err(error) => {
-                    timeouts.next();
-                    format!("{gateway}: {error}")
-                }
+                Some(Err(error)) => format!("{error:#}"),
             };
             is_in_doubt = true;
             spinner.set_message(format!("Calling {function} again: {problem}"));
             std::thread::sleep(Duration::from_millis(200));
-            ensure!(net::now().since(began) <= give_up, unknown(&problem, &idempotency_key));
         }
+    }
+}
+
+/// Hedged requests: a silent gateway may only be slow, so it is waited for while the next is asked.
+struct Attempts<T> {
+    /// The gateways that have no attempt under way, the next first.
+    free: VecDeque<String>,
+    under_way: usize,
+    finish: Sender<(String, Result<T>)>,
+    finished: Receiver<(String, Result<T>)>,
+}
+
+impl<T: Send + 'static> Attempts<T> {
+    fn new(gateways: Vec<String>) -> Attempts<T> {
+        let (finish, finished) = channel();
+        Attempts { free: gateways.into(), under_way: 0, finish, finished }
+    }
+
+    fn free_gateway(&mut self) -> Option<String> {
+        self.free.pop_front_if(|_| self.under_way < MAX_ATTEMPTS)
+    }
+
+    fn start(&mut self, gateway: String, attempt: impl FnOnce() -> Result<T> + Send + 'static) {
+        let finish = self.finish.clone();
+        self.under_way += 1;
+        std::thread::spawn(move || _ = finish.send((gateway.clone(), attempt().context(gateway))));
+    }
+
+    /// How the next attempt to end does so, or `None` if it is time for another.
+    fn wait(&mut self) -> Option<Result<T>> {
+        let (gateway, outcome) = self.finished.recv_timeout(HEDGE_AFTER).ok()?;
+        self.under_way -= 1;
+        self.free.push_back(gateway);
+        Some(outcome)
     }
 }
 
@@ -188,7 +226,7 @@ fn http(authority: Option<PathBuf>) -> Result<ureq::Agent> {
     }
     let config =
         ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls.build());
-    Ok(config.timeout_connect(Some(Duration::from_secs(2))).build().into())
+    Ok(config.timeout_connect(Some(Duration::from_secs(2))).timeout_global(Some(GIVE_UP)).build().into())
 }
 
 #[cfg(test)]

@@ -252,3 +252,20 @@ fn the_command_line_leaves_a_silent_gateway_for_another() {
     gateways[0].freeze();
     assert_eq!(cluster.run("call contract echo 7"), "7");
 }
+
+#[test]
+fn the_command_line_takes_a_late_answer_though_the_next_gateway_is_silent() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 2 --suspect-after-ms 120000");
+    let gateways = cluster.nodes("gateway");
+    eventually("the first machine has an executor", || {
+        cluster.nodes("executor").iter().find(|executor| executor.zone == gateways[0].zone).map(drop)
+    });
+    gateways.iter().for_each(|gateway| gateway.freeze());
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| cluster.run("call contract echo 7"));
+        // By now it has turned to the second.
+        std::thread::sleep(Duration::from_secs(7));
+        gateways[0].signal(libc::SIGCONT);
+        assert_eq!(call.join().unwrap(), "7");
+    });
+}
