@@ -7,6 +7,8 @@ The same holds when the last node with executors is drained for its storage, or 
 
 **Fix.** A draining agent is used while no other is sound, as a draining store or relay is.
 
-**Test.** `draining_agents_run_executors_only_while_there_is_no_other`.
+An independent check found that an app whose executors died on all the other machines still stayed there. Agents are now ranked for each app.
+
+**Tests.** `draining_agents_run_executors_only_while_there_is_no_other`, `a_draining_agent_runs_an_app_that_fails_on_all_the_others`.
 
 **Cost.** Nothing.

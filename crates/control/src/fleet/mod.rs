@@ -305,14 +305,17 @@ impl Fleet {
         let now = io.now();
         let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
         let offer = |agent: &Agent| Offer::new(&agent.roll, agent.machine_busy);
-        // One that cannot start executors, or is draining, is used only if there is none better.
-        let rank = |(node, agent): (&NodeId, &Agent)| {
-            map.nodes.get(node).map(|node| (agent.roll.is_failing, node.draining && !node.spare))
+        let known = present().filter(|(node, _)| map.nodes.contains_key(node));
+        let mut offers: BTreeMap<NodeId, Offer> = known.map(|(&node, agent)| (node, offer(agent))).collect();
+        // One that cannot run executors, or those of the app, or is draining, is used only if there is none better.
+        let rank = |node: &NodeId, app: Option<&Text>| {
+            let (roll, node) = (&self.agents[node].roll, &map.nodes[node]);
+            let fails_app = app.is_some_and(|app| roll.failing_apps.contains(app));
+            (roll.is_failing, fails_app, node.draining && !node.spare)
         };
-        let best = present().filter_map(rank).min();
-        let usable = present().filter(|&it| rank(it).is_some_and(|rank| Some(rank) == best));
-        let mut offers: BTreeMap<NodeId, Offer> = usable.map(|(&node, agent)| (node, offer(agent))).collect();
-        self.ejections.revise(&Vec::from_iter(offers.keys().copied()), slow, now);
+        let best = offers.keys().map(|node| rank(node, None)).min();
+        let preferred = Vec::from_iter(offers.keys().copied().filter(|node| Some(rank(node, None)) == best));
+        self.ejections.revise(&preferred, slow, now);
         offers.retain(|&node, _| !self.ejections.contains(node));
 
         let mut assignments = BTreeMap::<NodeId, Assignment>::new();
@@ -321,9 +324,9 @@ impl Fleet {
                 .flat_map(|(&node, agent)| agent.berths(name).map(move |&berth| (node, berth)))
                 .collect();
             let plan = app.plan.get_or_insert_with(|| Plan::adopt(&berths, now));
-            let fails = |node: &NodeId| self.agents[node].roll.failing_apps.contains(name);
-            let has_choice = !offers.keys().all(fails);
-            let withheld = Vec::from_iter(offers.extract_if(.., |node, _| has_choice && fails(node)));
+            let rank = |node: &NodeId| Some(rank(node, Some(name)));
+            let best = offers.keys().filter_map(rank).min();
+            let withheld = Vec::from_iter(offers.extract_if(.., |node, _| rank(node) != best));
             plan.revise(&app.scaler, &berths, &mut offers, now);
             offers.extend(withheld);
             for (node, slot) in plan.holders(&berths) {

@@ -347,6 +347,22 @@ fn draining_agents_run_executors_only_while_there_is_no_other() {
 }
 
 #[test]
+fn a_draining_agent_runs_an_app_that_fails_on_all_the_others() {
+    let mut cluster = Cluster::scaled(0, 0);
+    cluster.edit(0, Edit::Drain { node: 6, draining: true }).unwrap();
+    cluster.scale(1, 1);
+    for _ in 0..200 {
+        cluster.load(0.0, ms(50));
+        for launcher in &mut cluster.launchers[..2] {
+            let running = Vec::from_iter(launcher.0.lock().unwrap().running.keys().copied());
+            running.into_iter().for_each(|id| launcher.kill(id));
+        }
+    }
+    let served_at = Vec::from_iter(cluster.roster().slots.iter().flatten().map(|address| address.ip()));
+    assert_eq!(served_at, [cluster.agents[2].address(0).ip()]);
+}
+
+#[test]
 fn a_controller_that_hears_no_agent_names_them_before_it_asks_for_a_new_machine() {
     let mut cluster = Cluster::scaled(3, 3);
     let advice = |cluster: &mut Cluster| {
