@@ -173,3 +173,33 @@ test("sessions can be saved and handed over", () => {
   session.join(`${new Session("b,c")}`);
   assert.equal(`${session}`, "a,b,c");
 });
+
+test("calls that have waited their turn keep off a gateway that has meanwhile failed", async () => {
+  let silent, wasted = 0;
+  const fetch = async ({ host }) => {
+    if (host !== (silent ??= host)) return new Response("7", { headers: { "Hence-Session": "t" } });
+    wasted++;
+    throw new Error("timed out");
+  };
+  const hence = client([{ url: "http://one" }, { url: "http://two" }], { fetch });
+  await Promise.all(Array.from({ length: 600 }, () => hence.call("f")));
+  assert.ok(wasted < 100, `${wasted} calls went to the silent gateway`);
+});
+
+test("a signal stops a call that is waiting its turn, or pausing", { timeout: 20_000 }, async (t) => {
+  const stop = new AbortController(), stopRest = new AbortController();
+  t.after(() => stopRest.abort());
+  const silent = await gateway(t, () => {}), full = await gateway(t, (response) => problem(response, 429, "overloaded", { "Retry-After": "40" }));
+  const busy = client([silent], { patienceMs: 50_000 });
+  for (let i = 0; i < 16; i++) busy.call("f", {}, { signal: stopRest.signal }).catch(() => {});
+  const calls = [busy, client([full])].map((hence) => hence.call("f", {}, { signal: stop.signal }));
+  setTimeout(() => stop.abort(), 200);
+  await Promise.all(calls.map((call) => assert.rejects(call, { name: "AbortError" })));
+});
+
+test("a proxy's own answer says nothing of the writes", async (t) => {
+  for (const status of [200, 204, 400, 422, 499]) {
+    const proxy = await gateway(t, (response) => response.writeHead(status).end("<html>"));
+    await assert.rejects(client([proxy], { giveUpAfterMs: 100 }).call("f"), { name: "HenceError", applied: "unknown" });
+  }
+});
