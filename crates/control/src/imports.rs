@@ -184,7 +184,15 @@ impl Committer {
         let has_voted = |report: &Report, span| {
             durable(report, span).is_some() && (has_prepared(report, import.id, span) || !rules::holds(60))
         };
+        let last_import = |report: &Report| report.missing.as_ref()?.last_import;
+        let is_passed = |report: &Report, _| last_import(report).is_some_and(|last| last.id >= import.id);
         let phase = match (import.phase, self.saved) {
+            // Rule 271: the registry has been restored to a moment that the stores have left behind.
+            (Phase::Staging, _) if every_replica(&is_passed) => {
+                let known = reports.values().filter_map(|report| last_import(report));
+                let time = known.filter(|last| last.id == import.id).map(|last| last.time).min();
+                time.map_or(Phase::Aborted, Phase::Committed)
+            }
             (Phase::Staging, _) if !import.ends.contains(&None) && every_replica(&has_voted) => {
                 Phase::Committing
             }

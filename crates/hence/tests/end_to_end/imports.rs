@@ -9,6 +9,8 @@ use serde_json::{Value, json};
 
 use crate::full_disks::BRISK;
 use crate::harness::{Client, Cluster, eventually, fails};
+use crate::identity::copy;
+use crate::registry::recover;
 
 /// The lines of [`numbered`] make four batches.
 const KEYS: usize = 12_000;
@@ -212,6 +214,34 @@ fn an_import_goes_by_the_families_that_are_deployed() {
     let mut client = cluster.deploy(&app(100, "register('added');"));
     cluster.run("import contract lines");
     assert_eq!(client.call("size", json!({})).ok(), 50);
+}
+
+#[test]
+fn a_registry_that_is_restored_to_the_middle_of_an_import_learns_that_it_is_over() {
+    for last in [1, 2] {
+        let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+        let (registry, snapshot) = (cluster.dir().join("registry"), cluster.scratch.path().join("snapshot"));
+        end(begin(&cluster, &numbered(1)));
+        cluster.run("down");
+        copy(&registry, &snapshot);
+        cluster.up("");
+        for value in 1..=last {
+            write_file(&cluster, "lines", &numbered(value));
+            cluster.run("import contract lines");
+        }
+        cluster.run("down");
+        std::fs::remove_dir_all(&registry).unwrap();
+        std::fs::rename(&snapshot, &registry).unwrap();
+        for node in cluster.status().nodes {
+            cluster.run(&format!("node start {}", node.id));
+        }
+        recover(&cluster);
+        eventually("no import is under way", || (!cluster.run("status").contains("an import")).then_some(()));
+        assert_eq!(common_value(&mut client), u64::from(last));
+        write_file(&cluster, "lines", &numbered(3));
+        cluster.run("import contract lines");
+        assert_eq!(common_value(&mut client), 3);
+    }
 }
 
 #[test]

@@ -281,7 +281,7 @@ fn orders(keep: u32) -> String {
 }
 
 /// Waits until it serves, and recovers the ledgers that ask for it, as the guide says.
-fn recover(cluster: &Cluster) {
+pub fn recover(cluster: &Cluster) {
     eventually("it serves again", || {
         let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
         if status.contains("`hence ledger recover`") {

@@ -64,6 +64,18 @@ fn map_with(controller: Address) -> Map {
     control::found([0; 32], Settings::default(), 1, vec![node])
 }
 
+/// Has the controller of `map` say that the command's edit is done, and has made that map.
+fn hear(importer: &mut Importer<Slow>, map: Map) {
+    let (id, council) = (map.import.as_ref().unwrap().id, map.council());
+    let (_, controller) = map.with_role(Role::Controller).next().unwrap();
+    let status = Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council, taken: Moment(0) };
+    for reply in [status, Reply::Done(Arc::new(map))] {
+        let (answer, mut io) = (Admin::Answer { id: id.0, reply: Ok(reply) }, Outbox::default());
+        importer.receive(Peer::At(controller), answer.into(), &mut io);
+        importer.poll(&mut io);
+    }
+}
+
 #[test]
 fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
     let mut world = world::World::new(1);
@@ -93,18 +105,10 @@ fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_
     let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
     let (has_ended, mut io) = (Rc::new(Cell::new(false)), Outbox::default());
     let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
-    let (id, council) = (Time(1000), map.council());
+    let id = Time(1000);
     let mut turn = |importer: &mut Importer<Slow>, import: Import| {
         map = Map { version: map.version + 1, import: Some(import), ..map.clone() };
-        let status = Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council, taken: Moment(0) };
-        for reply in [status, Reply::Done(Arc::new(map.clone()))] {
-            importer.receive(
-                Peer::At(controller),
-                Admin::Answer { id: id.0, reply: Ok(reply) }.into(),
-                &mut io,
-            );
-            importer.poll(&mut io);
-        }
+        hear(importer, map.clone());
     };
     let end = Some(Position { batches: 1, hash: 1 });
     turn(&mut importer, import(id, end, Phase::Committing));
@@ -158,4 +162,16 @@ fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
     assert!(matches!(send(0, 3), Some(Err(ImportError::OtherInput))));
     send(1, 0);
     assert_ne!(cluster.map().import.unwrap().phase, Phase::Staging, "the stores never prepare");
+}
+
+#[test]
+fn no_input_passes_for_that_of_an_import_whose_end_a_restore_has_lost() {
+    let controller = Address::from(([127, 0, 0, 1], 1));
+    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    let mut importer = Importer::new(map_with(controller).into(), request, Slow(Rc::new(true.into())));
+    let id = Time(1000);
+    for (version, phase) in [(2, Phase::Committed(id)), (3, Phase::Done(id))] {
+        hear(&mut importer, Map { version, import: Some(import(id, None, phase)), ..map_with(controller) });
+    }
+    assert_eq!(importer.outcome(), Some(Err(ImportError::Superseded)));
 }
