@@ -13,7 +13,8 @@ it are evicted, as under rule 55. Any call that ends with a promise pending coun
 **Tests.** The executor's `sharing.rs`.
 
 **Cost.** A word in each promise. An entangled call loads an engine, and so may those beside it: in a debug build those loads took 0.6 to 1.7 s, against 0.4 with no lock.
-That is also paid by a mutation that leaves a promise of its own pending and still referred to, in an app whose modules' state changes. Each such run logs a warning.
+One request's 300 callees that all took the lock took 1.4 s, and 3,000 ran out of a limit of 6 s.
+The cost is also paid by a mutation that leaves a promise of its own pending and still referred to, in an app whose modules' state changes. Each such run logs a warning.
 
 **Left.**
 - A callback that is queued with no promise (`known_issue_a_callback_in_a_modules_queue_is_left_undone`). All that shows is that a `ctx` is still referred to, as it is when it lies in a
