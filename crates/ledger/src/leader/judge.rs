@@ -21,7 +21,7 @@ pub enum Ruling {
     Accept,
     /// It rests on what is saved already.
     Now(Verdict),
-    /// It rests on an entry of this batch, and means nothing unless that is saved (rule 3).
+    /// It rests on an entry of this batch (rule 3), or on still being the leader, and means nothing unless the batch is saved.
     OnceSaved(Verdict),
 }
 
@@ -80,7 +80,8 @@ impl PendingBatch {
             return Ok(Ruling::Now(if is_undated { Verdict::Late(cx.time()) } else { Verdict::KeyExpired }));
         }
         if attempt.only_asks {
-            return Ok(Ruling::Now(Verdict::NoReceipt));
+            // Rule 265: a leader that has been replaced lacks its successor's receipts.
+            return Ok(Ruling::OnceSaved(Verdict::NoReceipt));
         }
         if let Issued::Dated(date) = claim.issued
             && expiry::is_misdated(date, cx)

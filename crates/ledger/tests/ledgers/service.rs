@@ -6,10 +6,12 @@ use causal::LedgerId;
 use causal::{Time, View};
 use hence_ledger::Tuning;
 use lattice::{Family, Kind, Op, Place, Span, Write};
+use wire::Message;
 use wire::map::{App, CodeId, Declaration, Manifest, Scale};
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::publish::{Publish, WINDOW_BYTES};
+use world::Fate;
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small, stamp_of};
@@ -403,4 +405,30 @@ fn rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more() {
     deploy_a_feed(&mut script, 5);
     stamp_of(append(&mut script, 3, 1000));
     stamp_of(append(&mut script, 4, 5));
+}
+
+/// Such an attempt is a retry whose function has gone since. Its client would get 404, in place of its outcome.
+#[test]
+fn rule_265_a_leader_that_has_been_replaced_does_not_say_that_a_key_has_no_receipt() {
+    let mut script = Script::new(4, Tuning::default());
+    script.write(0);
+    let question = Attempt { only_asks: true, ..script.attempt(1) };
+    assert!(matches!(script.ask(question.clone()), Verdict::NoReceipt));
+    let old = script.members()[0];
+    let (host, address) = (script.host(old), script.address(old));
+    script.world.set_filter(move |envelope| match envelope.message {
+        Message::Append(_) => Fate::Deliver,
+        _ if envelope.to == address => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    script.world.pause(host);
+    script.await_next_epoch();
+    script.write(1);
+    script.submit(old, question.clone());
+    script.wait(millis(10));
+    script.world.resume(host);
+    script.wait(millis(100));
+    let verdicts = script.verdicts();
+    assert!(verdicts.iter().all(|it| matches!(it, Verdict::NotNow)), "{verdicts:?}");
+    assert!(matches!(script.ask(question), Verdict::Earlier { .. }));
 }
