@@ -9,13 +9,13 @@ use hence_control::code_id;
 use lattice::Kind;
 use registry::Backend;
 use wire::keeps::Keeps;
-use wire::map::{CodeId, Declaration, Function, Manifest, Role};
+use wire::map::{CodeId, Declaration, Function, Manifest, Map, Member, Role};
 use wire::message::admin::{Admin, Command, Declined, Edit};
 use wire::message::invoke::Bundle;
 use wire::{Message, Peer, Settings};
 use world::Host;
 
-use crate::cluster::{Cluster, deploy, ms};
+use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
 
 fn mutation(guard: Option<&str>) -> Manifest {
@@ -74,6 +74,32 @@ fn rule_78_a_deploy_is_not_done_until_a_member_has_its_keeps_on_its_disk() {
     let outcome = cluster.edit(0, deploy("many", family(Kind::Feed, 1000)));
     assert!(outcome.is_err(), "no disk has noted the deploy");
     has_room.set(true);
+    cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
+}
+
+/// A leader that hears no controller goes on for some seconds, and would let old code cut the feed meanwhile.
+#[test]
+fn rule_78_a_deploy_that_raises_a_keep_waits_for_a_leader_that_seems_to_be_down() {
+    let mut cluster = Cluster::start();
+    let (leader, backup) = (start_ledger_node(&mut cluster), cluster.world.add_host("backup"));
+    let mut map = Map::clone(
+        &cluster.edit(0, Edit::Join(node("backup", &[(Role::Ledger, backup.address(1))]))).unwrap(),
+    );
+    let id = *map.nodes.keys().last().unwrap();
+    let uplink = Uplink::new(cluster.identity(id), Role::Ledger);
+    cluster.world.start(backup, backup.address(1), Listener { uplink, rosters: Vec::new() });
+    map.ledgers[0].members.push(Member { node: id, disk: 0, run: 0 });
+    map.version += 1;
+    assert!(cluster.registry.swap(&map).unwrap());
+    cluster.edit(0, deploy("few", family(Kind::Feed, 5))).unwrap();
+
+    cluster.world.isolate(&[leader]);
+    let outcome = cluster.edit(0, deploy("many", family(Kind::Feed, 1000)));
+    assert!(matches!(outcome, Err(Declined::NotNow(_))), "{:?}", outcome.map(drop));
+    let mut map = cluster.registry.map();
+    map.ledgers[0].members.reverse();
+    map.version += 1;
+    assert!(cluster.registry.swap(&map).unwrap());
     cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
 }
 
