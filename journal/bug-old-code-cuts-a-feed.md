@@ -8,10 +8,16 @@
 
 **Cause.** Each append carries its code's `keep`, and nothing compared that with the present one. Rule 77 stops only ledger nodes that have restarted.
 
-**Fix** (rule 260, `ledger/src/leader/feeds.rs`). A leader saves no append that keeps less than its own map says, though a retry still gets its receipt. The gateway runs such a request
-again with the current deploy, or waits for a new map as it does for an unchecked date. Raising the `keep` in the record was rejected: its executor has a copy, and the two would differ.
+**Fix** (rule 260, `ledger/src/leader/feeds.rs`). A leader saves no append that keeps less than its own map says, though a retry still gets its receipt. It names the right `keep`,
+and the executor sends the same outcome again with that. The leader cannot raise it itself: the executor has a copy of the record, and the two would differ.
 
-**Tests.** `rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more` in the ledger, and `rule_260_an_outdated_request_…` in the gateway.
+**An independent check** found two faults in the first form of this fix.
 
-**Cost.** `Verdict::Outdated` and `Refusal::Outdated` are new. An append that meets a change of its `keep` may wait a heartbeat, and gets 503 if the new code lacks its function. Eight clients
-that appended through seven such deploys got only 200s, in 23 ms at most. A leader looks each append's feed up in a table, which was not measured.
+- That form had the gateway run the request again with the current code. If the deploy had also renamed the function, the call waited 5 s and got 503, on a real cluster. Gateways now have no part in it.
+- A deploy did not wait for a leader that seemed to be down. One that is only cut off from the controllers goes on for over 4 s, by its old map. Rule 78 now waits for it, or for its successor.
+
+**Tests.** `rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more` in the ledger, `rule_260_a_request_is_saved_with_the_keep_…` in the executor, and
+`rule_78_a_deploy_that_raises_a_keep_waits_for_a_leader_…` in `control`. Each fails without its part.
+
+**Cost.** `Verdict::KeepMore` is new. An append that meets a change of its `keep` is sent twice. A deploy of an app with feeds may fail while some ledger has no leader.
+A leader looks each append's feed up in a table, which was not measured.

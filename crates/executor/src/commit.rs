@@ -4,11 +4,12 @@
 //! Only what a function did gets here. A fault of the platform is a [`Refusal`], which is never
 //! saved (rule 8).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, View, rules};
-use lattice::{Origin, Record, Write};
+use lattice::{Family, Op, Origin, Record, Write};
 use wire::flow::{Resource, Wait};
 use wire::message::append::{Append, Attempt, Issued, Verdict};
 use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
@@ -188,6 +189,12 @@ impl Executor {
                 (outcome, token, barrier.filter(|_| rules::holds(14)))
             }
             Verdict::Behind(token) => return self.restart(id, &token, io.now()),
+            Verdict::KeepMore(keeps) => {
+                let Attempt { outcome, mut writes, .. } = Attempt::clone(attempt);
+                keep_more(&mut writes, &keeps);
+                job.stage = Stage::Running;
+                return self.commit(id, outcome, writes, io);
+            }
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
@@ -199,7 +206,6 @@ impl Executor {
             Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
             Verdict::Late(time) => return self.refuse(id, Refusal::Late(time), io),
             Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
-            Verdict::Outdated => return self.refuse(id, Refusal::Outdated, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
         let Some(mut job) = self.remove_job(id) else { return };
@@ -236,5 +242,14 @@ impl Executor {
         let token = origin.token();
         self.references.keep(Arc::new(Record { origin, writes }));
         (outcome, token, barrier)
+    }
+}
+
+/// Rule 260. A ledger does not do this itself, as the executor's copy of the record must be the same as its own.
+fn keep_more(writes: &mut [Write], keeps: &BTreeMap<Family, u64>) {
+    for write in writes {
+        if let (Op::Append { keep, .. }, Some(&more)) = (&mut write.op, keeps.get(&write.family)) {
+            *keep = more;
+        }
     }
 }

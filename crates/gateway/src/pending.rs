@@ -2,7 +2,6 @@
 
 use causal::Time;
 use lattice::Text;
-use wire::map::{CodeId, Map};
 use wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use wire::{Address, Io, Moment, Peer};
 
@@ -37,13 +36,6 @@ impl Job {
         if let Some(IdempotencyKey::Client { sent, .. }) = &mut self.request.key {
             *sent = time - now.since(self.waiting_since);
         }
-    }
-
-    /// The code of its app's current deploy, if that is not the request's and has its function too.
-    pub fn other_code(&self, map: &Map) -> Option<CodeId> {
-        let Request { app, code, function, .. } = &self.request;
-        let app = map.apps.get(app).filter(|app| app.manifest.functions.contains_key(function))?;
-        (app.code != *code).then_some(app.code)
     }
 
     /// The memory that it takes.

@@ -1,10 +1,12 @@
 //! What an executor refuses for want of room is retryable, and never an outcome.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
+use causal::{Stamp, Time};
 use hence_executor::Executor;
+use lattice::{Family, Kind, Op};
 use runtime::Limits;
 use wire::flow::Resource;
 use wire::message::append::{Append, Verdict};
@@ -115,6 +117,42 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
             matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Err(refusal), .. })) if refusal == expected)
         );
     }
+}
+
+/// The code that keeps more may lack the function, so the request could not run again with that.
+#[test]
+fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
+    let io = &mut Outbox::default();
+    let app = "import { feed, mutation } from 'hence';
+        const [posts, likes] = ['posts', 'likes'].map((name) => feed(name, { keep: 5 }));
+        export const post = mutation((ctx) => [posts, likes].forEach((it) => it.append(ctx, 'id', 1)));";
+    let mut executor = start(app, Limits::default(), io);
+    let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO });
+    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "post") }).into(), io);
+    executor.poll(io);
+    let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    let [posts, likes] = ["posts", "likes"].map(|name| Family::new("app", name, Kind::Feed));
+    let mut claims = Vec::new();
+    for (keep, verdict) in
+        [(5, Verdict::KeepMore([(posts, 1000)].into())), (1000, Verdict::Saved(Stamp::new(Time(9), 0)))]
+    {
+        (0..5).for_each(|_| _ = executor.poll(io));
+        let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else {
+            panic!("nothing was submitted")
+        };
+        let ops = BTreeMap::from_iter(attempt.writes.iter().map(|write| (write.family, write.op.clone())));
+        let append = |keep| Op::Append { entry: "1".into(), keep };
+        assert_eq!(ops, [(posts, append(keep)), (likes, append(5))].into());
+        claims.push(attempt.claim.key);
+        executor.receive(
+            Peer::At(address(20)),
+            Append::Verdict { id, verdict, commit_time: Duration::ZERO }.into(),
+            io,
+        );
+    }
+    assert_eq!(claims[0], claims[1]);
+    assert!(matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Ok(_), .. }))));
 }
 
 /// An executor that has a large mutation and a small one, and has just learnt of their ledger.

@@ -3,7 +3,6 @@ use wire::message::invoke::Invoke;
 use wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::Executor;
 
 #[test]
 fn code_that_the_map_has_dropped_is_served_while_a_request_names_it() {
@@ -23,21 +22,4 @@ fn code_that_the_map_has_dropped_is_served_while_a_request_names_it() {
     assert!(deploy_and_ask(&mut rig, 2));
     rig.run(31_000);
     assert!(!deploy_and_ask(&mut rig, 3), "the request has timed out");
-}
-
-#[test]
-fn rule_260_an_outdated_request_waits_for_the_next_deploy_and_runs_with_its_code() {
-    let mut rig = Rig::new(1, MILLISECOND);
-    let executor = rig.executors[0];
-    rig.world.drive(executor, |executor: &mut Executor, _| executor.outdated = Some(CodeId(1)));
-    let ticket = rig.send(call("key", None));
-    rig.run(1000);
-    assert_eq!(rig.calls[ticket].status, None);
-    rig.set(&[0, 1, 2], |controller| {
-        controller.map.version += 1;
-        controller.map.apps.values_mut().for_each(|app| app.code = CodeId(2));
-    });
-    rig.run(1000);
-    assert_eq!(rig.calls[ticket].status, Some(200));
-    assert_eq!(Vec::from_iter(rig.seen(0).iter().map(|request| request.code)), [CodeId(2)]);
 }

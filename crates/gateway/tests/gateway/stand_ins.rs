@@ -143,8 +143,6 @@ pub struct Executor {
     /// What its requests queue for. Only a queue for its CPU counts as its load.
     pub bottleneck: Resource,
     pub refusal: Option<Refusal>,
-    /// The code whose requests its ledger calls outdated.
-    pub outdated: Option<CodeId>,
     /// Whether its queue is in the network, so that it knows of no wait itself.
     pub is_unaware: bool,
     pub refusals: usize,
@@ -162,7 +160,6 @@ impl Default for Executor {
             room: 128,
             bottleneck: Resource::Cpu,
             refusal: None,
-            outdated: None,
             is_unaware: false,
             refusals: 0,
             seen: Vec::new(),
@@ -187,9 +184,8 @@ impl Machine for Executor {
             Message::Invoke(Invoke::Cancel(id)) => self.cancelled.push(id),
             Message::Invoke(Invoke::Request(request)) => {
                 let misdated = (&*request.arguments == MISDATED).then_some(Refusal::DateUnchecked);
-                let outdated = (self.outdated == Some(request.code)).then_some(Refusal::Outdated);
                 if let Some(refusal) =
-                    self.refusal.or(misdated).or(outdated).or((self.queue.len() >= self.room).then_some(BUSY))
+                    self.refusal.or(misdated).or((self.queue.len() >= self.room).then_some(BUSY))
                 {
                     self.refusals += 1;
                     return io.send(

@@ -3,10 +3,13 @@
 //! Each append carries its code's `keep`. That code may have been replaced while its request was held up, or have come
 //! back with a restore of the registry. A ledger node takes no map that has forgotten a `keep`, so its own is right.
 
+use std::collections::BTreeMap;
+
 use lattice::{Family, Op, Write};
 use wire::Table;
 use wire::keeps::Keeps;
 use wire::map::Map;
+use wire::message::append::Verdict;
 
 #[derive(Default)]
 pub struct Feeds {
@@ -15,10 +18,13 @@ pub struct Feeds {
 }
 
 impl Feeds {
-    pub fn would_cut_short(&mut self, writes: &[Write], map: &Map) -> bool {
-        writes
-            .iter()
-            .any(|write| matches!(write.op, Op::Append { keep, .. } if keep < self.keep(write.family, map)))
+    /// What to tell an attempt, if its writes would cut some feed short.
+    pub fn objection(&mut self, writes: &[Write], map: &Map) -> Option<Verdict> {
+        let keeps = BTreeMap::from_iter(writes.iter().filter_map(|write| {
+            let Op::Append { keep, .. } = write.op else { return None };
+            Some((write.family, self.keep(write.family, map))).filter(|&(_, least)| keep < least)
+        }));
+        (!keeps.is_empty()).then_some(Verdict::KeepMore(keeps))
     }
 
     fn keep(&mut self, feed: Family, map: &Map) -> u64 {

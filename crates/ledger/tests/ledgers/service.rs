@@ -400,7 +400,7 @@ fn rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more() {
     stamp_of(append(&mut script, 1, 5));
     deploy_a_feed(&mut script, 1000);
     assert!(matches!(append(&mut script, 1, 5), Verdict::Earlier { .. }));
-    assert!(matches!(append(&mut script, 2, 5), Verdict::Outdated));
+    assert!(matches!(append(&mut script, 2, 5), Verdict::KeepMore(keeps) if keeps.values().eq(&[1000])));
     stamp_of(append(&mut script, 2, 1000));
     deploy_a_feed(&mut script, 5);
     stamp_of(append(&mut script, 3, 1000));

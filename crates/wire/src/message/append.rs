@@ -1,10 +1,11 @@
 //! Saving a request's outcome in a ledger, and reading a record back from it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{LedgerId, Stamp, Time, View};
-use lattice::{Record, Write};
+use lattice::{Family, Record, Write};
 use serde::{Deserialize, Serialize};
 
 use super::invoke::Outcome;
@@ -96,8 +97,8 @@ pub enum Verdict {
     /// The key's date looks wrong, but the wall clocks may just have jumped. Or it is from before a loss that the stores
     /// have yet to settle. Send it again after a heartbeat.
     DateUnchecked,
-    /// It would cut a feed shorter than the ledger's map says to keep. Nothing was saved.
-    Outdated,
+    /// It would cut these feeds shorter than the ledger's map says. Nothing was saved. Send it again with these `keep`s.
+    KeepMore(BTreeMap<Family, u64>),
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight, or keeps the guard for another. Send it again.

@@ -160,8 +160,6 @@ pub enum Refusal {
     /// The key's date cannot be judged until the wall clocks have been read again, or a ledger's loss has been settled.
     /// It is to wait at its gateway.
     DateUnchecked,
-    /// Its code keeps less of a feed than a later deploy does. It is to run again with that one's.
-    Outdated,
     /// The request is for a retired mutation, and its key has no outcome.
     NoReceipt,
     /// The cluster has no room for the request's writes.
@@ -179,10 +177,7 @@ impl Refusal {
     /// Whether it says that the attempt has applied nothing, and never will.
     pub fn is_final(self) -> bool {
         use Refusal::*;
-        matches!(
-            self,
-            KeyReused | KeyExpired | KeyFromFuture | DateUnchecked | Outdated | StorageFull | Overloaded(_)
-        )
+        matches!(self, KeyReused | KeyExpired | KeyFromFuture | DateUnchecked | StorageFull | Overloaded(_))
     }
 }
 
