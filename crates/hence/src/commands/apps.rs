@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lattice::Text;
-use wire::map::CodeId;
+use wire::map::{CodeId, Manifest};
 use wire::message::admin::{Declined, Edit};
+use wire::message::invoke::Bundle;
 
 use crate::cluster::{Cluster, Tuning, app_named};
 use crate::terminal::{print, spinner, table};
@@ -37,7 +38,9 @@ impl Consent {
 
 impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        deploy(cluster, &self.folder, Purpose::Serving { allow_loss: self.consent.families() }).map(print)
+        let (app, purpose) =
+            (app_in(&self.folder)?, Purpose::Serving { allow_loss: self.consent.families() });
+        deploy(cluster, &app, bundler::bundle(&self.folder)?, purpose).map(print)
     }
 }
 
@@ -64,23 +67,18 @@ pub enum Purpose {
 }
 
 /// Says what was deployed.
-pub fn deploy(cluster: &Cluster, folder: &Path, purpose: Purpose) -> Result<String> {
-    let app = app_in(folder)?;
+pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: Purpose) -> Result<String> {
     let _spinner = spinner(format!("Deploying {app}"));
-    let (mut bundle, manifest) = bundler::bundle(folder)?;
+    let (mut bundle, manifest) = code;
     bundle.checks_memos = matches!(purpose, Purpose::Developing);
     let allow_loss = match purpose {
         Purpose::Serving { allow_loss } => allow_loss,
         Purpose::Developing => Vec::new(),
     };
     let functions = manifest.functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
-    let map = cluster.edit(Edit::Deploy {
-        app: app.as_str().into(),
-        bundle: Arc::new(bundle),
-        manifest,
-        allow_loss,
-    })?;
-    Ok(format!("Deployed {app} {}: {functions}", short(app_named(&map, &app)?.code)))
+    let map =
+        cluster.edit(Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss })?;
+    Ok(format!("Deployed {app} {}: {functions}", short(app_named(&map, app)?.code)))
 }
 
 pub fn short(code: CodeId) -> String {

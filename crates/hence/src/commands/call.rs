@@ -16,6 +16,8 @@ use wire::message::admin::Status;
 use crate::cluster::{Cluster, app_named, lock, write_file};
 use crate::terminal::{print, spinner};
 
+/// The file of tokens, in the cluster's folder.
+pub const SESSION: &str = "session";
 const GIVE_UP: Duration = Duration::from_secs(30);
 const HEDGE_AFTER: Duration = Duration::from_secs(5);
 /// How many may be under way at once. Two machines may be frozen or cut off.
@@ -74,7 +76,7 @@ impl Call {
         let give_up_undated = GIVE_UP.min(status.map.settings.receipt_life / 2);
         let (date, mut give_up) = (net::wall(), if may_be_retry { give_up_undated } else { GIVE_UP });
         let mut idempotency_key = idempotency_key.unwrap_or_else(|| uuid_v7(date));
-        let session = cluster.dir.join("session");
+        let session = cluster.dir.join(SESSION);
         let call_path = format!("call/{}", utf8_percent_encode(&function, NON_ALPHANUMERIC));
         let (http, gateways) = match gateway {
             Some(url) => (http(authority)?, vec![url.trim_end_matches('/').to_owned()]),

@@ -1,9 +1,11 @@
 //! Starting an app, and the loop of saving a file and seeing what it does.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use wire::message::invoke::Bundle;
 
 use super::apps::{Purpose, app_in, deploy};
 use super::logs::Tail;
@@ -66,16 +68,18 @@ impl Dev {
         print(format!(
             "Serving {gateway}/v1/apps/{app}/call/FUNCTION. `hence key {app}` prints a key; Ctrl-C stops."
         ));
-        let (mut tail, mut deployed) = (Tail::new(app), None);
+        let (mut tail, mut deployed, mut imported) = (Tail::new(app), None, Vec::new());
         tail.more(cluster);
         while !interrupted() {
-            let sources = Some(sources(&self.folder, &cluster.dir));
+            let paths = files_in(&self.folder, &cluster.dir).into_iter().chain(imported.clone());
+            let sources = Some(BTreeMap::from_iter(paths.filter_map(with_last_change)));
             if sources != deployed {
                 deployed = sources;
-                print(
-                    deploy(cluster, &self.folder, Purpose::Developing)
-                        .unwrap_or_else(|error| format!("Not deployed: {error:#}")),
-                );
+                let outcome = bundler::bundle(&self.folder).map_err(Into::into).and_then(|code| {
+                    imported = files_of(&code.0, &self.folder);
+                    deploy(cluster, app, code, Purpose::Developing)
+                });
+                print(outcome.unwrap_or_else(|error| format!("Not deployed: {error:#}")));
             }
             tail.more(cluster).iter().for_each(print);
             std::thread::sleep(Duration::from_millis(150));
@@ -84,18 +88,31 @@ impl Dev {
     }
 }
 
-/// Each file and when it last changed. A change to `node_modules` shows in its lock file.
-fn sources(folder: &Path, cluster: &Path) -> Vec<(PathBuf, Option<SystemTime>)> {
+fn with_last_change(path: PathBuf) -> Option<(PathBuf, SystemTime)> {
+    let changed = path.metadata().and_then(|metadata| metadata.modified()).ok()?;
+    Some((path, changed))
+}
+
+/// Those that an app is made of, which may lie outside its folder, less its packages.
+fn files_of(bundle: &Bundle, folder: &Path) -> Vec<PathBuf> {
+    let names = bundle.modules.iter().filter_map(|module| module.name.split('?').next());
+    names
+        .filter(|name| !name.is_empty() && !name.contains("node_modules"))
+        .map(|name| folder.join(name))
+        .collect()
+}
+
+/// A change to `node_modules` shows in its lock file.
+fn files_in(folder: &Path, cluster: &Path) -> Vec<PathBuf> {
     let mut found = Vec::new();
     for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
         let (name, path) = (entry.file_name(), entry.path());
         if name.as_encoded_bytes().starts_with(b".") || name == "node_modules" {
             continue;
         } else if !entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            let changed = path.metadata().and_then(|metadata| metadata.modified()).ok();
-            found.push((path, changed));
+            found.push(path);
         } else if path.canonicalize().ok() != cluster.canonicalize().ok() {
-            found.extend(sources(&path, cluster));
+            found.extend(files_in(&path, cluster));
         }
     }
     found

@@ -1,14 +1,20 @@
 //! Looking at an app's state, straight from the stores.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use causal::Signer;
 use lattice::{Family, Key, Kind, Selector, Value};
 use serde_json::json;
+use wire::message::admin::Status;
 use wire::message::read::Want;
 
+use super::call::SESSION;
 use crate::cluster::{Cluster, app_named};
-use crate::terminal::{print, table};
+use crate::terminal::{print, table, wait};
+
+const CATCH_UP: Duration = Duration::from_secs(10);
 
 /// Lists an app's families, lists a family's ids, or prints one value as JSON
 #[derive(clap::Args, serde::Deserialize)]
@@ -40,7 +46,7 @@ impl State {
 
     /// The families with their kinds, a family's ids, or a value, as JSON.
     pub fn read(self, cluster: &Cluster) -> Result<String> {
-        let (State { app, family, id, limit }, status) = (self, cluster.status()?);
+        let (State { app, family, id, limit }, status) = (self, status_after_calls(cluster)?);
         let families = &app_named(&status.map, &app)?.manifest.families;
         let Some(name) = family else {
             let kinds = families
@@ -69,6 +75,20 @@ impl State {
             cluster.run(store::Lookup::new(&status, want), |machine| machine.outcome())?.map_err(failed)?;
         Ok(to_json(&value, limit))
     }
+}
+
+/// A status whose frontier has passed all that `hence call` has seen and written from this folder.
+fn status_after_calls(cluster: &Cluster) -> Result<Status> {
+    let tokens = std::fs::read(cluster.dir.join(SESSION)).unwrap_or_default();
+    let mut status = cluster.status()?;
+    let seen = Signer::new(&status.map.secret).read(&tokens).unwrap_or_default().view.ceiling();
+    wait("Catching up with `hence call`", CATCH_UP, || {
+        if status.frontier < seen {
+            status = cluster.status()?;
+        }
+        Ok((status.frontier < seen).then(|| "the frontier is behind".into()))
+    })?;
+    Ok(status)
 }
 
 /// What is stored is copied as it is. A parser here would refuse some of what JavaScript writes, such as half a character.

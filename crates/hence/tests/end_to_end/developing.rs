@@ -42,6 +42,23 @@ fn a_new_app_is_deployed_at_every_save() {
 }
 
 #[test]
+fn dev_deploys_a_save_of_a_file_that_is_imported_from_outside_the_folder() {
+    let cluster = Cluster::unstarted();
+    let (log, shared) = (cluster.scratch.path().join("log"), cluster.scratch.path().join("shared.ts"));
+    cluster.write_app("app", "export * from '../shared';");
+    let export = |name| format!("import {{ query }} from 'hence'; export const {name} = query(() => 1);");
+    std::fs::write(&shared, export("first")).unwrap();
+    let mut dev =
+        Foreground::start(&mut cluster.command(&format!("dev app --port {}", cluster.ports.first)), &log);
+    let shows =
+        |text: &str| eventually(text, || std::fs::read_to_string(&log).unwrap().contains(text).then_some(()));
+    shows(": first");
+    std::fs::write(&shared, export("second")).unwrap();
+    shows(": second");
+    dev.interrupt();
+}
+
+#[test]
 fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_again() {
     let cluster = Cluster::unstarted();
     let folder = cluster.write_app(
@@ -109,6 +126,16 @@ fn state_can_be_listed_and_read() {
     let families = ["register", "versions", "counter", "max", "set", "map", "feed"];
     let values = families.map(|family| cluster.run(&format!("state contract {family} a")));
     assert_eq!(values, [r#"{"x":1}"#, "[3]", "4", "5.5", r#"["m"]"#, r#"{"f":6}"#, "[8,7]"]);
+}
+
+#[test]
+fn state_shows_what_the_folders_calls_have_written() {
+    // A long tick keeps the frontier far behind.
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1 --tick-ms 100");
+    for value in 0..10 {
+        cluster.run(&format!(r#"call contract write {{"steps":[["register.put","a",{value}]]}}"#));
+        assert_eq!(cluster.run("state contract register a"), value.to_string());
+    }
 }
 
 #[test]
