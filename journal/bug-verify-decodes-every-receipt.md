@@ -46,5 +46,5 @@ and **missed convergence twice**. No whole run has been made here with the first
 | Fail all ledgers' reads, restart | 12.9 s | **11.7 s** | All four ledgers had failed over to the same three nodes, which had most of their receipts to copy |
 | Outlast requests' time limit | 10.4 s | 8.7 s | |
 
-In the third, former members with whole copies were back within seconds. A leader hands over to one of those (rule 192), but the other two newcomers go on copying:
-`known_issue_newcomers_go_on_copying_though_former_members_with_whole_copies_are_back`. A planned move from a member that is not whole to a former one that is should end that. It has not been tried.
+In the third, former members with whole copies were back within seconds. A leader handed over to one of those (rule 192), but the other two newcomers went on copying. That has
+[since been fixed](bug-newcomers-copy-though-members-are-back.md).

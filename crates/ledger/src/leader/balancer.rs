@@ -6,13 +6,14 @@
 //! member is short of room.
 //!
 //! A leader that lacks receipts can judge nothing until it has copied them all. So it hands over to any node that
-//! has them, such as a former member that is back (rule 192).
+//! has them, such as a former member that is back (rule 192). Such a **holder** also takes the place of any other member
+//! that is still copying (rule 234).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causal::{Time, rules};
-use wire::map::{Epoch, Member, NodeId, Role};
+use wire::map::{End, Epoch, Member, NodeId, Role};
 use wire::message::replicate::{Batch, Health, Standing, Step};
 use wire::{Moment, Room};
 
@@ -36,6 +37,8 @@ const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Balancer {
     next_look: Moment,
+    /// Until then the epoch is ended only for a holder.
+    calm_from: Moment,
     learner: Option<Learner>,
     shunned: BTreeMap<NodeId, Moment>,
     /// Of the other nodes that have said since the last look that they have a whole copy, the one with the newest.
@@ -56,9 +59,13 @@ struct Learner {
 }
 
 impl Balancer {
-    pub fn new(cx: &Context) -> Balancer {
+    pub fn new(epoch: &Epoch, cx: &Context) -> Balancer {
+        let calm_from = cx.now() + cx.tuning.calm;
+        // A member that has only just failed is not taken back at once.
+        let follows_a_move = epoch.ends.first() == Some(&End::OPEN);
         Balancer {
-            next_look: cx.now() + cx.tuning.calm,
+            next_look: if follows_a_move { cx.now() + LOOK } else { calm_from },
+            calm_from,
             learner: None,
             shunned: BTreeMap::new(),
             holder: None,
@@ -123,18 +130,21 @@ impl Balancer {
         let calm = health.values().all(|health| health.whole);
         // A slow or full member holds up every write, so unlike one that only lags a little it does not wait for a turn.
         let urgent = !placement::slow_or_full(disks.clone()).is_empty();
-        let may_act = urgent || (calm && has_the_turn(cx));
+        let may_act = now >= self.calm_from && (urgent || (calm && has_the_turn(cx)));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let for_balance = idle || detector.is_settled(SETTLING * cx.tuning.calm, now);
 
         self.shunned.retain(|_, until| now < *until);
         let holder = self.holder.take();
         let lacks_receipts = !replica.has_all_receipts() && rules::holds(192);
-        if lacks_receipts {
-            if let Some(place) = (1..3).find(|&place| health[&members[place]].could_lead()) {
-                return Some(std::array::from_fn(|turn| members[(place + turn) % 3]));
-            }
-            self.seek_holder(holder, epoch, marks.saved, cx);
+        if lacks_receipts && let Some(place) = (1..3).find(|&place| health[&members[place]].could_lead()) {
+            return Some(std::array::from_fn(|turn| members[(place + turn) % 3]));
+        }
+        let wants_holder = lacks_receipts || (!calm && !urgent);
+        if lacks_receipts || (wants_holder && self.learner.is_none()) {
+            let would_help =
+                |node, cx: &Context| with_holder(node, members, health, lacks_receipts, cx).is_some();
+            self.seek_holder(holder, would_help, epoch, marks.saved, cx);
         }
         if self.learner.is_none() && may_act {
             let usable = |node| is_usable(&self.shunned, node, cx);
@@ -171,11 +181,9 @@ impl Balancer {
         // A learner that copies from a slow member may never keep up with new writes.
         let goal = if urgent { Some(history) } else { goal };
         let caught_up = |it: Standing| it.health.whole && goal.is_some_and(|goal| it.last >= goal);
-        if lacks_receipts && standing.is_some_and(caught_up) {
+        if wants_holder && standing.is_some_and(caught_up) {
             self.learner = None;
-            let nodes = [&members[..], &[node]].concat();
-            let trio = placement::choose(cx.map, cx.ledger, &nodes, |other| other != node, |_| true);
-            return trio.filter(|trio| trio[0] == node);
+            return with_holder(node, members, health, lacks_receipts, cx);
         }
         // A full member refuses writes, where a slow one only delays them. But a newcomer that must lead needs its copy.
         let is_full = health.values().any(|health| health.room != Room::Ample);
@@ -193,14 +201,21 @@ impl Balancer {
     }
 
     /// Makes a learner of a node that has a whole copy, in place of any other, or else asks the other nodes whether they have one.
-    fn seek_holder(&mut self, holder: Option<Standing>, epoch: &Epoch, saved: Time, cx: &mut Context) {
+    fn seek_holder(
+        &mut self,
+        holder: Option<Standing>,
+        would_help: impl Fn(NodeId, &Context) -> bool,
+        epoch: &Epoch,
+        saved: Time,
+        cx: &mut Context,
+    ) {
         if self.learner.as_ref().is_some_and(|learner| learner.is_holder) {
             return;
         }
         let is_member = |node| epoch.members.iter().any(|member| member.node == node);
         let nodes = cx.map.with_role(Role::Ledger).map(|(node, _)| node);
-        let others =
-            Vec::from_iter(nodes.filter(|&node| !is_member(node) && is_usable(&self.shunned, node, cx)));
+        let others = nodes.filter(|&node| !is_member(node) && is_usable(&self.shunned, node, cx));
+        let others = Vec::from_iter(others.filter(|&node| would_help(node, cx)));
         match holder.map(|it| it.member.node).filter(|node| others.contains(node)) {
             Some(node) => {
                 self.learner = Some(Learner { is_holder: true, ..Learner::invite(node, epoch, saved, cx) })
@@ -223,6 +238,23 @@ impl Learner {
             is_holder: false,
         }
     }
+}
+
+/// The members with a `holder` in place of one that is not whole. If it `must_lead`, any may make way, and it may be draining.
+fn with_holder(
+    holder: NodeId,
+    members: Trio,
+    health: &BTreeMap<NodeId, Health>,
+    must_lead: bool,
+    cx: &Context,
+) -> Option<Trio> {
+    let is_whole = |node| health.get(&node).is_some_and(|health| health.whole);
+    let preference = |node| (node != holder, !is_whole(node), is_whole(node) && node != members[0]);
+    let trio =
+        placement::choose(cx.map, cx.ledger, &[&members[..], &[holder]].concat(), preference, |_| true)?;
+    let keeps_the_whole = members.iter().all(|node| trio.contains(node) || !is_whole(*node));
+    let may_stay = cx.map.nodes.get(&holder).is_some_and(|node| !node.draining);
+    (trio[0] == holder && (must_lead || (keeps_the_whole && may_stay))).then_some(trio)
 }
 
 /// Whether a node may be asked to be a learner.
