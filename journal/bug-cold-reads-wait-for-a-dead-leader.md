@@ -20,4 +20,9 @@ Waiting for both backups would close the gap, but put a round trip and their syn
 **Cost.** `Step::Closed` is new: two more small messages a tick from each leader, which wake its backups. Their CPU time was not measured.
 
 **Two tests rested on a coin.** They stopped a cluster 100 ms after its founding, while two nodes' first epoch was still to be written, and passed only because the seed let that write finish.
-The new message changed the draw. Those nodes then look emptied, and waiting is right. The tests now stop the nodes a second later (`stop_once_all_have_the_epoch`).
+The new message changed the draw. Those nodes then look emptied, but only because the tests' disks lack the note that a real node joins with. The tests keep their timing, and put that note on a disk that has no epoch yet.
+
+**An independent check** found no way for a backup to say what its leader had not. In 19 of 60 seeds of the simulation a backup served records. Three faults were put in: leaving out a record, closing a tick too far, and serving the
+batch in flight. The first two each failed two of the first 30 seeds, and the last one of 60. The check of closed times had passed over detours, and now covers them. `a_backup_that_has_restarted_from_an_old_image_serves_nothing` is new.
+
+It found one new delay. A backup that had yet to copy the next records sent empty messages, which kept its follower from trying the other backup. It is now silent: `a_newcomer_is_silent_on_a_detour_until_it_has_copied_the_next_records`.

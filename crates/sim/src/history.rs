@@ -213,7 +213,10 @@ impl History {
                 self.placements
                     .push((number.expect("a program begins with its request"), request.token.clone()));
             }
-            &Message::Publish(Publish::Follow { ledger, stream, ref spans, .. }) if *spans == [Span::ALL] => {
+            &Message::Publish(
+                Publish::Follow { ledger, stream, ref spans, .. }
+                | Publish::Detour { ledger, stream, ref spans, .. },
+            ) if *spans == [Span::ALL] => {
                 let (after, through) = (Time::MAX, Time::ZERO);
                 self.stretches.insert(stream, Stretch { ledger, after, through, stamps: Vec::new() });
             }

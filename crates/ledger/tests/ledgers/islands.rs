@@ -6,6 +6,7 @@ use std::rc::Rc;
 use causal::{Time, View};
 use hence_ledger::Tuning;
 use lattice::Span;
+use wire::map::NodeId;
 use wire::message::append::{Append, Verdict};
 use wire::message::publish::Publish;
 use wire::message::replicate::Step;
@@ -175,12 +176,50 @@ fn a_backup_serves_what_its_dead_leader_had_closed_and_nothing_that_was_in_fligh
     script.kill(leader);
     script.kill(third);
 
-    let mut detour = |epoch| {
-        let (after, spans) = (Some(Time::ZERO), vec![Span::ALL]);
-        script.tell(second, Publish::Detour { ledger: 0, epoch, stream: epoch, after, spans, losses: 0 });
-        script.wait(seconds(1));
-        script.published()
-    };
+    let mut detour = |epoch| detour(&mut script, second, epoch, Time::ZERO);
     assert_eq!(detour(1), expected);
     assert_eq!(detour(2), Published::default(), "a later epoch may have given some of that up");
+}
+
+/// Opens a detour from `after`, and returns what comes of it in a second.
+fn detour(script: &mut Script, backup: NodeId, epoch: u64, after: Time) -> Published {
+    let (after, spans) = (Some(after), vec![Span::ALL]);
+    script.tell(backup, Publish::Detour { ledger: 0, epoch, stream: epoch, after, spans, losses: 0 });
+    script.wait(seconds(1));
+    script.published()
+}
+
+#[test]
+fn a_backup_that_has_restarted_from_an_old_image_serves_nothing() {
+    let mut script = Script::new(3, small());
+    script.registry.borrow_mut().down = true;
+    let backup = script.members()[1];
+    let image = script.disk(backup).image();
+    (0..50).for_each(|key| _ = script.write(key));
+    // The leader goes on closing time, as far as it has reserved.
+    script.hold(|_, step| matches!(step, Step::Seal { .. }));
+    script.kill(backup);
+    script.disk(backup).restore(image);
+    script.start(backup);
+    script.wait(seconds(1));
+    assert_eq!(detour(&mut script, backup, 1, Time::ZERO), Published::default());
+}
+
+/// Any word from it would keep its follower from trying the other backup.
+#[test]
+fn a_newcomer_is_silent_on_a_detour_until_it_has_copied_the_next_records() {
+    let mut script = Script::new(4, small());
+    let first = script.write(0);
+    (1..50).for_each(|key| _ = script.write(key));
+    script.hold(|_, step| matches!(step, Step::Copy(..)));
+    let [.., third] = script.members();
+    script.kill(third);
+    script.await_next_epoch();
+    script.write(50);
+    script.wait(millis(100));
+    assert_eq!(detour(&mut script, 3, 2, first.time()), Published::default());
+
+    script.release();
+    script.wait(millis(500));
+    assert_eq!(script.published().keys, Vec::from_iter(1..=50));
 }

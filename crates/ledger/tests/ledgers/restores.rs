@@ -459,10 +459,15 @@ fn rule_103_an_emptied_node_is_no_witness_though_it_was_no_member() {
     script.expect_receipt(1, stamp);
 }
 
-/// A node that is stopped before it has written its first epoch cannot be told from an emptied one.
-fn stop_once_all_have_the_epoch(script: &mut Script) {
-    script.wait(seconds(1));
-    nodes(script).for_each(|node| script.kill(node));
+/// A real node joins with a note on its disk, and keeps it until it has written an epoch. These have none unless given one.
+fn stop_with_notes_as_they_would_be(script: &mut Script) {
+    for node in nodes(script) {
+        script.kill(node);
+        if !files(script, node).contains(&"0.epoch".to_owned()) {
+            let (name, text) = hence_ledger::NEWCOMERS_NOTE;
+            script.disk(node).clone().commit(name, 0, text).unwrap();
+        }
+    }
 }
 
 /// One member is emptied and another node is down, which is no more than may be lost.
@@ -471,7 +476,7 @@ fn a_node_that_has_only_just_joined_is_not_taken_for_an_emptied_one() {
     let mut script = Script::new(5, Tuning::default());
     let (stamp, members) = (script.write(0), script.members());
     let stranger = others(&script, &members)[0];
-    stop_once_all_have_the_epoch(&mut script);
+    stop_with_notes_as_they_would_be(&mut script);
     script.disk(members[0]).wipe();
     script.add_node();
     script.kill(5);
@@ -487,7 +492,7 @@ fn a_node_that_has_only_just_joined_is_not_taken_for_an_emptied_one() {
 #[track_caller]
 fn expect_to_restart_without(script: &mut Script, lost: &[NodeId]) {
     let stamp = script.write(0);
-    stop_once_all_have_the_epoch(script);
+    stop_with_notes_as_they_would_be(script);
     script.disk(script.members()[0]).wipe();
     start(script, &others(script, lost));
     script.wait(seconds(6));
