@@ -181,10 +181,14 @@ impl Committer {
             };
             !map.ranges.is_empty() && map.ranges.iter().all(passes)
         };
-        let has_voted = |report: &Report, span| {
-            durable(report, span).is_some() && (has_prepared(report, import.id, span) || !rules::holds(60))
-        };
         let last_import = |report: &Report| report.missing.as_ref()?.last_import;
+        // A store prepares only once every part has ended, though a restored map may not say so.
+        let needs_no_votes = !rules::holds(60) && !import.ends.contains(&None);
+        let has_voted = |report: &Report, span| {
+            let has_it = last_import(report).is_some_and(|last| last.id == import.id);
+            durable(report, span).is_some()
+                && (has_prepared(report, import.id, span) || has_it || needs_no_votes)
+        };
         let is_passed = |report: &Report, _| last_import(report).is_some_and(|last| last.id >= import.id);
         let phase = match (import.phase, self.saved) {
             // Rule 271: the registry has been restored to a moment that the stores have left behind.
@@ -193,9 +197,7 @@ impl Committer {
                 let time = known.filter(|last| last.id == import.id).map(|last| last.time).min();
                 time.map_or(Phase::Aborted, Phase::Committed)
             }
-            (Phase::Staging, _) if !import.ends.contains(&None) && every_replica(&has_voted) => {
-                Phase::Committing
-            }
+            (Phase::Staging, _) if every_replica(&has_voted) => Phase::Committing,
             (Phase::Committing, Some((id, time))) if id == import.id => Phase::Committed(time),
             (Phase::Committed(time), _)
                 if every_replica(&|report, span| durable(report, span) >= Some(time)) =>

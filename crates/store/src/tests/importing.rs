@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causal::Time;
-use lattice::Kind;
+use lattice::{Kind, Write};
 use wire::import::{Import, Phase, Position};
 use wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
 use wire::message::admin::{Admin, Command, Reply};
 use wire::{Address, Machine, Message, Moment, Peer, Settings};
 
 use super::cluster::Cluster;
-use super::damage::seconds;
+use super::damage::{prepare_deletion, restart, seconds};
 use super::serving::Outbox;
 use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, Schema};
 
@@ -174,4 +174,41 @@ fn no_input_passes_for_that_of_an_import_whose_end_a_restore_has_lost() {
         hear(&mut importer, Map { version, import: Some(import(id, None, phase)), ..map_with(controller) });
     }
     assert_eq!(importer.outcome(), Some(Err(ImportError::Superseded)));
+}
+
+/// A cluster whose ledger stands still, and whose stores have prepared an import of which the map knows little.
+fn restored_to(phase: Phase) -> (Cluster, Time) {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(1));
+    cluster.with_ledger(|ledger| ledger.stalled = true);
+    cluster.world.run_for(seconds(1));
+    let (map, id) = (cluster.map(), cluster.ledger().closed);
+    (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+    cluster.restore_registry(Map { import: Some(import(id, None, phase)), ..map }, 3);
+    cluster.world.run_for(seconds(4));
+    (cluster, id)
+}
+
+#[test]
+fn votes_commit_an_import_whose_end_a_restore_has_lost() {
+    let (cluster, _) = restored_to(Phase::Staging);
+    assert_eq!(cluster.map().import.unwrap().phase, Phase::Committing);
+}
+
+#[test]
+fn a_store_keeps_an_aborted_import_until_no_record_of_it_can_come() {
+    for has_record in [true, false] {
+        let (mut cluster, id) = restored_to(Phase::Aborted);
+        let votes = |cluster: &mut Cluster| {
+            cluster.status().roles.iter().filter(|role| role.report.prepared.is_some()).count()
+        };
+        assert_eq!(votes(&mut cluster), 3);
+        cluster.with_ledger(|ledger| {
+            ledger.extra_writes.extend(has_record.then(|| Write::import(id)));
+            ledger.stalled = false;
+        });
+        cluster.run(seconds(6));
+        assert_eq!(votes(&mut cluster), 0);
+        assert_eq!(cluster.problems(), [""; 0]);
+    }
 }

@@ -1,0 +1,14 @@
+# To abort an import after a restore could leave no range a good copy
+
+**How it showed.** A snapshot of etcd was saved while an import was being sent. The import's record was saved, and everything stopped before the stores had taken it in.
+After the restore, and before the ledgers were back, `hence status` said to resume or abort. After the abort, no id had a good copy, and nothing could be read.
+
+**Cause.** Stores deleted what they had prepared at once. Then the record came, and each store went to copy its ranges from the others (rule 61).
+
+**Fix.** Every replica's vote commits an import, even if the map does not know that its parts have ended, so that abort is refused as too late.
+If stores are down it is still accepted. So a store keeps what it has prepared until its frontier has passed the time at which it heard of the abort, and takes it in if the record comes (rule 272).
+
+**Tests.** `a_store_keeps_an_aborted_import_until_no_record_of_it_can_come`, `votes_commit_an_import_whose_end_a_restore_has_lost`.
+
+**Cost.** Such rows stay a tick longer, or for as long as a ledger is stopped or the store's clock is ahead. An abort that is accepted in that case does not stop the import from showing.
+A store does not wait if its disk is too full to fold, as that could be for ever, nor long enough if its clock is behind by more than the outage.
