@@ -9,4 +9,6 @@ With another build in its place, executors would have been of that one, whose me
 
 **Test.** `executors_are_started_though_the_program_has_been_replaced`.
 
+An independent check found that executors keep their name and command line, and that `hence down` leaves none. With the running file made unexecutable, the app woke on another machine in 1.5 s.
+
 **Cost.** Nothing.

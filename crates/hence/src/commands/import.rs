@@ -10,12 +10,13 @@ use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use causal::Time;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
 use wire::import::ImportEdit;
-use wire::message::admin::Edit;
+use wire::message::admin::{Edit, Status};
 
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
@@ -61,11 +62,17 @@ fn part(text: &str) -> Result<(u32, u32), &'static str> {
 
 impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let (map, app) = (cluster.status()?.map, self.app);
+        let (status, app) = (cluster.status()?, self.app);
+        let map = status.map.clone();
         app_named(&map, &app)?;
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
             let id = import.with_context(|| format!("no import into {app} is under way"))?.id;
+            ensure!(
+                !may_be_committed(&status, id),
+                "stores have prepared the import, and only the ledgers know whether it was committed: \
+                 see `hence status`, and try again once they are back"
+            );
             cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
             print(format!("Aborted the import into {app}; nothing of it was applied"));
             return Ok(());
@@ -126,6 +133,12 @@ impl Import {
         }
         Ok(())
     }
+}
+
+/// Whether the import may have a record that the map does not know of, as after a restore of the registry.
+fn may_be_committed(status: &Status, id: Time) -> bool {
+    let mut votes = status.roles.iter().filter_map(|role| role.report.prepared.as_ref());
+    status.frontier == Time::ZERO && votes.any(|vote| vote.import == id && !vote.spans.is_empty())
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.
@@ -274,5 +287,25 @@ impl Text {
         let explain =
             |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
         Batch::parse(&self.bytes, schema).map_err(explain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lattice::Span;
+    use wire::message::control::Prepared;
+
+    use super::*;
+    use crate::cluster::tests::status_with_store;
+
+    #[test]
+    fn a_prepared_import_is_not_aborted_before_the_ledgers_are_heard() {
+        let (mut status, id) = (status_with_store(false, &[], 0), Time(1000));
+        status.frontier = Time::ZERO;
+        assert!(!may_be_committed(&status, id));
+        status.roles[0].report.prepared = Some(Prepared { import: id, spans: vec![Span::ALL] });
+        assert!(may_be_committed(&status, id));
+        status.frontier = Time(2000);
+        assert!(!may_be_committed(&status, id));
     }
 }
