@@ -11,7 +11,21 @@ held the id's other keys too, and on another it did not. With `--without-missing
 
 **Cost.** A field in stores' reports, and up to 4,096 more places in them. Rows that stay damaged are read once more in each round. That was not measured.
 
-**What is left.** That mended four of the six seeds. In 9100859 and 9100940 two stores each had a key that the other had lost, and only one store's are kept.
-`known_issue_a_salvage_takes_all_of_an_ids_keys_from_one_store` shows it, and the simulation does not judge such ids' keys. Without the flag `hence storage recover` refuses, and erases nothing.
-For the same reason `hence ledger recover` goes on from a replica that has an id whole, though one that is damaged there had more of the lost records in its sound keys (9103449 and 9103666).
-A whole fix is possible, and was not built: the chosen store would fetch the others' sound keys, each as of its own time and on its own side of any import, and replay every key from there.
+## Each store had a key that the other had lost
+
+That mended four of the six seeds. In 9100859 and 9100940 no store was best, and only one store's keys were kept.
+
+**Fix** (rule 215). The record names the other stores with damaged rows too. The chosen one's replay stops at the time of each one's rows, fetches its sound keys as it would a copy, and puts them in the place of its own,
+unless those are sound and newer. So no key needs a time of its own, and imports and later writes fall on the right side. Rows from before the last import that the chosen ones have are not asked for.
+A lender that does not answer is asked again in each round, and meanwhile the id counts as lost, so that the command can be told to do without it.
+
+**Tests.** `rule_215_a_salvage_keeps_each_key_that_any_store_can_read`, and `rule_215_a_salvage_waits_for_keys_that_are_lent…`. The simulation judges these keys again.
+
+**Cost.** A new purpose of a survey, a list in the manifest's third appendix, and a record up to three times as long. A lender writes its sound keys afresh, so it needs room for them. The time was not measured.
+
+## What is left
+
+`hence ledger recover` goes on from a replica that has an id whole, though one that is damaged there had more of the lost records in its sound keys (9103449 and 9103666).
+`known_issue_a_whole_replica_is_preferred_to_sound_keys_with_more_of_a_loss` shows it, and the simulation does not judge those records.
+A settlement gives each place one prefix of the loss, and the damaged replica is mended by a copy from the whole one, often before any operator has come. To keep more, a store would have to hold its damaged rows until
+no ledger could lose what they have, and lend them to replicas that are whole. That was not built.

@@ -50,6 +50,8 @@ pub struct Discard<'a> {
 }
 
 /// One store's rows take the place of whatever any other has in some spans. Ledgers have the later records.
+///
+/// Where several in one record cover a place, the first is the one that is chosen, and the others lend it their sound keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Salvage {
     /// The number of its node.

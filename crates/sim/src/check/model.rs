@@ -20,8 +20,8 @@ pub struct Model<'a> {
     pub saved: Vec<Saved>,
     pub record_of: BTreeMap<RunId, usize>,
     edits: Table<(Family, &'a str), Vec<Edit<'a>>>,
-    /// The keys that a salvage has changed.
-    salvaged: BTreeSet<(Family, &'a str)>,
+    /// For each key that a salvage has changed, how many stores' rows it was not taken from, the newest first.
+    passed: BTreeMap<(Family, &'a str), usize>,
 }
 
 pub struct Saved {
@@ -59,7 +59,7 @@ impl<'a> Model<'a> {
             saved: Vec::new(),
             record_of: BTreeMap::new(),
             edits: Table::default(),
-            salvaged: BTreeSet::new(),
+            passed: BTreeMap::new(),
         };
         for (record, (&stamp, &run)) in history.records.iter().enumerate() {
             let program = history.program(run);
@@ -77,9 +77,14 @@ impl<'a> Model<'a> {
             model.saved[record].saw = model.seen_by(model.saved[record].run)?;
         }
         let first = history.inspections.iter().filter(|it| it.snapshot == history.losses.settled);
-        let changed = first
-            .filter(|it| it.value != model.stored(it.family, &it.id, &model.in_view(&View::at(it.snapshot))));
-        model.salvaged = changed.map(|it| (it.family, it.id.as_str())).collect();
+        for it in first {
+            let (key, records) = ((it.family, it.id.as_str()), model.in_view(&View::at(it.snapshot)));
+            for passed in 1..=history.losses.salvages_of(&it.id).len() {
+                if it.value != model.stored(it.family, &it.id, &records) {
+                    model.passed.insert(key, passed);
+                }
+            }
+        }
         Ok(model)
     }
 
@@ -95,7 +100,8 @@ impl<'a> Model<'a> {
 
     /// Whether no operator has given up a record's writes to a key.
     pub fn is_kept(&self, record: usize, family: Family, id: &str) -> bool {
-        !self.history.losses.is_given_up(self.saved[record].stamp, id, self.salvaged.contains(&(family, id)))
+        let passed = self.passed.get(&(family, id)).copied().unwrap_or(0);
+        !self.history.losses.is_given_up(self.saved[record].stamp, id, passed)
     }
 
     pub fn in_view(&self, view: &View) -> Records {

@@ -1,5 +1,6 @@
 //! What an operator has given up, and what of it still had a copy.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ pub struct Losses {
     given_up: Vec<Portion>,
     /// The records that ledgers have lost, whatever stores kept of them.
     lost: Vec<Portion>,
-    salvages: Vec<Salvage>,
+    /// Those of each record.
+    salvages: Vec<Vec<Salvage>>,
     /// The times of each import's record and its repeats.
     pub(super) imports: BTreeMap<Time, BTreeSet<Time>>,
     /// No snapshot from here on has any of that.
@@ -53,12 +55,21 @@ impl Portion {
 }
 
 impl Losses {
-    /// Whether a key lacks a record. A salvage of its id counts only if it `has_changed` that key.
-    pub fn is_given_up(&self, stamp: Stamp, id: &str, has_changed: bool) -> bool {
-        let is_in = |portions: &[Portion]| portions.iter().any(|portion| portion.contains(stamp, id));
+    /// The salvages of an id in the last record that has any. Those with the newest rows come first.
+    pub fn salvages_of(&self, id: &str) -> Vec<&Salvage> {
         let covers = |salvage: &&Salvage| salvage.spans.iter().any(|span| span.contains(Place::of(id)));
-        let (is_lost, time) = (is_in(&self.lost), stamp.time());
-        match self.salvages.iter().rfind(covers).map(|it| (it.discard_through, it.base)) {
+        let mut all = self.salvages.iter().map(|record| Vec::from_iter(record.iter().filter(covers)));
+        let mut last = all.rfind(|salvages| !salvages.is_empty()).unwrap_or_default();
+        last.sort_by_key(|salvage| Reverse(salvage.base));
+        last
+    }
+
+    /// Whether a key lacks a record, if so many of its id's salvages were `passed` over for it.
+    pub fn is_given_up(&self, stamp: Stamp, id: &str, passed: usize) -> bool {
+        let is_in = |portions: &[Portion]| portions.iter().any(|portion| portion.contains(stamp, id));
+        let (is_lost, time, salvages) = (is_in(&self.lost), stamp.time(), self.salvages_of(id));
+        let has_changed = passed >= salvages.len();
+        match salvages.get(passed).or(salvages.last()).map(|it| (it.discard_through, it.base)) {
             Some((Some(through), _)) if has_changed && (time <= through || is_lost) => true,
             // A sound key of a damaged id has only those of the lost records that its rows had.
             Some((Some(_), base)) if is_lost && time > base => true,
@@ -124,12 +135,13 @@ impl Losses {
     }
 
     pub(super) fn note_salvages(&mut self, salvages: &[Salvage]) {
-        for salvage in salvages {
+        let after_import = |salvage: &Salvage| {
             let discard_through = salvage.discard_through.map(|through| through.max(self.last_import()));
-            let salvage = Salvage { discard_through, ..salvage.clone() };
-            if !self.salvages.contains(&salvage) {
-                self.salvages.push(salvage);
-            }
+            Salvage { discard_through, ..salvage.clone() }
+        };
+        let salvages = Vec::from_iter(salvages.iter().map(after_import));
+        if !self.salvages.contains(&salvages) {
+            self.salvages.push(salvages);
         }
     }
 }

@@ -221,11 +221,9 @@ impl Simulation {
     fn note_copies(&mut self, rows: Vec<(usize, Vec<Portion>)>) -> Spans {
         let disk = |node: usize| &self.cluster.nodes[node].disks.as_ref().expect("it stores").store;
         let damage = Vec::from_iter(rows.iter().map(|&(node, _)| Unreadable::on(disk(node))));
-        let all_keys = BTreeSet::from_iter(damage.iter().flat_map(|it| &it.sound_keys));
         for ((_, rows), own) in rows.into_iter().zip(&damage) {
-            // A known issue: all of an id's keys come from one store, which is one that has no damage there if any is left.
-            let has_all = |place| all_keys.iter().all(|&key| key.0 != place || own.sound_keys.contains(key));
-            let is_best = |place| has_all(place) && !damage.iter().any(|it| it.unharmed.contains(place));
+            // A known issue: a replica that has an id whole is preferred to one that is damaged there.
+            let is_best = |place| !damage.iter().any(|it| it.unharmed.contains(place));
             let keys = own.sound_keys.iter().filter(|key| is_best(key.0)).map(|key| (key.0, key.2));
             self.cluster.history.borrow_mut().losses.note_copies(rows, &own.spans, &Vec::from_iter(keys));
         }

@@ -120,10 +120,19 @@ impl Lost {
     /// after `trimmed`.
     pub fn remedy(&self, trimmed: Time) -> Remedy {
         let (mut rest, mut salvages) = (self.told(), Vec::new());
+        // Rule 215. Where damaged rows are chosen, every other store that has some is named after them, once.
+        let (mut damaged, mut named) = (Spans::default(), BTreeMap::<NodeId, Spans>::new());
         for (store, rows) in self.salvageable.iter().filter(|(_, rows)| rows.base >= trimmed) {
-            let spans = rest.intersection(&rows.spans.iter().copied().collect());
+            let (offered, named) =
+                (Spans::from_iter(rows.spans.iter().copied()), named.entry(*store).or_default());
+            let mut spans = rest.intersection(&offered);
             rest = rest.difference(&spans);
             let discard_through = (rows.flaw == Flaw::Damaged).then_some(trimmed);
+            if discard_through.is_some() {
+                damaged = damaged.union(&spans);
+                spans = damaged.intersection(&offered).difference(named);
+                *named = named.union(&spans);
+            }
             let salvage =
                 Salvage { store: *store, base: rows.base, discard_through, spans: spans.iter().collect() };
             salvages.extend((!spans.is_empty()).then_some(salvage));

@@ -16,7 +16,7 @@ use wire::message::control::MissingFile;
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
 use super::roster::Roster;
-use super::set_aside::{ClosedRun, SetAside, Standing, TableAddress};
+use super::set_aside::{ClosedRun, Lender, SetAside, Standing, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Purge, Run, Slice, Version};
@@ -82,6 +82,7 @@ struct SecondAppendix {
 struct ThirdAppendix {
     /// For each entry of `set_aside`.
     last_imports: Vec<Option<Time>>,
+    lenders: Vec<BTreeSet<Lender>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,8 +158,10 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
             .filter_map(|it| Some((it.number, it.roster_checksum?)))
             .collect(),
     };
-    let third =
-        ThirdAppendix { last_imports: version.set_aside.iter().map(|kept| kept.last_import).collect() };
+    let third = ThirdAppendix {
+        last_imports: version.set_aside.iter().map(|kept| kept.last_import).collect(),
+        lenders: version.set_aside.iter().map(|kept| kept.lenders.clone()).collect(),
+    };
     let mut bytes = Vec::new();
     put_twice(&mut bytes, &(FORMAT, manifest, appendix, second, third), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
@@ -254,6 +257,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
             given_up,
             last_import,
             standing,
+            lenders: third.lenders.get(index).cloned().unwrap_or_default(),
             newest,
             runs,
             files,

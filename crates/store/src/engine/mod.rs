@@ -53,7 +53,7 @@ pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::RealDisk;
 pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
-pub use set_aside::{Replaceable, SetAside, Standing};
+pub use set_aside::{Lender, Replaceable, SetAside, Standing};
 pub use staging::{Imports, Staging};
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
 use wire::message::control::MissingFile;

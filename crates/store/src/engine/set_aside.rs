@@ -9,6 +9,7 @@ use lattice::Span;
 use lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 use wire::loss::Newest;
+use wire::map::NodeId;
 use wire::message::control::Flaw;
 
 use super::files::Claim;
@@ -77,6 +78,14 @@ pub struct Replaceable {
     pub disputed: Time,
 }
 
+/// A store that has set aside damaged rows of the same ids as those that are chosen, and may read other keys there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lender {
+    /// The time of its rows.
+    pub base: Time,
+    pub store: NodeId,
+}
+
 /// The rows of some spans, as they were when they stopped being whole. They are kept until the spans are whole
 /// again, or have been given up.
 #[derive(Clone)]
@@ -89,6 +98,8 @@ pub struct SetAside {
     /// That record's [`lattice::Discard::last_import`].
     pub last_import: Option<Time>,
     pub standing: Standing,
+    /// If they are chosen, these add their sound keys (rule 215). The oldest come first.
+    pub lenders: BTreeSet<Lender>,
     pub newest: Newest,
     /// Newest first. Only what lies in `spans` counts.
     pub(super) runs: Vec<ClosedRun>,
@@ -108,7 +119,8 @@ impl SetAside {
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
         let newest = Newest::all(base.unwrap_or_default());
         let (standing, files) = (Standing::Agreed, files.into_values().collect());
-        SetAside { spans, base, given_up: None, last_import: None, standing, newest, runs, files }
+        let lenders = BTreeSet::new();
+        SetAside { spans, base, given_up: None, last_import: None, standing, lenders, newest, runs, files }
     }
 
     /// The time after which it needs the ledgers' records, if it can be brought up to date.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::loss::Newest;
 use wire::message::control::Flaw;
 
-use super::set_aside::{Replaceable, SetAside, Standing};
+use super::set_aside::{Lender, Replaceable, SetAside, Standing};
 use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::lineage::Lineage;
@@ -294,14 +294,15 @@ impl Version {
     }
 
     /// Notes that a record at `time` has chosen some of the rows that are set aside here.
-    pub fn choose(&mut self, salvage: &Salvage, spans: &Spans, time: Time) {
+    pub fn choose(&mut self, salvage: &Salvage, spans: &Spans, mut lenders: BTreeSet<Lender>, time: Time) {
         // What an import replaced must not come back.
         let imports =
             self.imports.to_vec().into_iter().map(|(_, time)| time).filter(|&it| it <= salvage.base);
         let discard_through = salvage.discard_through.map(|it| imports.fold(it.min(salvage.base), Time::max));
-        let mut chosen = Vec::new();
+        lenders.retain(|lender| Some(lender.base) >= discard_through);
+        let (standing, mut chosen) = (Standing::Chosen { time, discard_through }, Vec::new());
         for kept in self.set_aside.iter_mut().filter(|kept| kept.base == Some(salvage.base)) {
-            let mut part = SetAside { standing: Standing::Chosen { time, discard_through }, ..kept.clone() };
+            let mut part = SetAside { standing, lenders: lenders.clone(), ..kept.clone() };
             part.remove(&spans.complement());
             kept.remove(spans);
             chosen.push(part);

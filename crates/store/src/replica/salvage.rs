@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use lattice::spans::Spans;
 use lattice::{Family, Kind, Place, Span};
 
-use crate::engine::{Cell, Cursor, Engine, Fault, Mode, Reader, Result, RowKey, Rows, Run, Sink};
+use crate::engine::{
+    Cell, Cursor, Engine, Fault, Mode, Reader, Result, RowKey, Rows, Run, SetAside, Sink, Slice,
+};
+use crate::export::Export;
 
 /// Keys, in the order of their rows.
 pub type Keys = BTreeSet<(Place, Vec<u8>, Family)>;
@@ -26,6 +29,37 @@ pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Keys
         sound.insert(key);
     }
     writers.into_iter().map(|writer| Ok(Run::new(0, writer.finish(spans)?))).collect()
+}
+
+/// The sound keys that were set aside in `spans`, as an export.
+pub fn lend(engine: &Engine, set_aside: &[SetAside], spans: &Spans) -> Result<Export> {
+    let mut all = Vec::new();
+    for kept in set_aside {
+        let (runs, missing) = engine.reopen(kept, &BTreeSet::new())?;
+        let opened = kept.spans.intersection(spans).difference(&missing.places);
+        let sound = sound_part(engine, &runs, &opened, &mut Keys::new())?;
+        all.extend(sound.iter().map(|run| run.within(&opened)));
+    }
+    Export::of_runs(all)
+}
+
+/// The `own` rows of `spans`, in which each key that is `lent` has taken the place of the same, unless that is `kept`.
+pub fn with_loan(
+    engine: &Engine,
+    spans: &Spans,
+    own: Vec<Slice>,
+    lent: Vec<Slice>,
+    kept: &Keys,
+) -> Result<Vec<Slice>> {
+    let reader = &Reader::new(Rows::default(), Mode::Scan);
+    let taken = &legible_keys(&[Run::new(0, lent.clone())], spans, reader)? - kept;
+    let write = |runs, wanted: &dyn Fn(RowKey) -> bool| {
+        let (mut export, mut writer) = (Export::of_runs(runs)?, engine.writer());
+        while export.step(&mut |key, cell| if wanted(key) { writer.push(key, cell) } else { Ok(()) })? {}
+        writer.finish(spans)
+    };
+    let is_taken = |key: RowKey| taken.contains(&(key.place, key.id.to_vec(), key.family));
+    write(vec![write(vec![lent], &is_taken)?, write(vec![own], &|key| !is_taken(key))?], &|_| true)
 }
 
 /// How many sound keys each place in `spans` has, if any. Those that are only tombstones have nothing to lose.

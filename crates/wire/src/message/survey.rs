@@ -40,6 +40,8 @@ pub enum Purpose {
     Copy,
     Compare(Sample),
     List(Family),
+    /// The sound keys of the rows that were set aside at the time of the snapshot, as for a copy.
+    Loan,
 }
 
 /// Picks the same part of a span on every replica. Places are hashes, so the keys in it are a random sample.
