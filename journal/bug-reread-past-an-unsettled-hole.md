@@ -5,12 +5,12 @@
 **Cause.** Rows that are set aside with none of a loss go on without it once they can be read, even if the settlement leaves their span out. It listed them only if no store had any of the loss (rule 176).
 So a store that came back with all of a hole had no reason to give way.
 
-**Fix** (rule 214). The settlement lists them wherever no replica is whole. A replay goes on in those of its spans that agree with the settlement, where one that did not had stopped them all.
+**Fix** (rule 214). A replay goes past a loss only in the spans that the settlement lists with just what its rows have. Where it lists nothing, the store says that it is waiting, and a controller adds those spans:
+with all of the hole if a store that has it is up by then, and otherwise with none.
 
-**Test.** `rule_214_rows_that_are_read_again_past_a_hole_agree_with_a_store_that_was_down`.
+The first fix listed, once, all rows that were not known to be unreadable. That left out rows that were mended later, and those of a store with nothing whole. It also listed rows that had yet to be tried, so the only good copy
+could give way to rows that then proved damaged.
 
-**Cost.** If those rows then prove damaged, a store that returns with more of the loss gives way all the same, and `hence storage recover` has to go back to its rows.
+**Tests.** `rule_214_rows_that_are_read_again_past_a_hole…` and `rule_214_rows_that_are_mended_after_a_hole_is_settled…`.
 
-**What is left.** Rows that are known to be unreadable at the settlement are not listed, nor are those of a store that has nothing whole. If they are mended later, while a store that has all of a hole is still down,
-the replicas differ there, and `hence verify` says so. To list them would make the only good copy give way to rows that are most likely lost.
-`known_issue_rows_that_are_mended_after_a_hole_is_settled_differ_from_a_store_that_was_down` shows it.
+**Cost.** A field in stores' reports. Such rows are read twice, and come back a second later. If the map has no room for their spans (rule 142), they need `hence storage recover`.

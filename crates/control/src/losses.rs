@@ -29,7 +29,8 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
     let current = || reports().flatten().filter(|remnant| Some(remnant.map_version) >= settled);
     let settlement = map.lost_records().find_map(|(ledger, loss)| {
         let remnants = Vec::from_iter(current().filter(|it| (it.ledger, it.loss) == (ledger, loss)));
-        let is_awaited = remnants.iter().any(|remnant| remnant.prefix.frontier < loss.through);
+        let is_awaited =
+            remnants.iter().any(|it| it.prefix.frontier < loss.through || !it.waiting.is_empty());
         if !is_awaited
             || remnants.len() < stores().filter(|&(node, _)| census.is_up(node, Role::Store, now)).count()
         {
@@ -78,6 +79,7 @@ fn floor(map: &Map, remnants: &[&Remnant], is_any_down: bool) -> Time {
 
 /// Gives each place that has no prefix yet the longest that a store has there.
 fn add(settlement: &mut Settlement, mut remnants: Vec<&Remnant>, version: u64) {
+    let waiting = Spans::from_iter(remnants.iter().flat_map(|remnant| &remnant.waiting).copied());
     remnants.retain(|remnant| remnant.prefix.frontier >= settlement.floor && !remnant.spans.is_empty());
     remnants.sort_by_key(|remnant| (std::cmp::Reverse(remnant.prefix.frontier), remnant.prefix.newest));
     // If no store has any of it, one entry will do, however many ranges there are.
@@ -93,9 +95,8 @@ fn add(settlement: &mut Settlement, mut remnants: Vec<&Remnant>, version: u64) {
             settlement.kept.push(Kept { spans, prefix: common.unwrap_or(alike[0].prefix), version });
         }
     }
-    // Rule 214. Where nothing else is left they go on with none of it, so a store that is down must come to know that.
-    let set_aside = Spans::from_iter(remnants.iter().flat_map(|remnant| &remnant.set_aside).copied());
-    let spans = Vec::from_iter(set_aside.difference(&settlement.spans(|_| true)).iter());
+    // Rule 214. Where nothing else is left, mended rows go on with none of it, so a store that is down must come to know that.
+    let spans = Vec::from_iter(waiting.difference(&settlement.spans(|_| true)).iter());
     if !spans.is_empty() {
         let prefix = Prefix { frontier: settlement.loss.after, newest: Time::ZERO };
         settlement.kept.push(Kept { spans, prefix, version });

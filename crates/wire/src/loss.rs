@@ -100,6 +100,8 @@ pub struct Remnant {
     pub spans: Vec<Span>,
     /// Those whose rows are being read again, and have none of the lost records.
     pub set_aside: Vec<Span>,
+    /// Those whose rows have been read again, have none of them, and wait for the settlement to list them.
+    pub waiting: Vec<Span>,
     /// They agree with every settlement in this version of the map.
     pub map_version: u64,
 }

@@ -115,7 +115,7 @@ impl Replica {
             || self.engine.version().set_aside.iter().any(|kept| kept.standing != Standing::Agreed)
     }
 
-    /// The rows that are set aside, can be read again, and have no record of a loss. They will go on past it.
+    /// The rows that are set aside, can be read again, and have no record of a loss. They will ask to go on past it.
     fn set_aside_without(&self, ledger: LedgerId, loss: Stretch) -> Spans {
         let version = self.engine.version();
         let rows = version.set_aside.iter().filter(|kept| {
@@ -154,6 +154,7 @@ impl Replica {
                 prefix,
                 spans: whole.iter().collect(),
                 set_aside: self.set_aside_without(ledger, loss).iter().collect(),
+                waiting: self.rereader.waiting_at(ledger, loss).iter().collect(),
                 map_version: self.map.version,
             })
         };

@@ -251,9 +251,8 @@ fn rule_214_rows_that_are_read_again_past_a_hole_agree_with_a_store_that_was_dow
 }
 
 #[test]
-#[should_panic(expected = "the replicas differ: node")]
-fn known_issue_rows_that_are_mended_after_a_hole_is_settled_differ_from_a_store_that_was_down() {
-    return_with_all_of_a_hole(0, true);
+fn rule_214_rows_that_are_mended_after_a_hole_is_settled_agree_with_a_store_that_was_down() {
+    (0..4).for_each(|seed| return_with_all_of_a_hole(seed, true));
 }
 
 fn return_with_all_of_a_hole(seed: u64, is_mended_late: bool) {
