@@ -23,4 +23,4 @@ Nothing is cached until the frontier has passed where it was.
 behind their frontier. Now (rule 211) a follower says how many of the ledger's losses it knows of, and the leader ends the streams of those that know of fewer. Such a cache stays
 below the new epoch's start, and the command waits until most controllers have cleared that. `rule_211_a_cache_and_a_relay_that_both_miss_a_loss_are_not_fed` failed before.
 
-That cost a field in `Publish::Follow` and `Publish::Detour`, and a store or relay that lacks the map now stands still after a loss. The command's extra wait was not measured.
+That cost a field in `Publish::Follow` and `Publish::Detour`, and a store or relay that lacks the map now stands still after a loss. The command's extra wait was not measured. `rule_211_a_recovery_ends_only_once…` fails without it.

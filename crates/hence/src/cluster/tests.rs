@@ -6,7 +6,7 @@ use std::time::Duration;
 use causal::Time;
 use lattice::{Place, Span};
 use wire::map::{Node, Range, Role};
-use wire::message::admin::{Admin, Declined, Reply, RoleStatus, Status};
+use wire::message::admin::{Admin, Command, Declined, Reply, RoleStatus, Status};
 use wire::message::control::{Detail, Missing, RangeReport, Report};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
@@ -63,19 +63,13 @@ fn a_damaged_copy_serves_its_range_but_an_unfinished_one_does_not() {
     assert_eq!(obstacle(false).as_deref(), Some("some keys have no store"));
 }
 
-/// A controller whose first answer is spoilt, as when it has just started.
-struct JustStarted {
-    status: Status,
-    spoil: Option<Spoil>,
-}
+/// A controller that answers as it is told, given the command and a status.
+struct Scripted<F>(Status, F);
 
-type Spoil = fn(Status) -> Result<Status, Declined>;
-
-impl Machine for JustStarted {
+impl<F: FnMut(Command, Status) -> Result<Reply, Declined>> Machine for Scripted<F> {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Message::Admin(Admin::Ask { id, .. }) = message else { return };
-        let reply = self.spoil.take().unwrap_or(Ok)(self.status.clone()).map(Reply::Status);
-        io.send(from, Admin::Answer { id, reply }.into());
+        let Message::Admin(Admin::Ask { id, command }) = message else { return };
+        io.send(from, Admin::Answer { id, reply: self.1(*command, self.0.clone()) }.into());
     }
 
     fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
@@ -85,8 +79,11 @@ impl Machine for JustStarted {
     }
 }
 
-/// The status that a command gets from such a controller.
-fn status_after(spoil: Spoil) -> anyhow::Result<Status> {
+/// Runs a command against such a controller.
+pub fn with_controller<T>(
+    answer: impl FnMut(Command, Status) -> Result<Reply, Declined> + Send + 'static,
+    command: impl FnOnce(&Cluster) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let folder = tempfile::tempdir()?;
     let cluster = Cluster::described(folder.path(), Description::new(None, 1, Default::default(), None))?;
     let (listener, mut status) =
@@ -101,10 +98,16 @@ fn status_after(spoil: Spoil) -> anyhow::Result<Status> {
     cluster.remember(&status.map);
     let mut driver = net::Driver::new(Some(listener), cluster.membership())?;
     let waker = driver.waker();
-    std::thread::spawn(move || driver.run(&mut JustStarted { status, spoil: Some(spoil) }));
-    let status = cluster.status();
+    std::thread::spawn(move || driver.run(&mut Scripted(status, answer)));
+    let outcome = command(&cluster);
     waker.stop();
-    status
+    outcome
+}
+
+/// The status that a command gets from a controller whose first answer is spoilt, as when it has just started.
+fn status_after(spoil: fn(Status) -> Result<Status, Declined>) -> anyhow::Result<Status> {
+    let mut spoil = Some(spoil);
+    with_controller(move |_, status| spoil.take().unwrap_or(Ok)(status).map(Reply::Status), Cluster::status)
 }
 
 #[test]
