@@ -16,10 +16,10 @@ held the id's other keys too, and on another it did not. With `--without-missing
 That mended four of the six seeds. In 9100859 and 9100940 no store was best, and only one store's keys were kept.
 
 **Fix** (rule 215). The record names the other stores with damaged rows too. The chosen one's replay stops at the time of each one's rows, fetches its sound keys as it would a copy, and puts them in the place of its own,
-unless those are sound and newer. So no key needs a time of its own, and imports and later writes fall on the right side. Rows from before the last import that the chosen ones have are not asked for.
+unless those are sound and newer. So no key needs a time of its own, and imports and later writes fall on the right side. Only the chosen rows are taken through an import, so those from before the last one are chosen first. Rows from before an earlier one lend nothing.
 A lender that does not answer is asked again in each round, and meanwhile the id counts as lost, so that the command can be told to do without it.
 
-**Tests.** `rule_215_a_salvage_keeps_each_key_that_any_store_can_read`, and `rule_215_a_salvage_waits_for_keys_that_are_lent…`. The simulation judges these keys again.
+**Tests.** `rule_215_a_salvage_keeps_each_key_that_any_store_can_read`, two more of `rule_215_…`, and `a_lost_id_keeps_keys_that_are_sound_on_different_stores` on real processes. The simulation judges these keys again.
 
 **Cost.** A new purpose of a survey, a list in the manifest's third appendix, and a record up to three times as long. A lender writes its sound keys afresh, so it needs room for them. The time was not measured.
 

@@ -236,6 +236,22 @@ fn the_sound_rows_of_a_lost_id_are_given_up_only_if_asked() {
 }
 
 #[test]
+fn a_lost_id_keeps_keys_that_are_sound_on_different_stores() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
+    let [register, field] = ["register", "field"].map(|it| format!("value of {it}{}", ".".repeat(42_000)));
+    client.write(json!([["register.put", "victim", register], ["map.put", "victim", "f", field]]));
+    let folders = store_folders(&cluster);
+    wait_until_committed(&mut client, &folders, "value of register");
+    lose_victim(&cluster, |folder| {
+        assert!(flip(folder, if folder == folders[0] { "value of register" } else { "value of field" }) > 0)
+    });
+    cluster.run("storage recover --without-missing-files");
+    let kept = client.read(json!([["register.get", "victim"], ["map.get", "victim", "f"]]));
+    assert!(kept == json!([register, field]), "a key that one store could read is gone");
+    cluster.wait_until_whole();
+}
+
+#[test]
 fn rows_whose_manifests_are_lost_are_not_given_up_unasked() {
     let (cluster, ..) = with_trimmed_victim();
     lose_victim(&cluster, |folder| fs::remove_file(folder.join("rows-1/manifest")).unwrap());

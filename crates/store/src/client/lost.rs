@@ -83,18 +83,23 @@ impl Lost {
         files.retain(|(_, file)| spans.overlaps(file.span));
         unusable.retain(|&(_, span)| spans.overlaps(span));
         salvageable.retain(|(_, rows)| rows.spans.iter().any(|&span| spans.overlaps(span)));
-        // Rule 213: replicas cut an id into different blocks, so one may have keys that another has lost.
-        // Newer rows have more of what a ledger lost. After a fork they lack more of the branch that goes on.
-        salvageable.sort_by_key(|(_, it)| {
-            (it.flaw, Reverse(it.sound_keys), if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 })
-        });
         // A store that began with nothing after an import's record has taken a repeat for that.
         let last_import = imports.into_iter().max_by_key(|import| (import.id, Reverse(import.time)));
         let is_lost =
             |time| status.map.lost_records().any(|(ledger, loss)| ledger == 0 && loss.contains(time));
+        let last_import = last_import.map(|import| (import, is_lost(import.time)));
+        salvageable.sort_by_key(|(_, it)| {
+            // Rule 215: only rows from before an import can take in keys from both sides of it, and they need its record.
+            let is_on_worse_side =
+                last_import.is_some_and(|(import, is_lost)| (it.base < import.time) == is_lost);
+            // Rule 213: replicas cut an id into different blocks, so one may have keys that another has lost.
+            // Newer rows have more of what a ledger lost. After a fork they lack more of the branch that goes on.
+            let age = if it.flaw == Flaw::Forked { it.base.0 } else { !it.base.0 };
+            (it.flaw, it.flaw == Flaw::Damaged && is_on_worse_side, Reverse(it.sound_keys), age)
+        });
         Lost {
             spans,
-            last_import: last_import.map(|import| (import, is_lost(import.time))),
+            last_import,
             frontier,
             untold: untold.into_iter().collect(),
             salvageable,

@@ -580,6 +580,34 @@ fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
     assert_eq!(sound, whole, "the sound key lacks the write");
 }
 
+/// Only the third store has the lost write, and another key of its id is damaged there.
+#[test]
+#[should_panic(expected = "a write that one store could read is gone")]
+fn known_issue_a_whole_replica_is_preferred_to_sound_keys_with_more_of_a_loss() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let write = |name: &str, text: String| {
+        let (family, op) =
+            (Family::new("test", name, Kind::Register), Op::Assign(Some(text.as_str().into())));
+        Write { family, op, ids: ["lost".into()].into() }
+    };
+    let large = write("large", format!("\"value of large.{}\"", " ".repeat(20_000)));
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![large]);
+    cluster.run(seconds(4));
+    (0..2).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let after = cluster.ledger().closed;
+    cluster.with_ledger(|ledger| {
+        (ledger.trims, ledger.is_idle) = (false, true);
+        ledger.extra_writes = vec![write("extra", "1".into())];
+    });
+    cluster.world.run_for(seconds(4));
+    corrupt(&mut cluster, 2, "large");
+    cluster.world.run_for(seconds(4));
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: after + seconds(1) }));
+    (0..2).for_each(|store| cluster.start(store));
+    cluster.world.run_for(seconds(8));
+    assert!(has_value(&mut cluster, "lost").unwrap(), "a write that one store could read is gone");
+}
+
 #[test]
 fn rule_210_a_discard_keeps_nothing_from_before_an_import_whose_record_is_lost() {
     let mut cluster = Cluster::new(1, 3, 3);
