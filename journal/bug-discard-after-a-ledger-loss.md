@@ -20,4 +20,6 @@ the lost request wrote only to the other id: every disk that is left is the same
 Only a fourth copy would help. Stores could keep such records in memory for a salvage to use, but the loss of a ledger's disks is apt to restart them. On the disk they would be a second log, with no bound while the ids stay lost,
 that settlements would have to count too. Neither was built.
 
+An independent check agreed that no recovery can mend it. The argument does not rule out those two designs, since the stores had been sent the write.
+
 The simulation now fails if a key lacks a record that any disk could still read, which [found another bug](bug-salvage-picks-the-worse-store.md).

@@ -41,12 +41,13 @@ The model was then made strict again, and what is given up is now held against e
 | Seeds | Cause |
 |---|---|
 | 9100434 and three more | [A salvage picked the worse store](../bug-salvage-picks-the-worse-store.md) |
-| 9100859, 9100940, 9103449, 9103666 | Open: [an id's keys all come from one store](../bug-salvage-picks-the-worse-store.md). The check now leaves those keys out |
+| 9100859, 9100940 | [An id's keys all came from one store](../bug-salvage-picks-the-worse-store.md). Since fixed, and judged again |
+| 9103449, 9103666 | Open: [a whole replica is preferred](../bug-salvage-picks-the-worse-store.md#what-is-left) to sound keys with more of a loss. The check leaves those keys out |
 | 9103508, 9103994, 9104450 | Sound rows in the span of a lost table or piece of index, which the guide says that the flag erases. The check now takes that span for damaged |
 | 9105213 | [Rows went past a loss unlisted](../bug-reread-past-an-unsettled-hole.md) |
 | 9104848 | The model did not know that an import's record can be lost like any other of its ledger's |
-| 9101282 | The inspector asked one store for 900 keys at once, and the last few waited for its disk for over their 30 ms |
-| 9103349 | An audit got no answer. It looks like [retries that starve a large read](../bug-retries-starve-a-large-read.md), but was not traced |
+| 9101282 | The inspector asked one store for 900 keys at once, and the last few waited for its disk for over their 30 ms. It now asks for 600 at a time, and with that alone the seed passes at c2581a6 |
+| 9103349 | An audit got no answer. [Retries starved a large read](../bug-retries-starve-a-large-read.md): stores were still being asked at snapshots 3 s old. With that fix alone the run is the same until 26 s, after the recovery, and passes |
 
 The series is young, so only its first six seeds are in `scripts/test`.
 

@@ -110,6 +110,8 @@ impl Simulation {
 
         // A store that is down while a loss is settled gives way to those that are up.
         let is_rough = self.random.one_in(3);
+        let has_blank_rows =
+            self.cluster.synced_rows(|_| true).iter().any(|it| it.stretch.through == Time::ZERO);
         let rows_of =
             |store| self.cluster.synced_rows(|node| node == store && !is_rough && !victims.contains(&node));
         let (rows, mut copies) =
@@ -158,7 +160,10 @@ impl Simulation {
                 return Err("a ledger asks for help".into());
             }
             // A range whose last replica is far behind waits for a better one, or for word that none will come.
-            let is_partial = |it: &Settlement| it.floor > Time(1) && !it.spans(|_| true).covers(Span::ALL);
+            // So does one whose last replica had yet to make its first fold.
+            let is_partial = |it: &Settlement| {
+                (it.floor > Time(1) || has_blank_rows) && !it.spans(|_| true).covers(Span::ALL)
+            };
             let waits = this.cluster.map().settlements.iter().any(is_partial);
             if this.now() > overdue && (loses_a_store || has_damage || waits) {
                 if loses_a_store || has_damage || brings_back {
