@@ -42,6 +42,8 @@ struct Pending {
     is_stored: bool,
     stage: Stage,
     deadline: Moment,
+    /// When this controller first knew it to have been carried out.
+    made: Option<Moment>,
 }
 
 impl Pending {
@@ -122,7 +124,17 @@ impl Desk {
         // Rule 84. It may have lain in a socket for long. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
         let (stage, deadline) = (Stage::Unread, if sent <= now { sent + PATIENCE } else { now });
-        self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
+        self.pending.push(Pending {
+            from,
+            id,
+            edit,
+            ticket,
+            code,
+            is_stored: false,
+            stage,
+            deadline,
+            made: None,
+        });
     }
 
     /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
@@ -230,17 +242,19 @@ impl Desk {
         chosen
     }
 
-    /// Answers those that are done or have waited too long.
+    /// Answers those that are done or have waited too long. `may_be_missed` is whether some gateway may still take
+    /// calls without a version that was made at that moment.
     pub fn poll(
         &mut self,
         map: &Arc<Map>,
         gateways_have: impl Fn(u64) -> bool,
         ledgers_have: impl Fn(u64) -> bool,
+        may_be_missed: impl Fn(u64, Moment) -> bool,
         trouble: Option<&str>,
         io: &mut dyn Io,
     ) {
         let now = io.now();
-        self.pending.retain(|pending| {
+        self.pending.retain_mut(|pending| {
             let late = now >= pending.deadline;
             let reply = match pending.stage {
                 // Rule 78.
@@ -249,6 +263,14 @@ impl Desk {
                         return true;
                     }
                     Err(Declined::NotNow("the ledgers have yet to note how much its feeds keep".into()))
+                }
+                // Rule 266.
+                Stage::Spreading(version)
+                    if matches!(pending.edit, Edit::RevokeKey { .. })
+                        && may_be_missed(version, *pending.made.get_or_insert(now))
+                        && !late =>
+                {
+                    return true;
                 }
                 Stage::Spreading(version) if late || gateways_have(version) => Ok(Reply::Done(map.clone())),
                 _ if late => Err(Declined::NotNow(format!(

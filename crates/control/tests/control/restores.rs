@@ -6,6 +6,7 @@ use wire::map::{AppKey, Map};
 use wire::message::admin::{Command, Declined, Edit};
 use wire::message::control::Control;
 use wire::{Message, Moment};
+use world::Fate;
 
 use crate::cluster::{Cluster, deploy, ms};
 use crate::commands::ticket;
@@ -95,6 +96,19 @@ fn a_revocation_waits_for_a_gateway_that_runs_though_the_map_does_not_list_it() 
     let began = cluster.world.now();
     revoke_first_key(&mut cluster);
     assert!(cluster.world.now() - began > ms(500), "it was done while that gateway had the key");
+}
+
+/// Such a gateway goes on taking calls by its old map, for as long as its lease lasts.
+#[test]
+fn rule_266_a_revocation_outwaits_the_lease_of_a_gateway_that_is_cut_off() {
+    let (mut cluster, before) = cluster_with_a_snapshot(0);
+    let gateway = cluster.gateways[1];
+    cluster
+        .world
+        .set_filter(move |it| if [it.from, it.to].contains(&gateway) { Fate::Break } else { Fate::Deliver });
+    let began = cluster.world.now();
+    revoke_first_key(&mut cluster);
+    assert!(cluster.world.now() - began > before.settings.lease, "that gateway may still take the key");
 }
 
 #[test]
