@@ -21,3 +21,5 @@ and the executor sends the same outcome again with that. The leader cannot raise
 
 **Cost.** `Verdict::KeepMore` is new. An append that meets a change of its `keep` is sent twice. A deploy of an app with feeds may fail while some ledger has no leader.
 A leader looks each append's feed up in a table, which was not measured.
+
+That check also made 127 deploys and rollbacks and 94 changes of settings in 70 s, on a real cluster whose nodes were frozen in turn. No request mixed two deploys' code, was applied twice or lost an entry.

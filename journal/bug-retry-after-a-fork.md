@@ -10,3 +10,6 @@ followed that branch [goes on from their rows](bug-fork-leaves-replicas-apart.md
 **Test.** `rule_264_a_key_from_before_the_end_of_a_fork_is_not_taken_as_new`.
 
 **Cost.** As after any loss, a new key that is dated before the recovery gets 410. That is so even if no store has kept anything of the other branch. No format changed.
+
+An independent check restored one snapshot four times on five machines, with up to two of them away, and with and without a gateway. `hence ledger recover` took about 3 s each time, its wait for
+the floors included. No fork was seen, and every key that had waited got 200.
