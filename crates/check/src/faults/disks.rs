@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread;
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -33,9 +34,9 @@ pub fn restore(folder: &Path) -> Result<()> {
 
 /// Mounts a file system in memory over the folder, with the same contents and little room for more.
 pub fn move_to_small_disk(folder: &Path) -> Result<()> {
-    back_up(folder)?;
-    let script = r#"mount -t tmpfs -o "size=$(($(du -sm "$0" | cut -f1) + 200))m" none "$0"
-                    cp -a "$1/." "$0"; rm -r "$1""#;
+    let script = r#"mv "$0" "$1"; mkdir "$0"
+                    mount -t tmpfs -o "size=$(($(du -sm "$1" | cut -f1) + 200))m" none "$0"
+                    cp -a --sparse=always "$1/." "$0"; rm -r "$1""#;
     output_of(Command::new("sh").args(["-ec", script]).arg(folder).arg(backup_of(folder))).map(drop)
 }
 
@@ -54,6 +55,14 @@ pub fn move_back(folder: &Path) -> Result<()> {
     back_up(folder)?;
     output_of(Command::new("umount").arg(folder))?;
     restore(folder)
+}
+
+/// Does the same to several folders side by side, so that their nodes are not down for longer than they need be.
+pub fn at_once(folders: &[PathBuf], change: fn(&Path) -> Result<()>) -> Result<()> {
+    thread::scope(|scope| {
+        let changes = Vec::from_iter(folders.iter().map(|folder| scope.spawn(move || change(folder))));
+        changes.into_iter().try_for_each(|change| change.join().expect("it does not panic"))
+    })
 }
 
 /// Flips a bit in about a third of the files.

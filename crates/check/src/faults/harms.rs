@@ -418,7 +418,7 @@ pub fn fill_all_disks(nemesis: &mut Nemesis) -> Result<()> {
     let folders: Vec<_> =
         victims.iter().map(|&victim| nemesis.cluster.nodes[victim].folder.clone()).collect();
     nemesis.kill(&victims);
-    folders.iter().try_for_each(|folder| disks::move_to_small_disk(folder))?;
+    disks::at_once(&folders, disks::move_to_small_disk)?;
     nemesis.cluster.start_the_dead()?;
     nemesis.hold();
     folders.iter().for_each(|folder| disks::fill(folder));
@@ -428,7 +428,7 @@ pub fn fill_all_disks(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.wait_for_service(nemesis.recording.now());
     let has_resumed = nemesis.clients.longest_wait() < Duration::from_secs(2);
     nemesis.kill(&victims);
-    folders.iter().try_for_each(|folder| disks::move_back(folder))?;
+    disks::at_once(&folders, disks::move_back)?;
     anyhow::ensure!(has_resumed, "writes did not resume when the disks had room again");
     explained
 }
