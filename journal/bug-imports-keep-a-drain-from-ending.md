@@ -4,8 +4,10 @@
 
 **Cause.** Former replicas stay until the others are synced a request's limit past the range's handover. Rule 60 moved every handover to the time of each import's record, so that moment never came.
 
-**Fix.** An import moves the handover only so far that they stay until its record is synced, which is all that rule 60 asks. That is so before the next import can begin.
+**Fix.** An import leaves the handover alone. While the map says that one is committed, former replicas also stay until the others are synced past its record, which is all that rule 60 asks. That is so before the next import can begin.
 
-**Test.** `former_replicas_stay_only_until_the_others_are_synced_past_an_imports_record`.
+**Test.** `rule_60_a_replica_that_is_leaving_stays_until_the_others_are_past_an_imports_record_and_no_longer`.
 
 **Cost.** None known. No message or format has changed.
+
+**What we got wrong.** A first fix moved the handover to a request's limit before the record. An operator who lowered that limit just then would have had former replicas let go too soon.

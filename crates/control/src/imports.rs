@@ -127,6 +127,12 @@ pub fn pins_ranges(map: &Map) -> bool {
     rules::holds(60) && map.import.as_ref().is_some_and(|import| import.phase == Phase::Committing)
 }
 
+/// The time of an import's record, until every replica is synced past it. Former replicas may be all that can supply it.
+pub fn unsynced_record(map: &Map) -> Option<Time> {
+    let Phase::Committed(time) = map.import.as_ref()?.phase else { return None };
+    rules::holds(60).then_some(time)
+}
+
 /// One controller's part in committing imports.
 #[derive(Default)]
 pub struct Committer {
@@ -208,11 +214,6 @@ impl Committer {
         };
         tracing::info!(app = %import.app, ?phase, "the import moves on");
         let mut draft = map.clone();
-        if let (Phase::Committed(time), true) = (phase, rules::holds(60)) {
-            // Former replicas stay for a request's limit past this. Any longer, and frequent imports would keep them for ever.
-            let handover = time - map.settings.request_limit;
-            draft.ranges.iter_mut().for_each(|range| range.handover = range.handover.max(handover));
-        }
         draft.import.as_mut()?.phase = phase;
         Some(draft)
     }
@@ -230,22 +231,4 @@ fn has_prepared(report: &Report, id: Time, span: Span) -> bool {
         let found = prepared.spans.get(prepared.spans.partition_point(|own| own.last < span.last));
         prepared.import == id && found.is_some_and(|own| own.first <= span.first)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// If they stayed any longer, the next import could come first, and a drain would never end.
-    #[test]
-    fn former_replicas_stay_only_until_the_others_are_synced_past_an_imports_record() {
-        let (id, time) = (Time(1 << 40), Time(1 << 41));
-        let mut map = crate::found([7; 32], Default::default(), 1, Vec::new());
-        map.ranges = vec![Range { leaving: vec![1], ..Range::new(Span::ALL, vec![2, 3, 4]) }];
-        let (app, name, families, ends) = Default::default();
-        map.import = Some(Import { id, app, name, families, ends, phase: Phase::Committing });
-        let committer = Committer { due: Moment(0), saved: Some((id, time)) };
-        let draft = committer.draft(&map, &Census::new(&map, Moment(0)), Moment(0)).unwrap();
-        assert_eq!(draft.ranges[0].handover + map.settings.request_limit, time);
-    }
 }

@@ -5,6 +5,7 @@ use wire::Space;
 use wire::map::{MIN_ZONES, Map, NodeId, Range};
 
 use super::sightings::Sightings;
+use crate::imports;
 
 /// Takes a range's moves as far as its stores' reports allow.
 pub fn settle(range: &mut Range, seen: &Sightings) {
@@ -26,7 +27,8 @@ pub fn settle(range: &mut Range, seen: &Sightings) {
     }
     // Rule 179: one that is leaving may have the most of a loss, and the others must then copy from it.
     let losses = seen.map.lost_records().map(|(_, loss)| loss.through);
-    let outstayed = Some(losses.fold(range.handover + seen.map.settings.request_limit, Time::max));
+    let awaited = losses.chain(imports::unsynced_record(seen.map));
+    let outstayed = Some(awaited.fold(range.handover + seen.map.settings.request_limit, Time::max));
     if range.replicas.iter().all(|&node| seen.durable(node, range) >= outstayed) {
         range.leaving.clear();
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lattice::{Place, Span};
+use wire::import::{Import, Phase};
 use wire::loss::Loss;
 use wire::map::{Epoch, Move, Node, Role};
 use wire::message::replicate::Stretch;
@@ -347,6 +348,21 @@ fn rule_9_trimming_waits_for_the_slowest_replica() {
         trim(map, &stores)
     });
     assert_eq!(trimmed, behind - model.map.settings.history);
+}
+
+#[test]
+fn rule_60_a_replica_that_is_leaving_stays_until_the_others_are_past_an_imports_record_and_no_longer() {
+    let mut model = Model::new(3, 3);
+    model.add(4, 0, true);
+    model.map.ranges[0].leaving.push(4);
+    let (app, name, families, ends) = Default::default();
+    let phase = Phase::Committed(model.now + 3 * ROUND);
+    model.map.import = Some(Import { id: model.now, app, name, families, ends, phase });
+    let stays = [(); 4].map(|()| {
+        model.round();
+        model.map.ranges[0].involves(4)
+    });
+    assert_eq!(stays, [true, true, false, false]);
 }
 
 /// It may have the most of the lost records. The others then give way, though their last reports call them whole.
