@@ -24,4 +24,6 @@ And a call that is under way now keeps its app from being idle. With a short `--
 
 **Tests.** `a_slot_leaves_the_machines_where_its_executors_die_young_freeze_or_hang` and `an_app_is_not_idle_while_a_call_is_under_way`.
 
-**What it cost.** A roll has one more field. Each bad machine that is tried still costs about 2 s if its executors die, 5 s if they hang, and 7 s if they freeze. An app may have a second executor started while the first is slow.
+**What it cost.** A roll has one more field. Each bad machine that is tried still costs about 2 s if its executors die, 5 s if they hang, and 4 s if they freeze. An app may have a second executor started while the first is slow.
+
+Freezing first cost 7 s, as for an executor that has worked, and two such machines took 15.04 s in all. One that has never been seen to work is now killed after two pings, a second apart, with no answer and no use of the CPU. The same run then took 10.9 s.

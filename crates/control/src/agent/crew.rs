@@ -34,11 +34,13 @@ const NOTICE: Duration = Duration::from_secs(1);
 /// A process that dies younger than this is not replaced until it would have been this old.
 const SHORTEST_LIFE: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(2);
-/// Once a ping has gone unanswered. If it is an app's only executor, the app is down meanwhile.
+/// Until a first ping is answered, and once one has not been. If it is an app's only executor, the app is down meanwhile.
 const PING_AGAIN: Duration = Duration::from_secs(1);
 /// Counted, not timed, so that an agent that was itself frozen blames nobody. An executor that
 /// uses CPU time may only be overloaded, and is given longer.
 const PINGS_UNTIL_FROZEN: u32 = 4;
+/// One that has never been seen to work has nothing to lose, and the next machine may be as bad.
+const PINGS_UNTIL_STILLBORN: u32 = 2;
 const PINGS_UNTIL_STUCK: u32 = 60;
 
 struct Executor {
@@ -257,7 +259,7 @@ impl Crew {
                     executor.is_proven |= executor.unanswered_pings > 0 && cpu > executor.cpu_at_ping;
                     executor.unanswered_pings += 1;
                     executor.cpu_at_ping = cpu;
-                    if executor.unanswered_pings > 1 { PING_AGAIN } else { PING_EVERY }
+                    if executor.unanswered_pings > 1 || !executor.is_proven { PING_AGAIN } else { PING_EVERY }
                 }
                 (Some(id), ..) => {
                     tracing::warn!("killing the executor at {address}, which does not respond");
@@ -281,6 +283,7 @@ impl Crew {
 
 impl Executor {
     fn seems_frozen(&self, cpu: Duration) -> bool {
-        self.unanswered_pings >= if cpu == self.cpu_at_ping { PINGS_UNTIL_FROZEN } else { PINGS_UNTIL_STUCK }
+        let if_still = if self.is_proven { PINGS_UNTIL_FROZEN } else { PINGS_UNTIL_STILLBORN };
+        self.unanswered_pings >= if cpu == self.cpu_at_ping { if_still } else { PINGS_UNTIL_STUCK }
     }
 }

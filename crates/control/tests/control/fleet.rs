@@ -175,8 +175,10 @@ fn a_dead_executor_is_replaced_without_a_controller_or_a_new_roster() {
 #[test]
 fn an_executor_that_neither_answers_nor_runs_is_replaced() {
     let mut cluster = Cluster::scaled(1, 1);
-    cluster.world.run_for(ms(10_000));
+    cluster.world.run_for(ms(5000));
     assert_eq!((cluster.running(), cluster.started()), (1, 2));
+    cluster.load(0.0, ms(5000));
+    assert_eq!((cluster.running(), cluster.started()), (1, 2), "its successor runs");
 }
 
 #[test]
@@ -291,7 +293,7 @@ fn ports_in_use_are_skipped_and_logs_are_read_once() {
 
 #[test]
 fn a_slot_leaves_the_machines_where_its_executors_die_young_freeze_or_hang() {
-    for (fault, limit) in [("dies", 5000), ("freezes", 15_000), ("hangs", 11_000)] {
+    for (fault, limit) in [("dies", 5000), ("freezes", 9000), ("hangs", 11_000)] {
         let mut cluster = Cluster::scaled(0, 0);
         cluster.launchers[..2]
             .iter()
