@@ -16,7 +16,7 @@ Later runs had a limit of 5 s, to get past this.
 9e98394 is [the fix](../bug-broken-agent-keeps-app-down.md). On 044fe25 the same run woke the app in all four forms, and the judge passed. But with executors frozen at once on two of three machines that took 15.04 s, so the script **failed** its limit of 15.
 
 **(c) With 880 machines in the map switched off, service returned 15.7 s after a restart of everything**, and six clients waited over the 15 s allowed. Nodes spent about 6 s waiting for etcd, whose logs held 490 MB.
-With 3,000 machines and short logs it took 14.9 and 10.5 s. That the rest is the controllers' 10 s of waiting for machines that they have not heard is an inference.
+With 3,000 machines and short logs it took 14.9 and 10.5 s. That the rest is the controllers' 10 s of waiting for machines that they have not heard was an inference, which [the fix](../bug-machines-that-are-off-delay-a-restart.md) bore out in part.
 
 ## `hence-check run` and `scenario`
 

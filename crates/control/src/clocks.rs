@@ -7,6 +7,8 @@ use wire::message::control::{DateBounds, Report};
 
 /// Wall clocks this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(60);
+/// Fewer machines than this may well have the same wrong date.
+const MIN_UNANIMOUS: usize = 3;
 /// A warning names no more machines than this.
 const MAX_NAMED: usize = 5;
 
@@ -38,6 +40,13 @@ impl<'a> Clocks<'a> {
     pub fn is_settled(&self) -> bool {
         let agreeing = self.0.iter().filter(|reading| distance(reading.date, self.median()) < AGREEMENT);
         self.0.iter().all(|reading| reading.date > Time::ZERO) || 2 * agreeing.count() > self.0.len()
+    }
+
+    /// The median of the clocks that have been heard, if there are several and they all agree.
+    pub fn unanimous(&self) -> Option<Time> {
+        let heard = &self.0[self.0.partition_point(|reading| reading.date == Time::ZERO)..];
+        let agree = distance(heard.first()?.date, heard.last()?.date) < AGREEMENT;
+        (agree && heard.len() >= MIN_UNANIMOUS).then(|| heard[(heard.len() - 1) / 2].date)
     }
 
     /// Reports how far the clocks are from each other and from `cluster_time`, if that is known.

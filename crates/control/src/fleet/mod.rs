@@ -121,6 +121,11 @@ impl Fleet {
         self.heartbeat + Duration::from_millis(150)
     }
 
+    /// How long a new controller waits to hear every agent: time for each one's regular roll. No app wakes meanwhile.
+    fn roll_call(&self) -> Duration {
+        2 * self.heartbeat + Duration::from_secs(1)
+    }
+
     /// Cut off from most controllers, it has likely missed calls, and another's plans.
     pub fn cut_off(&mut self, now: Moment) {
         self.apps.clear();
@@ -227,7 +232,7 @@ impl Fleet {
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
         let heard_all = map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
-        if now < self.recovered || (!heard_all && now < self.listening_since + self.silence()) {
+        if now < self.recovered || (!heard_all && now < self.listening_since + self.roll_call()) {
             return Vec::new();
         }
         // If every agent is silent, the fault is more likely here.

@@ -265,8 +265,7 @@ fn an_edit_of_the_settings_does_not_undo_one_that_it_has_not_seen() {
     assert_eq!(refusal, Err(Declined::Invalid(hence_control::SETTINGS_CHANGED.into())));
 }
 
-#[test]
-fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controllers_started() {
+fn restart_with_most_machines_off() -> Cluster {
     let mut cluster = Cluster::start();
     cluster.agents.into_iter().for_each(|host| cluster.world.kill(host));
     cluster.world.kill(cluster.world.host_of(cluster.gateways[1]));
@@ -274,7 +273,24 @@ fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controlle
         cluster.world.kill(cluster.controllers[index]);
         cluster.start_controller(index);
     }
+    cluster
+}
+
+#[test]
+fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controllers_started() {
+    let mut cluster = restart_with_most_machines_off();
     cluster.world.run_for(ms(12_000));
     let pulse = cluster.gateway(0).uplink.pulse();
     assert!(pulse.wall > world::GENESIS && pulse.date_bounds.is_some());
+}
+
+/// No gateway serves until there is a date.
+#[test]
+fn machines_that_are_off_hold_the_date_back_for_long_only_if_the_others_disagree() {
+    for error in [0, 7200] {
+        let mut cluster = restart_with_most_machines_off();
+        cluster.world.set_wall_error(cluster.controllers[2], error);
+        cluster.world.run_for(ms(4000));
+        assert_eq!(cluster.gateway(0).uplink.pulse().wall > causal::Time::ZERO, error == 0);
+    }
 }

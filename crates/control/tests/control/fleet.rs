@@ -1,12 +1,12 @@
 use std::time::Duration;
 
 use hence_control::Launcher;
-use wire::Peer;
-use wire::map::Manifest;
+use wire::map::{Manifest, Role};
 use wire::message::admin::{Command, Edit, Reply};
 use wire::message::control::{Control, Demand};
+use wire::{Address, Peer};
 
-use crate::cluster::{AGENT, CORES, Cluster, deploy, ms};
+use crate::cluster::{AGENT, CORES, Cluster, deploy, ms, node};
 
 impl Cluster {
     fn scaled(min: u32, max: u32) -> Cluster {
@@ -275,6 +275,24 @@ fn a_dead_agents_hundred_slots_are_filled_in_time_however_busy_the_others_are() 
         cluster.load(0.0, limit);
         assert_eq!((cluster.serving(), cluster.running()), (300, 300));
     }
+}
+
+/// A large map makes heartbeats rare, whether or not its machines are on.
+#[test]
+fn many_machines_that_are_off_do_not_keep_an_app_down_for_long_after_a_restart() {
+    let mut cluster = Cluster::scaled(1, 1);
+    for index in 0..250 {
+        let roles = [(Role::Agent, Address::from(([10, 9, 9, index], 1)))];
+        cluster.edit(0, Edit::Join(node(&format!("off-{index}"), &roles))).unwrap();
+    }
+    for index in 0..3 {
+        cluster.world.kill(cluster.controllers[index]);
+        cluster.world.kill(cluster.agents[index]);
+        cluster.start_controller(index);
+        cluster.start_agent(index);
+    }
+    cluster.load(0.0, ms(6000));
+    assert_eq!(cluster.running(), 1);
 }
 
 #[test]
