@@ -12,4 +12,5 @@ All three members of a ledger with 620 MB in each copy were killed a second apar
 **Tests.** `former_members_with_whole_copies_take_the_places_of_newcomers_that_are_still_copying` and `a_backup_that_returns_during_its_successors_copy_is_taken_back_unless_it_is_drained_or_full`.
 
 **Cost.** During a long copy the leader sends every other ledger node ten small messages a second. A node that keeps failing and returning can be taken back every 2 to 3 s until a copy is finished, and each failure pauses writes.
+One that was frozen seven times, 3.5 s apart, was taken back each time; the longest write took 0.54 s.
 The members may be in two zones until a later move. No message or format changed.
