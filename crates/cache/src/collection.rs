@@ -275,7 +275,8 @@ impl<'a> Collection<'a> {
         }
         for selector in selectors.unwrap_or_default() {
             match selector {
-                Selector::Element(name) => {
+                // A change names an element once for each of its ops.
+                Selector::Element(name) if held.get(name).is_none() => {
                     let Some(text) = self.element(name)? else { continue };
                     held.put(name, present(text.text(buffer)?));
                     known.as_mut()?.push(Stretch::only(name));

@@ -148,3 +148,38 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
     assert!(kept(10, 1_000_000) < 5);
     assert!(kept_in(512 << 20, 500, 200_000) < 250, "shorter feeds are copied without bound");
 }
+
+/// One record may have any number of ops on one element, and the element may be large.
+#[test]
+fn a_large_element_is_not_copied_for_each_op_of_a_change() {
+    let _turn = TURN.lock();
+    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    for kind in [Kind::Map, Kind::Set] {
+        let key = Key { family: Family::new("app", "catalogue", kind), id: "all".into() };
+        let put = |name: &str, digits| match kind {
+            Kind::Map => Op::AssignField(name.into(), Some("1".repeat(digits).as_str().into())),
+            _ => Op::Insert(name.into()),
+        };
+        // None of these inserts has seen another, so each member keeps them all.
+        let (mut cache, mut value) = (cache(64 << 20), Value::empty(kind));
+        for (time, name) in (2..2000).zip(["a", "b"].into_iter().cycle()) {
+            value.apply(&put(name, 10_000), &origin(time));
+        }
+        fill(&mut cache, &key, value.clone());
+        let mut change = Change::new(key.clone(), &put("c", 1), &origin(2000));
+        (0..5000).for_each(|op| change.push(&put(["a", "b"][op % 2], 1), &origin(2000)));
+        change.ops().for_each(|op| value.apply(op, &origin(2000)));
+
+        let before = ALLOCATIONS.get();
+        cache.advance(Time(2000), &[Arc::new(change)]);
+        let allocations = ALLOCATIONS.get() - before;
+        assert!(allocations < 1000, "a {kind:?} took {allocations} allocations");
+        let want = Want { key, selector: Selector::Page { after: None, limit: 10 } };
+        let elements = |value: &Value| match value {
+            Value::Set(set) => format!("{:?}", Vec::from_iter(set.page(None, 10))),
+            Value::Map(map) => format!("{:?}", Vec::from_iter(map.page(None, 10))),
+            _ => unreachable!(),
+        };
+        assert!(elements(&cache.share(&want, Time(2000)).unwrap().value) == elements(&value));
+    }
+}

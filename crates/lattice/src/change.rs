@@ -54,6 +54,6 @@ impl Change {
     }
 
     pub fn apply_to(&self, value: &mut Value) {
-        self.ops.iter().for_each(|(op, origin)| value.apply(op, origin));
+        value.apply_all(self.ops.iter().map(|(op, origin)| (op, origin)));
     }
 }

@@ -80,7 +80,7 @@ impl PackedMap {
         (found == name && self.gone_until(place) <= place).then_some((place, text))
     }
 
-    pub(crate) fn get(&self, name: &str) -> Option<&str> {
+    pub fn get(&self, name: &str) -> Option<&str> {
         self.added.get(name).map(|text| &**text).or_else(|| Some(self.find_in_base(name)?.1))
     }
 

@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Adds, Count, Elements, Feed, Json, Kind, Op, Origin, Text, Versions};
 
@@ -98,18 +99,32 @@ impl Value {
             (Value::Max(held), Op::Raise(number)) if held.is_none_or(|held| *number > held) => {
                 *held = Some(*number);
             }
-            (Value::Set(set), Op::Insert(member) | Op::Remove(member) | Op::RemoveSeen(member, _)) => {
-                Arc::make_mut(set).update(member, |adds| {
-                    let mut adds = adds.unwrap_or_default();
-                    adds.apply(op, origin);
-                    (!adds.is_empty()).then_some(adds)
-                })
-            }
+            (set @ Value::Set(_), _) => set.apply_all([(op, origin)]),
             (Value::Map(map), Op::AssignField(field, value)) => {
                 Arc::make_mut(map).update(field, |_| value.clone())
             }
             (Value::Feed(feed), Op::Append { entry, keep }) => feed.append(entry, *keep),
             _ => {}
+        }
+    }
+
+    /// Folds in the next ops. A member may have any number of inserts, so it is unpacked once for all of its ops.
+    pub fn apply_all<'a>(&mut self, ops: impl IntoIterator<Item = (&'a Op, &'a Origin)>) {
+        let Value::Set(set) = self else {
+            return ops.into_iter().for_each(|(op, origin)| self.apply(op, origin));
+        };
+        let by_member = ops.into_iter().filter_map(|(op, origin)| match op {
+            Op::Insert(member) | Op::Remove(member) | Op::RemoveSeen(member, _) => Some((member, op, origin)),
+            _ => None,
+        });
+        let mut by_member: SmallVec<[_; 2]> = by_member.collect();
+        by_member.sort_by_key(|&(member, ..)| member);
+        for ops in by_member.chunk_by(|a, b| a.0 == b.0) {
+            Arc::make_mut(set).update(ops[0].0, |adds| {
+                let mut adds = adds.unwrap_or_default();
+                ops.iter().for_each(|(_, op, origin)| adds.apply(op, origin));
+                (!adds.is_empty()).then_some(adds)
+            });
         }
     }
 
