@@ -18,6 +18,6 @@ by binary search whether it covers anything. Reads and folds of versions share o
 **An independent check** tried eleven other mutations of 150,000 to 300,000 ops on real processes (adds and removes in turn, distinct members,
 fields, versions, feeds, one id many times in a fan-out, `onlySeen`). None held up other reads for a second.
 
-**Another check found two more, in cache servers.** To apply a change, a cache copied an element once for each op that named it, so 200,000 puts to a field of 900 KB stopped the server for all apps.
+**Another check found two more, in cache servers.** To apply a change, a cache copied an element once for each op that named it, so 200,000 puts to a field of 900 KB stopped the server for all apps, for 10 s (now 0.2 s).
 And since elements are [kept packed](bug-large-map-rewritten-each-tick.md), each op on a member unpacked and packed all its inserts, which undid the binary search. An element is now copied once, and
 `Value::apply_all` unpacks a member once for all its ops. `a_large_element_is_not_copied_for_each_op_of_a_change` fails without either. A change's ops on a set are now sorted first; not measured.

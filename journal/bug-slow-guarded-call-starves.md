@@ -10,8 +10,20 @@ and it keeps that seniority across retries with the same key. The slow call then
 
 **Tests.** `a_slow_guarded_request_gets_its_turn_among_quick_ones` and `a_guard_is_not_kept_long_for_a_request_that_has_gone`.
 
-**Cost.** The quick calls wait while a slow one runs, as they would for a lock: they had 7,380 answers, and waited 149 ms at most. If the favoured request never comes back, its guard stands idle for twice as long as it
-had been losing, and 3 s at most. No message or format changed.
+**Cost.** The quick calls wait while a slow one runs, as they would for a lock: they had 7,380 answers, and waited 149 ms at most.
 
-**What is left.** A run of over 3 s can still lose (`known_issue_a_guarded_run_of_over_three_seconds_loses_to_quick_ones`). The leader cannot tell it from one that has gone, and to wait for the whole request limit
-would stall the guard for 30 s. Executors would have to say that they are still running, which was not tried.
+**An independent check found that this fix had brought two stalls.** It kept a guard for twice as long as its request had been losing, and 3 s at most. With 100 clients on one guard and a `Hence-Timeout` of 500 ms,
+the most senior request was always about to time out, so the guard stood idle for a second at a time: 136 to 247 answers in 6 s, against 1,650 with no turns. And a run of 4.5 s never won, but held up the others for over 2 s each time.
+With no timeouts, turns also cut those clients' answers in 5 s from about 1,700 to 200, as all who wait for a turn run again after it.
+
+**The second fix.** An attempt says how soon its executor will have run it again (`Attempt::rerun_within`): twice its run and 100 ms, or not at all if its request has no time for that. The guard is kept for that long, with no other bound.
+Those who wait are told `Verdict::GuardKept`, so their executors do not give up after 4 s. After a turn, quick requests race for ten times as long, up to 2 s.
+The run of 4.5 s then won. The 100 clients had 500 to 670 answers with no timeouts, and 830 to 950 with them, and never went 200 ms without one. All this was on three cores of a barely optimised build.
+
+**Its tests.** `so_does_one_that_runs_for_five_seconds`, `a_guard_is_not_kept_for_a_request_that_has_no_time_to_run_again`, `quick_requests_race_for_a_while_after_a_turn` and `an_attempt_waits_for_as_long_as_its_guard_is_kept_for_another`.
+
+**Its cost.** An attempt has a new field, and there is a new verdict; nothing on a disk changed. A guard that 100 clients fight over still serves only a third to a half as many as with no turns.
+A slow call may wait 2 s longer for its turn. If the client of a long run goes away in its turn, the guard stands idle for twice that run.
+
+**What is left.** A request is given a turn only at its second loss, or at a retry's first. So it needs time for three runs, or for two in a retry (`known_issue_a_guarded_run_of_over_half_its_time_loses_to_quick_ones`).
+To cure that, a guard would have to be taken before the first run, like a lock. That was not tried.

@@ -160,6 +160,7 @@ impl Committer {
             outcome: Outcome::Returned(Json::from("null")),
             barrier: true,
             only_asks: false,
+            rerun_within: None,
         });
         io.send(Peer::At(leader), Append::Submit { id: import.id.0, ledger: 0, attempt }.into());
         self.due = io.now() + SUBMIT_AGAIN;

@@ -319,6 +319,7 @@ impl Leases {
                 outcome: Outcome::Returned(Json::from("null")),
                 barrier: false,
                 only_asks: false,
+                rerun_within: None,
             });
             if let Some(leader) = map.leader(ledger) {
                 io.send(Peer::At(leader), Append::Submit { id: *id, ledger, attempt }.into());

@@ -55,17 +55,20 @@ impl Executor {
             writes.is_empty() || matches!(outcome, Outcome::Returned(_)),
             "a function that threw has writes"
         );
+        let now = io.now();
         let attempt = Arc::new(Attempt {
             claim: claim::claim(&self.app, key, job.scope.guard, &job.root.function, &job.root.arguments),
             guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
             view: job.scope.view.clone(),
             barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
             only_asks: retired.is_some(),
+            rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
+                .filter(|_| job.scope.guard.is_some()),
             writes,
             outcome,
         });
         // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
-        let (renamed, now) = (self.work.new_id(), io.now());
+        let renamed = self.work.new_id();
         let Some(mut job) = self.work.jobs.remove(&id) else { return };
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
@@ -196,6 +199,8 @@ impl Executor {
                 return self.commit(id, outcome, writes, io);
             }
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
+            // The ledger is up and in reach, so there is no cause to give up.
+            Verdict::GuardKept => return (*sent_to, *again, job.since) = (None, io.now() + SOON, io.now()),
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),

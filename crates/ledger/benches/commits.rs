@@ -163,6 +163,7 @@ fn submit(id: u64, claim: Claim, writes: Vec<Write>, leader: Address, io: &mut d
         outcome,
         barrier: false,
         only_asks: false,
+        rerun_within: None,
     };
     io.send(Peer::At(leader), Append::Submit { id, ledger: 0, attempt: Arc::new(attempt) }.into());
 }

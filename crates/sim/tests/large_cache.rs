@@ -141,6 +141,7 @@ impl Cluster {
                 outcome: Outcome::Returned("null".into()),
                 barrier: false,
                 only_asks: false,
+                rerun_within: None,
             });
             self.world.send(
                 self.executor,

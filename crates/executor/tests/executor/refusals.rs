@@ -155,6 +155,26 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
     assert!(matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Ok(_), .. }))));
 }
 
+#[test]
+fn an_attempt_waits_for_as_long_as_its_guard_is_kept_for_another() {
+    let io = &mut Outbox::default();
+    let app = "import { mutation } from 'hence'; export const pay = mutation({ guard: 'id' }, () => 1);";
+    let mut executor = start(app, Limits::default(), io);
+    let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO });
+    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
+    executor.poll(io);
+    let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    for _ in 0..100 {
+        io.now = io.now + Duration::from_millis(100);
+        executor.poll(io);
+        let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("it has given up") };
+        assert!(attempt.rerun_within.is_some());
+        let verdict = Append::Verdict { id, verdict: Verdict::GuardKept, commit_time: Duration::ZERO };
+        executor.receive(Peer::At(address(20)), verdict.into(), io);
+    }
+}
+
 /// An executor that has a large mutation and a small one, and has just learnt of their ledger.
 fn with_a_large_and_a_small_attempt(io: &mut Outbox) -> Executor {
     let app = "import { mutation } from 'hence';

@@ -13,8 +13,9 @@ use super::judge::Ruling;
 
 /// Until a request has been losing for this long, the quickest wins, as that serves the most.
 const STARVING: Duration = Duration::from_millis(250);
-/// A guard is kept for no longer than this, well within the time for which executors send an attempt again.
-const MAX_KEPT: Duration = Duration::from_secs(3);
+/// All who wait for a turn run again after it, so turns serve few. After one, quick requests race for so many times as long.
+const RACE_TO_TURN: u32 = 10;
+const LONGEST_RACE: Duration = Duration::from_secs(2);
 /// A request keeps its seniority for this long, across its client's retries.
 const REMEMBERED: Duration = Duration::from_secs(60);
 const MAX_LOSERS: usize = 1 << 16;
@@ -24,6 +25,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 struct Turn {
     key: u128,
     first_loss: Moment,
+    began: Moment,
     until: Moment,
 }
 
@@ -33,39 +35,43 @@ pub struct Contention {
     first_losses: SecretTable<u128, Moment>,
     /// By guard.
     turns: SecretTable<u128, Turn>,
+    free_until: SecretTable<u128, Moment>,
     next_sweep: Moment,
 }
 
 impl Contention {
-    /// Takes note of a ruling, and puts off an attempt whose guard is kept for another.
-    pub fn review(&mut self, attempt: &Attempt, ruling: Ruling, now: Moment) -> Ruling {
+    /// Takes note of a ruling, and puts off an attempt whose guard is kept for another. A verdict may wait for a
+    /// `round` before it is sent, and the next attempt for another before it is judged.
+    pub fn review(&mut self, attempt: &Attempt, ruling: Ruling, round: Duration, now: Moment) -> Ruling {
         let (Some(guard), key) = (attempt.guard, attempt.claim.key) else { return ruling };
         match ruling {
             Ruling::Now(Verdict::Behind(_)) | Ruling::OnceSaved(Verdict::Behind(_)) => {
-                self.lost(guard, key, now)
+                self.lost(guard, key, attempt.rerun_within.map(|time| now + time + 2 * round), now)
             }
-            Ruling::Accept if !self.admits(guard, key, now) => return Ruling::Now(Verdict::NotNow),
+            Ruling::Accept if !self.admits(guard, key, now) => return Ruling::Now(Verdict::GuardKept),
             _ => {}
         }
         ruling
     }
 
-    /// Notes that an attempt must run again. Its run took no longer than it has been losing, and is given twice that.
-    fn lost(&mut self, guard: u128, key: u128, now: Moment) {
+    /// Notes that an attempt must run again, and by when it will have. A guard that waited for a request that is about to
+    /// time out would stand idle, and under load the most senior always is.
+    fn lost(&mut self, guard: u128, key: u128, back_by: Option<Moment>, now: Moment) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.first_losses.retain(|_, first| now.since(*first) < REMEMBERED);
             self.turns.retain(|_, turn| now < turn.until);
+            self.free_until.retain(|_, until| now < *until);
         }
         if self.first_losses.len() < MAX_LOSERS {
             self.first_losses.entry(key).or_insert(now);
         }
-        let Some(&first_loss) = self.first_losses.get(&key) else { return };
+        let Some((&first_loss, until)) = self.first_losses.get(&key).zip(back_by) else { return };
         let is_senior =
             self.turns.get(&guard).is_none_or(|turn| now >= turn.until || first_loss <= turn.first_loss);
-        if is_senior && now.since(first_loss) >= STARVING {
-            let until = now + MAX_KEPT.min(2 * now.since(first_loss));
-            self.turns.insert(guard, Turn { key, first_loss, until });
+        let is_free = self.free_until.get(&guard).is_some_and(|&free_until| until < free_until);
+        if is_senior && !is_free && now.since(first_loss) >= STARVING {
+            self.turns.insert(guard, Turn { key, first_loss, began: now, until });
         }
     }
 
@@ -73,7 +79,9 @@ impl Contention {
     fn admits(&mut self, guard: u128, key: u128, now: Moment) -> bool {
         let is_admitted = self.turns.get(&guard).is_none_or(|turn| turn.key == key || now >= turn.until);
         if is_admitted {
-            self.turns.remove(&guard);
+            if let Some(turn) = self.turns.remove(&guard) {
+                self.free_until.insert(guard, now + LONGEST_RACE.min(RACE_TO_TURN * now.since(turn.began)));
+            }
             self.first_losses.remove(&key);
         }
         is_admitted

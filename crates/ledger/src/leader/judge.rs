@@ -142,6 +142,7 @@ impl PendingBatch {
             outcome: Outcome::Returned("null".into()),
             barrier: false,
             only_asks: false,
+            rerun_within: None,
         };
         self.accept(attempt, stamp);
     }

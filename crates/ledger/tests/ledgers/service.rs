@@ -53,18 +53,20 @@ fn contend(steps_of_the_slowest: u32, runs_of_the_slowest: usize, steps: u32) ->
     let mut requests =
         [(100, 1, usize::MAX), (2, 5, usize::MAX), (1, steps_of_the_slowest, runs_of_the_slowest)]
             .map(|(key, steps, runs)| (key, steps, runs, View::default()));
-    let mut ask_once = |key, view: &View| {
-        let attempt = Attempt { guard: Some(7), view: view.clone(), ..script.attempt(key) };
+    let mut ask_once = |key, steps, view: &View| {
+        let run = steps * millis(20);
+        let rerun_within = Attempt::time_to_rerun(run, millis(30_000) - run);
+        let attempt = Attempt { guard: Some(7), view: view.clone(), rerun_within, ..script.attempt(key) };
         script.submit(script.members()[0], attempt);
         script.wait(millis(10));
         script.verdicts().pop().expect("it has been judged")
     };
     let mut saved = Vec::new();
     for step in 1..=steps {
-        for (key, _, runs, view) in requests.iter_mut().filter(|it| step % it.1 == 0 && it.2 > 0) {
-            let mut verdict = ask_once(*key, view);
+        for (key, steps, runs, view) in requests.iter_mut().filter(|it| step % it.1 == 0 && it.2 > 0) {
+            let mut verdict = ask_once(*key, *steps, view);
             if let (Verdict::Behind(token), 100..) = (&verdict, *key) {
-                verdict = ask_once(*key, token);
+                verdict = ask_once(*key, *steps, token);
             }
             match verdict {
                 Verdict::Saved(_) => {
@@ -86,9 +88,48 @@ fn a_slow_guarded_request_gets_its_turn_among_quick_ones() {
 }
 
 #[test]
-#[should_panic(expected = "it never gets its turn")]
-fn known_issue_a_guarded_run_of_over_three_seconds_loses_to_quick_ones() {
+fn so_does_one_that_runs_for_five_seconds() {
     assert!(contend(250, usize::MAX, 1500).contains(&1), "it never gets its turn");
+}
+
+#[test]
+#[should_panic(expected = "it never gets its turn")]
+fn known_issue_a_guarded_run_of_over_half_its_time_loses_to_quick_ones() {
+    assert!(contend(800, usize::MAX, 2400).contains(&1), "it never gets its turn");
+}
+
+/// Sends the attempt of a run of 10 ms, and returns the view with which to run again if it loses.
+fn race(script: &mut Script, key: u64, view: View, time_left: u64) -> Result<(), View> {
+    let rerun_within = Attempt::time_to_rerun(millis(10), millis(time_left));
+    let attempt = Attempt { guard: Some(7), view, rerun_within, ..script.attempt(key) };
+    match script.ask(attempt) {
+        Verdict::Saved(_) => Ok(()),
+        Verdict::Behind(view) => Err(view),
+        other => panic!("request {key} got {other:?}"),
+    }
+}
+
+#[test]
+fn a_guard_is_not_kept_for_a_request_that_has_no_time_to_run_again() {
+    let script = &mut Script::new(3, Tuning::default());
+    race(script, 1, View::default(), 20).unwrap();
+    race(script, 2, View::default(), 20).unwrap_err();
+    script.wait(millis(2000));
+    let view = race(script, 2, View::default(), 20).unwrap_err();
+    race(script, 3, view, 20).unwrap();
+}
+
+#[test]
+fn quick_requests_race_for_a_while_after_a_turn() {
+    let script = &mut Script::new(3, Tuning::default());
+    race(script, 1, View::default(), 9000).unwrap();
+    (2..4).for_each(|key| _ = race(script, key, View::default(), 9000).unwrap_err());
+    script.wait(millis(300));
+    let view = race(script, 2, View::default(), 9000).unwrap_err();
+    script.wait(millis(50));
+    race(script, 2, view, 9000).unwrap();
+    let view = race(script, 3, View::default(), 9000).unwrap_err();
+    race(script, 4, view, 9000).unwrap();
 }
 
 #[test]

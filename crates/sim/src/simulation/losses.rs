@@ -335,6 +335,7 @@ impl Simulation {
             outcome: Outcome::Returned("null".into()),
             barrier: true,
             only_asks: false,
+            rerun_within: None,
         });
         let time = |answer| match answer {
             Message::Append(Append::Verdict { id: its, verdict, .. }) if its == id => match verdict {

@@ -123,6 +123,7 @@ impl Cluster {
             outcome: Outcome::Returned("null".into()),
             barrier: false,
             only_asks: false,
+            rerun_within: None,
         });
         self.world.send(self.executor, self.leader, Append::Submit { id: 0, ledger: 0, attempt });
         self.answer(|message| match message {

@@ -41,9 +41,18 @@ pub struct Attempt {
     pub barrier: bool,
     /// Nothing was run, and nothing is to be saved. It only asks for an earlier attempt's outcome.
     pub only_asks: bool,
+    /// If it is behind its guard, how soon its request's next attempt will come, if one will.
+    pub rerun_within: Option<Duration>,
 }
 
 impl Attempt {
+    /// The time to allow for repeating a run, unless its request would end first.
+    pub fn time_to_rerun(run: Duration, time_left: Duration) -> Option<Duration> {
+        /// For the verdict's way back, and the record that it names.
+        const SLACK: Duration = Duration::from_millis(100);
+        (run + SLACK < time_left).then(|| time_left.min(2 * run + SLACK))
+    }
+
     /// Whether it is a controller's, which grants no lease until it is saved. No client's key is `Unknown`.
     pub fn is_probe(&self) -> bool {
         self.writes.is_empty() && self.claim.issued == Issued::Unknown
@@ -101,6 +110,8 @@ pub enum Verdict {
     KeepMore(BTreeMap<Family, u64>),
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,
-    /// This node does not lead the ledger, or not yet, or has too much in flight, or keeps the guard for another. Send it again.
+    /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
     NotNow,
+    /// The guard is kept for another request, which may take long. Send it again.
+    GuardKept,
 }
