@@ -4,7 +4,10 @@
 
 mod json;
 
+use std::collections::BTreeMap;
+
 use causal::{Session, Signer, Stamp, Time, View};
+use lattice::{Adds, Elements, PackedMap};
 use wire::codec;
 use wire::map::Map;
 use wire::message::invoke::Bundle;
@@ -16,7 +19,7 @@ pub struct Target {
     pub examples: &'static [&'static [u8]],
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     Target {
         name: "http",
         run: http,
@@ -28,6 +31,11 @@ pub const TARGETS: [Target; 7] = [
     },
     Target { name: "token", run: token, examples: &[b"AQAAAAAAAAABAAAAAAAAAAAAAAAA, AQ==,", &[0x7f; 160]] },
     Target { name: "wire", run: wire, examples: &[&[0; 80], &[1; 200], &[2; 300]] },
+    Target {
+        name: "elements",
+        run: elements,
+        examples: &["\x13\0\x01x\x01a\x01y\x02b\0\x01z\x02é\x03€a|c1|é|€€|b\0".as_bytes()],
+    },
     Target {
         name: "ledger",
         run: ledger,
@@ -88,6 +96,31 @@ fn wire(input: &[u8]) {
     };
     if let Some(frame) = pass_on(&[&(input.len() as u32).to_le_bytes(), input].concat()) {
         assert_eq!(pass_on(&frame), Some(frame));
+    }
+}
+
+/// Whatever is taken for a set's or a map's elements then behaves as a tree does, as names are put, taken away and merged.
+fn elements(input: &[u8]) {
+    fn pairs(map: &PackedMap, after: Option<&str>) -> BTreeMap<String, String> {
+        let all = Elements::<Adds>::within(map.clone(), None, None);
+        let page = Vec::from_iter(all.page(after, u32::MAX));
+        assert!(page.is_sorted_by(|a, b| a.0 < b.0));
+        assert!(page.iter().all(|&(name, text)| all.get(name) == Some(text) && all.element(name).is_some()));
+        page.into_iter().map(|(name, text)| (name.into(), text.into())).collect()
+    }
+    let Ok((mut map, rest)) = postcard::take_from_bytes::<PackedMap>(input) else { return };
+    let mut tree = pairs(&map, None);
+    for name in String::from_utf8_lossy(rest).split('|') {
+        if tree.remove(name).is_some() {
+            map.put(name, None);
+        } else {
+            tree.insert(name.into(), "1".into());
+            let others = tree.iter().filter(|(other, _)| other.as_str() >= name);
+            map.append(others.map(|(name, text)| (name, text.as_str())).collect());
+        }
+        let sent = postcard::from_bytes(&postcard::to_stdvec(&map).unwrap()).unwrap();
+        assert_eq!(pairs(&sent, None), tree);
+        assert!(pairs(&map, Some(name)).iter().eq(tree.iter().filter(|(other, _)| other.as_str() > name)));
     }
 }
 
