@@ -70,8 +70,8 @@ impl Import {
             let id = import.with_context(|| format!("no import into {app} is under way"))?.id;
             ensure!(
                 !may_be_committed(&status, id),
-                "stores have prepared the import, and only the ledgers know whether it was committed: \
-                 see `hence status`, and try again once they are back"
+                "it may be too late to abort the import, as it may have been committed: bring back the ledgers \
+                 and stores that are down, and see `hence status`"
             );
             cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
             print(format!("Aborted the import into {app}; nothing of it was applied"));
@@ -138,7 +138,9 @@ impl Import {
 /// Whether the import may have a record that the map does not know of, as after a restore of the registry.
 fn may_be_committed(status: &Status, id: Time) -> bool {
     let mut votes = status.roles.iter().filter_map(|role| role.report.prepared.as_ref());
-    status.frontier == Time::ZERO && votes.any(|vote| vote.import == id && !vote.spans.is_empty())
+    let mut taken_in = status.roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
+    let is_prepared = votes.any(|vote| vote.import == id && !vote.spans.is_empty());
+    taken_in.any(|import| import.id == id) || (is_prepared && status.frontier == Time::ZERO)
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.
@@ -293,7 +295,7 @@ impl Text {
 #[cfg(test)]
 mod tests {
     use lattice::Span;
-    use wire::message::control::Prepared;
+    use wire::message::control::{Imported, Prepared};
 
     use super::*;
     use crate::cluster::tests::status_with_store;
@@ -307,5 +309,8 @@ mod tests {
         assert!(may_be_committed(&status, id));
         status.frontier = Time(2000);
         assert!(!may_be_committed(&status, id));
+        status.roles[0].report.missing.as_mut().unwrap().last_import =
+            Some(Imported { id, time: Time(1500) });
+        assert!(may_be_committed(&status, id));
     }
 }

@@ -212,3 +212,14 @@ fn a_store_keeps_an_aborted_import_until_no_record_of_it_can_come() {
         assert_eq!(cluster.problems(), [""; 0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the aborted import shows")]
+fn known_issue_an_import_that_is_aborted_after_a_restore_may_show() {
+    let (mut cluster, id) = restored_to(Phase::Aborted);
+    cluster.with_ledger(|ledger| (ledger.stalled, ledger.extra_writes) = (false, vec![Write::import(id)]));
+    cluster.run(seconds(6));
+    let roles = cluster.status().roles;
+    let mut taken_in = roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
+    assert!(taken_in.all(|import| import.id != id), "the aborted import shows");
+}
