@@ -20,7 +20,7 @@ Trying that showed three ways in which a repair made a store count as full, so t
 A test with random errors then found that copies could starve the rereader. They took every span before it, filled the disk, were dropped and began again, though the rows could by then be read.
 Once a copy has found no room, copies now wait for one whole round of rereads. A reread also no longer leaves out what is being copied, and is no larger than half of the free space.
 
-Other seeds showed two ways in which a repair never ended. A store over 75% full copied nothing, so one bad value cost it that range for good. It now makes a copy that will leave it under 90%
+Other seeds showed two ways in which a repair never ended. A store over 75% full copied nothing, so one bad value cost it that range for good. It now [copies up to 90%](bug-repairs-stall-on-full-stores.md)
 (`a_full_store_repairs_a_damaged_value`). And where copies had used the disk's last bytes, a reread that could not be written forgot what it had failed to read, so the timer never ran
 (`a_repair_that_has_used_all_the_room_still_drops_the_damaged_rows`).
 
@@ -29,6 +29,8 @@ Other seeds showed two ways in which a repair never ended. A store over 75% full
 `a_crowded_store_drops_no_rows_for_a_copy_that_never_comes` and `a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full`.
 
 **Cost.** Where the damage is lasting and a copy does not fit beside it, the repair ends up to `--repair-after-s` and two seconds later. A store with unreadable rows syncs one small file in each try. Not measured.
+
+An independent check found that the report of 70% also hid a store that was full of sound rows, and [three more ways](bug-repairs-stall-on-full-stores.md) in which a repair never ended. Those are fixed.
 
 **Still open.** Some files fail for `--repair-after-s` while the disk reads others, their copy does not fit, and they come back just as the two other replicas are lost:
 `known_issue_a_long_loss_of_some_files_…`. Up to the drop, the store sees just what it would if the files were gone for good. Then a repair must reuse their room, since files of blobs

@@ -305,6 +305,7 @@ impl Store {
         let next = next.min(self.scrub.poll(engine, &mut self.workers, now));
         let pressure = Pressure {
             share: space.map_or(0.0, wire::Space::share),
+            taken: self.space.taken(),
             is_crowded: self.compactor.is_behind(engine),
         };
         let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));

@@ -1,5 +1,5 @@
 //! How full the store's disk is. Placement goes by this, and so does the store: one that is full
-//! copies only what is damaged, and sweeps out ranges that have left before it does anything else.
+//! copies only what it lacks as a replica, and sweeps out ranges that have left before it does anything else.
 //!
 //! Something else may fill the disk at any time. A write that does not fit is dropped and tried
 //! again, and the store answers meanwhile from its rows and the records in memory.
@@ -24,20 +24,26 @@ pub struct Measurement {
     /// The bytes of the files that were in use, and those that were free.
     files: u64,
     free: u64,
-    has_set_aside_files: bool,
+    /// The bytes of all files, if some were kept for rows that are set aside.
+    with_set_aside: Option<u64>,
 }
 
 impl Measurement {
     fn of(engine: &Engine) -> Result<Measurement> {
         let version = engine.version();
-        let has_set_aside_files = !version.set_aside_files().is_empty();
-        Ok(Measurement { files: version.file_bytes, free: engine.free_bytes()?, has_set_aside_files })
+        let with_set_aside = (!version.set_aside_files().is_empty()).then(|| engine.folder_bytes());
+        Ok(Measurement { files: version.file_bytes, free: engine.free_bytes()?, with_set_aside })
     }
 
     /// What the files in use could grow to, now that they take `files`. Those that were set aside come back into use
     /// without taking any of what was free.
     fn capacity(self, files: u64) -> u64 {
-        self.free + if self.has_set_aside_files { self.files.max(files) } else { self.files }
+        self.free + if self.with_set_aside.is_some() { self.files.max(files) } else { self.files }
+    }
+
+    /// The bytes that are left out of that capacity, for files that are set aside and copies that will replace them.
+    fn set_aside(self, files: u64) -> u64 {
+        self.with_set_aside.map_or(0, |all| all.saturating_sub(self.files.max(files)))
     }
 }
 
@@ -47,6 +53,8 @@ pub struct DiskSpace {
     measurement: Option<Measurement>,
     due: Moment,
     space: Option<Space>,
+    /// See [`Measurement::set_aside`].
+    set_aside: u64,
 }
 
 impl DiskSpace {
@@ -82,6 +90,7 @@ impl DiskSpace {
     pub fn update(&mut self, replica: Option<&Replica>, settings: &Settings) -> Option<Space> {
         let used = replica.map_or(0, Replica::used_bytes);
         let files = replica.map_or(0, |replica| replica.engine().version().file_bytes);
+        self.set_aside = self.measurement?.set_aside(files);
         let mut capacity = self.measurement?.capacity(files).saturating_sub(settings.disk_reserve_bytes);
         if settings.store_disk_bytes > 0 {
             capacity = capacity.min(settings.store_disk_bytes);
@@ -94,6 +103,14 @@ impl DiskSpace {
         self.space
     }
 
+    /// The share of its room that is taken, if files that are set aside count as used.
+    pub fn taken(&self) -> f64 {
+        self.space.map_or(0.0, |space| {
+            Space { used: space.used + self.set_aside, capacity: space.capacity + self.set_aside, ..space }
+                .share()
+        })
+    }
+
     fn set(&mut self, space: Space) {
         let Space { used, capacity, .. } = space;
         match (self.space.replace(space).is_some_and(Space::is_full), space.is_full()) {
@@ -104,12 +121,15 @@ impl DiskSpace {
     }
 
     /// Adds the disk's state to a heartbeat. A store that `may_make_room` asks for no more ranges, but does not count as
-    /// full, which would have the cluster refuse writes during its repair.
+    /// full if only files that are set aside make it so. That would have the cluster refuse writes during its repair.
     pub fn report(&self, report: &mut Report, may_make_room: bool) {
-        report.space = self.space.map(|space| match may_make_room && space.is_full() {
-            true => Space { capacity: (space.used as f64 / Space::COPY_LIMIT) as u64, ..space },
-            false => space,
-        });
+        let would_have_room =
+            |space: Space| !Space { capacity: space.capacity + self.set_aside, ..space }.is_full();
+        report.space =
+            self.space.map(|space| match may_make_room && space.is_full() && would_have_room(space) {
+                true => Space { capacity: (space.used as f64 / Space::COPY_LIMIT) as u64, ..space },
+                false => space,
+            });
         if let Some(space) = self.space {
             report.gauges.push(("disk_capacity_bytes".into(), space.capacity as f64));
             report.gauges.push(("disk_used_ratio".into(), space.share()));

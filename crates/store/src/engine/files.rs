@@ -55,6 +55,9 @@ pub trait Folder: Send + Sync {
     /// The bytes that are free on its file system.
     fn free_bytes(&self) -> Result<u64>;
 
+    /// The bytes of all its files.
+    fn bytes(&self) -> u64;
+
     /// Whether any folder that [`Disk::set_aside`] kept has yet to be removed.
     fn has_set_aside(&self) -> bool;
 

@@ -333,12 +333,6 @@ impl MemoryFolder {
         Ok(())
     }
 
-    fn bytes(&self) -> u64 {
-        let directory = lock(&self.directory);
-        let data = directory.names().iter().filter(|(name, _)| file_number(name).is_some());
-        data.map(|(_, file)| lock(file).bytes.len() as u64).sum()
-    }
-
     /// The manifest is not counted, as on a real disk the ballast makes room for it.
     fn account(&self) {
         lock(&self.device).volume.set_used("store", self.bytes());
@@ -418,6 +412,12 @@ impl Folder for MemoryFolder {
 
     fn free_bytes(&self) -> Result<u64> {
         Ok(lock(&self.device).volume.free().max(0) as u64)
+    }
+
+    fn bytes(&self) -> u64 {
+        let directory = lock(&self.directory);
+        let data = directory.names().iter().filter(|(name, _)| file_number(name).is_some());
+        data.map(|(_, file)| lock(file).bytes.len() as u64).sum()
     }
 
     fn has_set_aside(&self) -> bool {

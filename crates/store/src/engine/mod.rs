@@ -295,6 +295,11 @@ impl Engine {
         self.shared.next_number()
     }
 
+    /// The bytes of all the files in its folder, whether or not they are in use.
+    pub fn folder_bytes(&self) -> u64 {
+        self.shared.folder.bytes()
+    }
+
     /// The bytes that are free on its disk.
     pub fn free_bytes(&self) -> Result<u64> {
         self.shared.folder.free_bytes()

@@ -64,10 +64,14 @@ fn read_errors_on_every_store_need_no_room_for_a_second_copy() {
 fn crowded_without_copies() -> Cluster {
     let mut cluster = with_large_values(70);
     cluster.set(Settings { repair_after: seconds(5), ..cluster.map().settings });
+    block_copies(&mut cluster);
+    cluster
+}
+
+fn block_copies(cluster: &mut Cluster) {
     cluster
         .world
         .set_filter(|it| if matches!(it.message, Message::Survey(_)) { Fate::Break } else { Fate::Deliver });
-    cluster
 }
 
 /// Whether a crowded store's rows outlast a read error of this length. The other two are whole meanwhile, and are then lost.
@@ -367,34 +371,79 @@ fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
     assert_whole(&mut cluster);
 }
 
-/// The store that had most of the loss loses its disk, earlier or later in the others' copies.
+/// The store that had most of the loss loses its disk, up to so many tenths of a second into the others' copies.
+fn lose_the_source_of_the_copies(mut cluster: Cluster, tenths: u32) {
+    cluster.limit_copies(200_000);
+    let mut cluster = after_a_loss(cluster);
+    let has_dropped = |(_, disk): &(_, MemoryDisk)| {
+        let version = open(&disk.fork()).version();
+        version.set_aside.iter().any(|it| it.standing.is_disputed() && it.base.is_none())
+    };
+    for _ in 0..tenths {
+        if !cluster.stores[1..].iter().all(has_dropped) {
+            cluster.world.run_for(Duration::from_millis(100));
+        }
+    }
+    restart(&mut cluster, 0, MemoryDisk::wipe);
+    cluster.world.run_for(seconds(8));
+    recover(&mut cluster);
+    cluster.world.run_for(seconds(4));
+    let family = lattice::Family::new("test", "large", Kind::Register);
+    let is_kept =
+        |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
+    assert!((0..100).all(is_kept), "a key that two disks had is gone after {tenths}");
+    cluster.limit_copies(0);
+    cluster.run(seconds(15));
+    assert_whole(&mut cluster);
+}
+
 #[test]
 fn rule_144_full_stores_take_turns_to_drop_their_older_rows() {
     for tenths in [20, 50, 100, 150] {
-        let mut cluster = with_large_values(85);
-        cluster.limit_copies(200_000);
-        let mut cluster = after_a_loss(cluster);
-        let has_dropped = |(_, disk): &(_, MemoryDisk)| {
-            let version = open(&disk.fork()).version();
-            version.set_aside.iter().any(|it| it.standing.is_disputed() && it.base.is_none())
-        };
-        for _ in 0..tenths {
-            if !cluster.stores[1..].iter().all(has_dropped) {
-                cluster.world.run_for(Duration::from_millis(100));
-            }
-        }
-        restart(&mut cluster, 0, MemoryDisk::wipe);
-        cluster.world.run_for(seconds(8));
-        recover(&mut cluster);
-        cluster.world.run_for(seconds(4));
-        let family = lattice::Family::new("test", "large", Kind::Register);
-        let is_kept =
-            |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
-        assert!((0..100).all(is_kept), "a key that two disks had is gone after {tenths}");
-        cluster.limit_copies(0);
+        lose_the_source_of_the_copies(with_large_values(85), tenths);
+    }
+}
+
+#[test]
+fn rule_221_a_store_that_waits_for_its_turn_keeps_room_to_read_its_rows_again() {
+    for seed in super::faults::seeds(10) {
+        println!("seed {seed}");
+        lose_the_source_of_the_copies(filled(Cluster::new(seed, 3, 3), 85), 50);
+    }
+}
+
+/// A few large values make some spans much heavier than others, so their width does not say whether a repair will fit.
+#[test]
+fn a_repair_that_fits_is_not_given_up_on_the_way() {
+    for seed in super::faults::seeds(10) {
+        println!("seed {seed}");
+        let mut cluster = after_a_loss(filled(Cluster::new(seed, 3, 3), 87));
         cluster.run(seconds(15));
         assert_whole(&mut cluster);
     }
+}
+
+#[test]
+fn a_replica_that_has_lost_its_disk_copies_all_of_its_ranges_though_that_fills_it() {
+    for seed in super::faults::seeds(7) {
+        println!("seed {seed}");
+        let mut cluster = filled(Cluster::new(seed, 3, 3), 85);
+        cluster.limit_copies(200_000);
+        restart(&mut cluster, 0, MemoryDisk::wipe);
+        cluster.run(seconds(20));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_store_that_is_full_of_sound_rows_says_so_while_it_waits_for_a_repair() {
+    let mut cluster = with_large_values(80);
+    block_copies(&mut cluster);
+    corrupt(&mut cluster, 0, "last");
+    cluster.run(seconds(5));
+    let status = cluster.status();
+    let spaces = Vec::from_iter(status.roles.iter().filter_map(|it| it.report.space));
+    assert!(spaces.len() == 3 && spaces.iter().all(|it| it.is_full()), "{spaces:?}");
 }
 
 #[test]

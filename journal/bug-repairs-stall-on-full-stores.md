@@ -1,0 +1,19 @@
+# Repairs stalled on stores that were 75% to 90% full
+
+**How it showed.** The tests of full stores passed with their own seeds, and failed with a third of all others. After a ledger's loss, or a disk's, some ranges had two copies or one for good.
+In one run, the last copy of a third of the keys could not be salvaged, though it was sound.
+
+**Causes.**
+
+- A full store guessed from the width of its damaged spans whether their copy would fit. A few large values made the guess too high, and nothing ever changed it.
+- A full store copied only spans that were noted as damaged. So a replica that had lost its disk stopped at 75%, unless one installment took it past that.
+- A store that waited for its turn to drop older rows (rule 144) filled nearly all of its free space with copies. When those rows were then chosen, it had no room to write their tables again.
+- A store with any damage reported 70% in place of its share, even if it was full of sound rows.
+
+**Fix** (rule 221). The guess is gone. A full store copies whatever it lacks of the ranges of which it is a replica, until its folder takes 90% of its room, files that are set aside included.
+It reports 70% only if those files are what makes it full.
+
+**Tests.** `a_repair_that_fits_is_not_given_up_on_the_way`, `a_replica_that_has_lost_its_disk_copies_all_of_its_ranges_though_that_fills_it`,
+`rule_221_…` and `a_store_that_is_full_of_sound_rows_says_so_while_it_waits_for_a_repair`. Each failed without the fix.
+
+**Cost.** While files are set aside, the store adds up the sizes in its folder twice a second. A replica whose new disk is too small now fills it to 90%, and not 75%. Not measured.
