@@ -30,7 +30,7 @@ Other seeds showed two ways in which a repair never ended. A store over 75% full
 
 **Cost.** Where the damage is lasting and a copy does not fit beside it, the repair ends up to `--repair-after-s` and two seconds later. A store with unreadable rows syncs one small file in each try. Not measured.
 
-An independent check found that the report of 70% also hid a store that was full of sound rows, and [three more ways](bug-repairs-stall-on-full-stores.md) in which a repair never ended. Those are fixed.
+An independent check found that the report of 70% also hid a store that was full of sound rows, and [four more ways](bug-repairs-stall-on-full-stores.md) in which a repair never ended. Those are fixed.
 
 **Still open.** Some files fail for `--repair-after-s` while the disk reads others, their copy does not fit, and they come back just as the two other replicas are lost:
 `known_issue_a_long_loss_of_some_files_…`. Up to the drop, the store sees just what it would if the files were gone for good. Then a repair must reuse their room, since files of blobs

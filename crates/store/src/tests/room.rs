@@ -12,12 +12,13 @@ use world::Fate;
 
 use super::cluster::Cluster;
 use super::damage::{
-    assert_whole, corrupt, fail_data_reads, has_value, put_extra, recover, restart, seconds, start_all, value,
+    assert_whole, corrupt, fail_data_reads, has_value, put_extra, recover, restart, seconds, start_all,
+    unlist_ids, value,
 };
 use super::model::family;
 use super::rows::open;
 use crate::MemoryDisk;
-use crate::engine::{Disk, Run, Version};
+use crate::engine::{Disk, Run};
 use crate::export::Export;
 use crate::fold::Backlog;
 
@@ -37,17 +38,20 @@ fn filled(mut cluster: Cluster, percent: u64) -> Cluster {
     });
     cluster.run(seconds(4));
     put_extra(&mut cluster, &["recent", "newer", "newest", "last"]);
-    for store in 0..3 {
-        let volume = Volume::default();
-        let disk = MemoryDisk::on(volume.clone());
-        cluster.world.kill(cluster.stores[store].0);
-        disk.restore(cluster.stores[store].1.image());
-        volume.resize(disk.bytes() * 100 / percent);
-        cluster.stores[store].1 = disk;
-        cluster.start(store);
-    }
+    (0..3).for_each(|store| resize(&mut cluster, store, |bytes| bytes * 100 / percent));
     cluster.run(seconds(1));
     cluster
+}
+
+/// Restarts a store on a disk whose size follows from that of its files.
+fn resize(cluster: &mut Cluster, store: usize, size: impl FnOnce(u64) -> u64) {
+    let volume = Volume::default();
+    let disk = MemoryDisk::on(volume.clone());
+    cluster.world.kill(cluster.stores[store].0);
+    disk.restore(cluster.stores[store].1.image());
+    volume.resize(size(disk.bytes()));
+    cluster.stores[store].1 = disk;
+    cluster.start(store);
 }
 
 #[test]
@@ -128,9 +132,7 @@ fn is_any_full(cluster: &mut Cluster) -> bool {
 
 /// Gives a store's widest tables other names, as if they had too many ids to list, so that each costs its whole span.
 fn hide_tables(disk: &MemoryDisk) -> Vec<String> {
-    let unlist =
-        |version: &mut Version| version.slices().for_each(|it| *it.table.roster.lock().unwrap() = None);
-    open(disk).commit(unlist).unwrap();
+    unlist_ids(disk);
     let widest = |run: &Arc<Run>| {
         let slice = run.slices.iter().max_by_key(|slice| slice.span.last.0 - slice.span.first.0).unwrap();
         slice.table.file.name()
@@ -262,6 +264,52 @@ fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copy
     }
 }
 
+/// It has room to read a few rows again, but not to fold the writes that keep coming.
+#[test]
+fn rows_that_find_no_room_to_come_back_do_not_block_a_store_for_good() {
+    for spare in [0, 10_000, 100_000] {
+        let mut cluster = with_large_values(40);
+        restart(&mut cluster, 0, |disk| fail_data_reads(disk, true));
+        cluster.run(seconds(3));
+        resize(&mut cluster, 0, |bytes| bytes + spare);
+        cluster.with_ledger(|ledger| ledger.is_idle = false);
+        cluster.run(seconds(12));
+        assert!(
+            open(&cluster.stores[0].1.fork()).version().set_aside_files().is_empty(),
+            "with {spare} to spare"
+        );
+    }
+}
+
+/// Rereads race with copies, and rows are dropped for room. Power fails in the middle of any of that.
+#[test]
+fn a_repair_on_a_crowded_disk_outlasts_crashes() {
+    for seed in super::faults::seeds(6) {
+        println!("seed {seed}");
+        let mut random = world::Random::new(seed);
+        let mut cluster = filled(Cluster::new(seed, 3, 3), random.within(40..88));
+        cluster.limit_copies(random.pick(&[0, 200_000, 600_000]));
+        cluster.run(seconds(1));
+        match random.below(4) {
+            0 => cluster = after_a_loss(cluster),
+            1 => restart(&mut cluster, 0, MemoryDisk::wipe),
+            2 => restart(&mut cluster, 0, |disk| _ = hide_tables(disk)),
+            _ => restart(&mut cluster, 0, |disk| fail_data_reads(disk, true)),
+        }
+        for _ in 0..8 {
+            cluster.run(random.millis(0..3000));
+            fail_data_reads(&cluster.stores[0].1, false);
+            restart(&mut cluster, random.pick(&[0, 0, 1, 2]), |disk| {
+                disk.cut_power(random.below(1 << 30) as u64)
+            });
+        }
+        cluster.limit_copies(0);
+        cluster.run(seconds(15));
+        assert!(reads_large_values(&mut cluster), "the rows are gone");
+        assert_whole(&mut cluster);
+    }
+}
+
 #[test]
 fn a_crowded_store_drops_no_rows_for_a_copy_that_never_comes() {
     assert!(outlasts_hidden_tables(crowded_without_copies(), hide_tables), "the rows are gone");
@@ -301,9 +349,7 @@ fn a_store_that_has_lost_a_table_needs_no_room_for_a_second_copy() {
     let mut cluster = with_large_values(70);
     restart(&mut cluster, 0, |disk| {
         // As if they had too many ids to list, so that each costs its whole span.
-        let unlist =
-            |version: &mut Version| version.slices().for_each(|it| *it.table.roster.lock().unwrap() = None);
-        open(disk).commit(unlist).unwrap();
+        unlist_ids(disk);
         // One of the widest of each run.
         for run in &open(&disk.fork()).version().runs {
             let widest =
