@@ -8,6 +8,6 @@ With the usual lease it takes a connection that is reset, as the gateway is then
 **Fix** (rule 266). While any gateway is not known to have a revocation, it is done only after a lease and a quarter. By then that gateway has been sent the map by another controller, or has no lease,
 and gets none without the map (rule 86). Other edits are as before.
 
-**Test.** `rule_266_a_revocation_outwaits_the_lease_of_a_gateway_that_is_cut_off`.
+**Tests.** `rule_266_a_revocation_outwaits_the_lease_of_a_gateway_that_is_cut_off`, and another for a lease that is longer than an edit is held.
 
-**Cost.** A revocation takes that long while a gateway is down. No edit is held for over 8 s, so a lease of over 6 s is not wholly covered. No format changed.
+**Cost.** A revocation takes that long while a gateway is down. With a lease of over about 25 s the command then gives up and fails, though the key is revoked. No format changed.

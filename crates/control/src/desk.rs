@@ -42,7 +42,7 @@ struct Pending {
     is_stored: bool,
     stage: Stage,
     deadline: Moment,
-    /// When this controller first knew it to have been carried out.
+    /// A moment by which it had been carried out, perhaps in an earlier try.
     made: Option<Moment>,
 }
 
@@ -97,9 +97,10 @@ impl Pending {
     }
 }
 
-#[derive(Default)]
 pub struct Desk {
     pending: Vec<Pending>,
+    /// Since when this controller has had every edit that concerns gateways.
+    pub serving_since: Moment,
 }
 
 pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io) {
@@ -107,6 +108,10 @@ pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io
 }
 
 impl Desk {
+    pub fn new(now: Moment) -> Desk {
+        Desk { pending: Vec::new(), serving_since: now }
+    }
+
     pub fn is_full(&self) -> bool {
         self.pending.len() >= MOST_PENDING
     }
@@ -267,10 +272,14 @@ impl Desk {
                 // Rule 266.
                 Stage::Spreading(version)
                     if matches!(pending.edit, Edit::RevokeKey { .. })
-                        && may_be_missed(version, *pending.made.get_or_insert(now))
-                        && !late =>
+                        && may_be_missed(version, *pending.made.get_or_insert(self.serving_since)) =>
                 {
-                    return true;
+                    if !late {
+                        return true;
+                    }
+                    Err(Declined::NotNow(
+                        "a gateway that is down may take the key until its lease runs out".into(),
+                    ))
                 }
                 Stage::Spreading(version) if late || gateways_have(version) => Ok(Reply::Done(map.clone())),
                 _ if late => Err(Declined::NotNow(format!(

@@ -112,6 +112,17 @@ fn rule_266_a_revocation_outwaits_the_lease_of_a_gateway_that_is_cut_off() {
 }
 
 #[test]
+fn rule_266_a_revocation_that_cannot_outwait_a_long_lease_is_done_by_a_later_try() {
+    let (mut cluster, mut map) = cluster_with_a_snapshot(0);
+    map.settings.lease = ms(10_000);
+    restore_and_restart_controllers(&mut cluster, map);
+    cluster.world.isolate(&[cluster.world.host_of(cluster.gateways[1])]);
+    let outcome = edit(&mut cluster, 200, Edit::RevokeKey { app: "app".into(), label: "1".into() });
+    assert!(matches!(outcome, Err(Declined::NotNow(_))), "{outcome:?}");
+    revoke_first_key(&mut cluster);
+}
+
+#[test]
 fn controllers_that_ran_through_a_restore_say_so_and_bring_back_nothing() {
     let (mut cluster, snapshot) = cluster_with_a_snapshot(0);
     revoke_first_key(&mut cluster);
