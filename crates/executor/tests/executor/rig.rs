@@ -152,8 +152,12 @@ pub fn call(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
 
 /// Likewise, from a request that reads `view`.
 pub fn call_at(view: View, executor: &mut Executor, id: u64, function: &str, io: &mut Outbox) {
+    executor.receive(CALLER, Invoke::Call(callee(view, id, function)).into(), io);
+}
+
+pub fn callee(view: View, id: u64, function: &str) -> Call {
     let seen = View::default();
-    let call = Call {
+    Call {
         id,
         app: "app".into(),
         function: function.into(),
@@ -163,6 +167,5 @@ pub fn call_at(view: View, executor: &mut Executor, id: u64, function: &str, io:
         depth: 1,
         may_write: true,
         time_left: Duration::from_secs(30),
-    };
-    executor.receive(CALLER, Invoke::Call(call).into(), io);
+    }
 }

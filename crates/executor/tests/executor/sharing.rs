@@ -1,12 +1,13 @@
 //! Requests that meet through a module's lock, queue or promise each come to what they would alone (rule 252).
 
+use causal::View;
 use lattice::{Kind, Value};
 use runtime::Limits;
 use wire::Machine;
 use wire::message::invoke::{Invoke, Outcome};
 use wire::message::miss::Miss;
 
-use crate::rig::{Outbox, call, connect_cache, start};
+use crate::rig::{CALLER, FRONTIER, Outbox, callee, connect_cache, start};
 
 /// What each of them should do, however it gets there.
 const APP: &str = "import { memo, mutation, register } from 'hence';
@@ -33,9 +34,17 @@ const QUEUE: &str = "const queue = [];
 
 /// Begins the functions side by side, and answers their misses in turn. Gives each one's result and the ids that it wrote.
 fn outcomes(code: &str, functions: &[&str]) -> Vec<String> {
+    outcomes_under(false, code, functions)
+}
+
+fn outcomes_under(has_guard: bool, code: &str, functions: &[&str]) -> Vec<String> {
     let io = &mut Outbox::default();
     let mut executor = start(&format!("{APP} {code}"), Limits::default(), io);
-    (0..).zip(functions).for_each(|(id, function)| call(&mut executor, id, function, io));
+    for (id, function) in (0..).zip(functions) {
+        let mut call = callee(View::at(FRONTIER), id, function);
+        call.scope.guard = has_guard.then(Default::default);
+        executor.receive(CALLER, Invoke::Call(call).into(), io);
+    }
     connect_cache(&mut executor, io);
     for _ in 0..200 {
         executor.poll(io);
@@ -77,6 +86,11 @@ fn nor_does_waiting_for_anothers_read() {
             "let first; const main = async (ctx, id) => {{ {wait}; return work(ctx, id) }};"
         ));
     }
+}
+
+#[test]
+fn nor_does_returning_anothers_promise() {
+    assert_each_does_its_work("let first; const main = (ctx, id) => (first ??= work(ctx, id));");
 }
 
 /// Its own read keeps it waiting until the lock's holder has run its work, where its `ctx` throws.
@@ -160,23 +174,141 @@ fn calls_that_only_share_a_table_run_once() {
     assert_eq!(outcomes(main, &["a", "b", "c"]), ["111 wrote a", "111 wrote b", "111 wrote c"]);
 }
 
-/// With no promise, nothing tells such work from a `ctx` that was merely kept.
 #[test]
-#[should_panic = r#""b wrote ", "c wrote ""#]
-fn known_issue_a_callback_in_a_modules_queue_is_left_undone() {
+fn a_callback_in_a_modules_queue_is_run_for_its_request() {
+    for task in ["() => work(ctx, id)", "work.bind(null, ctx, id)", "callLater(ctx.call, id)"] {
+        assert_each_does_its_work(&format!(
+            "const queue = [], callLater = (call, id) => () => call(callee, id);
+             export const callee = mutation(work);
+             const main = async (ctx, id) => {{
+               if (queue.push({task}) === 1) for (const task of queue) await task();
+               return id;
+             }};"
+        ));
+    }
+}
+
+/// Its callback has left the queue by the time that it returns.
+#[test]
+fn so_it_is_if_another_request_gets_to_it_first() {
     assert_each_does_its_work(
         "const queue = [];
          const main = async (ctx, id) => {
-           if (queue.push(() => work(ctx, id)) === 1) for (const task of queue) await task();
+           queue.push(() => work(ctx, id));
+           await read(ctx, 'x');
+           await Promise.allSettled(queue.splice(0).map((task) => task()));
            return id;
          };",
     );
 }
 
+/// The first takes the whole queue, and the others end while it waits. The module is then as the top level left it.
+#[test]
+fn work_counts_though_another_request_has_taken_it_out_of_the_queue() {
+    for (join, end) in [
+        ("queue.push(() => work(ctx, id))", ""),
+        ("new Promise((go) => queue.push(go)).then(() => work(ctx, id))", ""),
+        ("new Promise((go) => queue.push(go)).then(() => work(ctx, id))", "await joined"),
+    ] {
+        assert_each_does_its_work(&format!(
+            "const queue = [];
+             const main = async (ctx, id) => {{
+               const isFirst = !queue.length, joined = {join};
+               await read(ctx, 'x');
+               const batch = isFirst ? queue.splice(0) : [];
+               for (const key of isFirst ? 'stuv' : 'y') await read(ctx, key);
+               for (const task of batch) await task();
+               {end};
+               return id;
+             }};"
+        ));
+    }
+}
+
+#[test]
+fn a_request_that_waits_on_nothing_disturbs_no_other() {
+    let main = "const runs = new Map();
+        const main = async (ctx, id) => {
+          runs.set(id, 1 + (runs.get(id) ?? 0));
+          await (id === 'b' ? new Promise(() => {}) : work(ctx, id));
+          return runs.size;
+        };";
+    assert_eq!(outcomes(main, &["a", "b"]), ["2 wrote a", "the function waits on nothing, for ever"]);
+}
+
+#[test]
+fn a_ctx_or_a_promise_that_lies_in_garbage_costs_no_second_run() {
+    let main = "import { __literal } from 'hence';
+        const runs = new Map(), loaders = new WeakMap(), literal = __literal('it');
+        let latest;
+        const main = async (ctx, id) => {
+          latest = ctx;
+          runs.set(id, 1 + (runs.get(id) ?? 0));
+          loaders.set(ctx, () => work(ctx, id));
+          const descend = (depth) => (depth ? descend(depth - 1) : loaders.get(ctx)());
+          const signal = Promise.withResolvers();
+          signal.self = literal(signal);
+          await Promise.race([descend(2), signal.promise]);
+          return [...runs.values()].join('');
+        };";
+    assert_eq!(outcomes(main, &["a", "b", "c"]), ["111 wrote a", "111 wrote b", "111 wrote c"]);
+}
+
+#[test]
+fn a_request_that_finds_anothers_ctx_in_place_of_its_own_does_not_fail() {
+    assert_each_does_its_work(
+        "let current;
+         const main = async (ctx, id) => { await read((current = ctx), 'x'); return work(current, id) };",
+    );
+}
+
+/// Its keys are new each time, so that it misses in every run.
+#[test]
+fn a_memo_may_wait_for_a_modules_lock() {
+    for limiter in [LOCK, QUEUE] {
+        for lookups in [
+            "card.getMany(ctx, ['x', 'y'])",
+            "card.getMany(ctx, [...'defghijklmnopqrstuvwxyz'])",
+            "Promise.all([card.get(ctx, 'x'), limit(() => read(ctx, 'y')), card.get(ctx, 'z')])",
+            "Promise.all([limit(() => read(ctx, 'x')).then(() => card.get(ctx, 'y')), card.get(ctx, 'z')])",
+            "pair.getMany(ctx, ['x', 'y'])",
+            "Promise.all([card.get(ctx, 'x'), limit(() => ctx.call(idle))])",
+            "Promise.all([card.get(ctx, 'x'), ctx.call(idle).then(() => limit(() => read(ctx, 'y')))])",
+        ] {
+            assert_each_does_its_work(&format!(
+                "{limiter} const card = memo((ctx) => limit(() => read(ctx, ctx.uuid())));
+                 export const idle = mutation(() => {{}});
+                 const pair = memo((ctx, id) => card.getMany(ctx, [id + 1, id + 2]));
+                 const main = async (ctx, id) => {{ await {lookups}; return work(ctx, id) }};"
+            ));
+        }
+    }
+}
+
+#[test]
+fn but_not_for_one_that_its_caller_holds_meanwhile() {
+    let main = "const card = memo((ctx) => limit(() => read(ctx, ctx.uuid())));
+        const main = (ctx) => limit(() => card.get(ctx, 'x'));";
+    assert!(outcomes(&format!("{LOCK} {main}"), &["a"])[0].contains("waits on nothing"));
+}
+
 #[test]
 #[should_panic = "waits on nothing"]
-fn known_issue_a_memo_cannot_wait_for_a_modules_lock() {
-    let main = "const card = memo((ctx, id) => limit(() => read(ctx, id)));
-        const main = async (ctx, id) => { await card.getMany(ctx, ['x', 'y']); return work(ctx, id) };";
-    assert_eq!(outcomes(&format!("{LOCK} {main}"), &["a"]), ["a wrote a"]);
+fn known_issue_a_memo_cannot_wait_for_a_lock_that_is_held_across_a_call_under_a_guard() {
+    let main = "const card = memo((ctx) => limit(() => read(ctx, ctx.uuid())));
+        const main = async (ctx, id) =>
+          id === 'a' ? (await Promise.all([card.get(ctx, 'x'), limit(() => ctx.call(b))]))[1] : work(ctx, id);";
+    assert_eq!(outcomes_under(true, &format!("{LOCK} {main}"), &["a"]), ["b wrote b"]);
+}
+
+#[test]
+#[should_panic = "waits on nothing"]
+fn known_issue_a_memo_cannot_wait_for_a_lock_that_is_held_around_another_memo() {
+    assert_each_does_its_work(&format!(
+        "{LOCK} const card = memo((ctx) => limit(() => read(ctx, ctx.uuid()))), plain = memo(read);
+         const main = async (ctx, id) => {{
+           await Promise.all([card.get(ctx), limit(() => plain.get(ctx, 'x'))]);
+           return work(ctx, id);
+         }};"
+    ));
 }

@@ -147,15 +147,10 @@ impl Alarm {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Mould(*mut Shape);
 
-/// Puts `link` on the collector's list, which the context is itself on.
-#[inline]
-unsafe fn enlist(context: *mut sys::JSContext, link: *mut Link) {
-    unsafe {
-        let previous = context.cast::<Link>();
-        let next = std::mem::replace(&mut (*previous).next, link);
-        (*next).previous = link;
-        link.write(Link { previous, next });
-    }
+unsafe extern "C" {
+    /// Puts `link` on the collector's list.
+    #[link_name = "hence_enlist"]
+    fn enlist(context: *mut sys::JSContext, link: *mut Link);
 }
 
 /// Makes `link` a list of itself alone.
