@@ -20,3 +20,5 @@ in the thief's first run, as its second finds no `ctx` to take.
 
 **Cost.** Such a call loads an engine, and evicts those beside it. So does a mutation that leaves its `ctx` in a module's object for no purpose, or races a module's promise that never settles. With zod in a debug build, 96 such mutations took 3.7 s, against 0.2.
 One whose `ctx` lies in a cycle, as with a recursive closure, takes a few passes over the young objects and the top level's, unbilled.
+The young objects include those of calls that began later, so that is quadratic in how many such mutations wait at once. In a debug build, 1,000 such callees of one request took 0.46 s (0.03 before),
+and 9,000 took 7.3 s (0.34 before). Keeping each call's objects together would mend that, but the collector reorders the list.
