@@ -10,6 +10,8 @@ It takes two losses, and both recover commands. It was found by reading changes 
 
 **Test.** `rule_210_a_discard_keeps_nothing_from_before_an_import_whose_record_is_lost`. The model again expects nothing from before an import.
 
+**Cost.** That of the note: a new op, a field in stores' reports, and an appendix to the manifest.
+
 ## A salvaged key lacks a lost write that other ids have
 
 A sound key of a salvaged id lacks the records that a ledger has lost, if its rows were set aside before they came (seed 6009000). `known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss` shows it.

@@ -10,4 +10,8 @@ With no backup and no export, no cluster that had data could have taken any of t
 **Tests.** `a_ledger_takes_a_folder_of_the_format_that_its_own_extends` and `a_folder_of_an_extended_format_is_taken_and_then_closed_to_the_earlier_one`. They check the marks.
 The contents were checked by hand, with clusters that b050f8b had written: keys, tokens and receipts all held.
 
+**It happened again** with `Op::DiscardAfterImport`, whose fingerprint extended nothing, so every older folder was refused. The first of those tests showed it, and now lists three formats.
+Clusters of b050f8b and 8813138, with every kind of family, imports and both recoveries, were then started with 23e5c9cd. Their values were the same, keys got their first outcomes, and `hence verify` passed.
+After one of some 20 further restarts, the check's read differed from the one before it. Neither answer had been kept, and the next read was right. That was not traced.
+
 **What it cost.** Once this build has started on a folder, b050f8b refuses it.

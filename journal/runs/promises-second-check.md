@@ -14,7 +14,7 @@ average, over 32 cores, was mostly 40 to 110. **No run lost a write, applied one
 | c7b5c9f | 660418 | Share 2 of 8, likewise | up to 48 | Passed, with 16 faults |
 | c7b5c9f | 731902 | `--short` | about 45 | Passed |
 
-"Small" is as in the first check. There was no time to run it whole.
+"Small" is as in the first check. It was not run whole.
 
 **(a) One `hence verify` takes longer than the limit once the ledgers hold many receipts.** With nothing to repair it took 1 s at first, 5 s after 7 minutes, and 9 to 16 s after 20. By the end a copy of a ledger was
 about 400 MB, which each member hashes and then scrubs. A run that begins while a node is still down also reads all that before it fails, so the next passed up to 57 s after the healing. Most of the 49 are of these

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Reviews of b050f8b reproduced about a hundred bugs. Each has a file `journal/bug-NAME.md`, which says what its own fix cost. This page adds them up.
+Reviews of b050f8b reproduced about a hundred bugs, and later checks found more. Each has a file `journal/bug-NAME.md`, which says what its own fix cost. This page adds them up.
 
 ## Speed
 
@@ -18,51 +18,81 @@ scripts/measure -- --users 25000 --posts 4 --rate 16000
 | Barriers' p99, ms | 20.35, 19.71, 19.84 | 20.86, 20.48, 20.73 | +4% |
 | Memory, MB | 777, 689, 783 | 862, 781, 791 | +2% |
 
-The ranges overlap in every row but the barriers', so these are rough. The same comparison with 858d515, which had the first batch of fixes, gave 168, 171 and 183 µs
+The ranges overlap in every row but the barriers', so these are rough. The same comparison with 858d515, which had fewer of the fixes, gave 168, 171 and 183 µs
 against 191, 192 and 188 (+12%), and +7% on reads' p99.
 
 No run had a wrong answer or a refusal. A local cluster now uses TLS between its nodes, tables of ids use a keyed hash, and executors watch what memos can
 reach; their shares were not measured apart. Nor were the top rate, cold data, or separate machines.
 
+### Calls that are slower
+
+| Calls | Cost | Why |
+|---|---|---|
+| Those that meet at a module's lock, queue or loader, or leave their `ctx` in one | Each runs again in an engine of its own, and evicts those beside it | [Locks](../bug-requests-meet-in-a-module.md), [queues](../bug-callback-in-a-modules-queue.md), [memos](../bug-memo-waits-for-a-modules-lock.md) |
+| Those on a guard that 100 clients fight over | A third to a half as many are served, as slow ones now get turns | [Guards](../bug-slow-guarded-call-starves.md) |
+| One that breaks a limit after it has missed the cache | It is run again, so an endless loop of cold reads takes up to 15 s to get its 422 | [Reruns](../bug-reruns-prolong-runaways.md) |
+| A memo that compiles code in every run | It is never kept | [Memos](../bug-memo-leaks-module-variable.md) |
+| A read of over 256 keys from one store | Up to two thirds of it cross zones | [Long reads](../bug-retries-starve-a-large-read.md) |
+
 ## Availability
 
-- Storage on fewer than three machines serves nothing ([copies](../bug-two-copies-on-one-machine.md)).
-- A new etcd needs all its members up once ([empty disks](../bug-blank-etcd-members-vote.md)).
-- After all three members restart, a ledger waits some seconds for silent nodes, and for an operator if they may know of a later epoch
-  ([old images](../bug-old-disk-images-vote.md), [restores](../bug-restored-registry-empties-ledger.md)).
-- A node that has been replaced from another address does not get its name back without `--take-over` ([replaced nodes](../bug-replaced-node-returns.md)).
-- A restore that brings back a lower `keep` holds the app's mutations until its next deploy, and a deploy that changes a `keep` waits for
-  every ledger ([feeds](../bug-restored-registry-destroys-feed.md)).
-- A fan-out above one ledger's share of the free space waits until that ledger has claimed more ([fan-outs](../bug-fan-out-disk.md)).
-- A new cluster whose controllers are wiped before its ledgers are founded waits for an operator ([foundings](../bug-early-snapshot-founds-again.md)).
-- A controller that moves to another address counts only once enough others know. With two of five down, that takes one of them or `--take-over`
-  ([controllers](../bug-replaced-controller-misses-barrier.md)).
-- After a `hence ledger recover` that lost records, clients whose clocks are fast get 410 for up to half a receipt's life ([retries](../bug-recover-applies-retry-twice.md)),
-  and ledgers do not trim until the stores have copied the best rows ([losses](../bug-range-lost-with-one-store.md)).
-- `hence verify` reads the disks and not the kernel's cache ([verify](../bug-verify-reads-the-cache.md)), and waits for members of etcd that are being replaced: about 12 s
-  after two disks are lost ([etcd](../bug-verify-silent-on-etcd.md)).
-- A call that breaks a limit after it has missed the cache is run again, so an endless loop of cold reads takes up to 15 s to get its 422 ([reruns](../bug-reruns-prolong-runaways.md)).
-- HAProxy keeps a quarter of its connections for addresses whose calls have been answered ([strangers](../bug-stranger-fills-balancer.md)).
-- A refusal after a hedge is a 503, where it was a 400, 409, 410 or 507 ([statuses](../bug-refused-key-applied-later.md)).
+### New waits
+
+| What waits | For | Why |
+|---|---|---|
+| A new etcd | All its members to be up once | [Empty disks](../bug-blank-etcd-members-vote.md) |
+| A new cluster whose controllers are wiped before its ledgers are founded | An operator | [Foundings](../bug-early-snapshot-founds-again.md) |
+| A ledger whose three members have all restarted | Silent nodes, for some seconds, and an operator if they may know of a later epoch | [Old images](../bug-old-disk-images-vote.md), [restores](../bug-restored-registry-empties-ledger.md) |
+| A controller that moves to another address | A majority without it to know. With two of five down, that takes one of them or `--take-over` | [Controllers](../bug-replaced-controller-misses-barrier.md) |
+| A failover whose first choices lack room | The other nodes' answers, 60 ms at most | [Newcomers](../bug-move-fills-the-newcomer.md) |
+| A deploy of an app with feeds | Every ledger's leader. It fails while one has none | [Old code](../bug-old-code-cuts-a-feed.md) |
+| A revocation, while a gateway is down | A lease and a quarter. With a lease of over about 25 s the command fails, though the key is revoked | [Revocations](../bug-revocation-leaves-a-lease.md) |
+| A fan-out above one ledger's share of the free space | That ledger to claim more | [Fan-outs](../bug-fan-out-disk.md) |
+| A call with a new key to a removed mutation | One commit, before its 404 | [Receipts](../bug-replaced-leader-denies-a-receipt.md) |
+| The repair of a store that has no room for the copy | `--repair-after-s`, before it drops its damaged rows | [Crowded stores](../bug-crowded-store-drops-sound-rows.md) |
+| `hence verify` | The disks, and not the kernel's cache; and members of etcd that are being replaced, about 12 s after two disks are lost | [Verify](../bug-verify-reads-the-cache.md), [etcd](../bug-verify-silent-on-etcd.md) |
+| `hence state` | The folder's last call to show, about a tick. It fails after 10 s | [State](../bug-state-misses-the-last-call.md) |
+| `hence ledger recover` | Most controllers to pass the new epoch. Caches then start empty, even if nothing was lost | [Holes](../bug-cache-outlasts-a-hole.md), [forks](../bug-caches-outlast-a-fork.md) |
+| `hence storage recover` | Every store that has sound keys of a damaged id | [Salvage](../bug-salvage-picks-the-worse-store.md) |
+| Ledgers' trimming, after records were lost | The stores to copy the best rows | [Losses](../bug-range-lost-with-one-store.md) |
+| A guarded mutation, after records were lost | A snapshot past the loss | [Guards](../bug-guard-forgets-a-lost-write.md) |
+| A store or relay whose map lacks a loss | That map | [Holes](../bug-cache-outlasts-a-hole.md) |
+
+### New refusals
+
+| What is refused | When | Why |
+|---|---|---|
+| Every request | Storage is on fewer than three machines | [Copies](../bug-two-copies-on-one-machine.md) |
+| A node's old folder, without `--take-over` | It has been replaced from another address | [Replaced nodes](../bug-replaced-node-returns.md) |
+| An app's mutations, with `503 held` | A restore has brought back a lower `keep`, until the next deploy | [Feeds](../bug-restored-registry-destroys-feed.md) |
+| A deploy or rollback that changes a family | An import into the app is unfinished | [Imports](../bug-resumed-import-keeps-old-families.md) |
+| To abort an import | A store has taken it in, or has prepared it and the ledgers have not been heard | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
+| A UUIDv7 key with no receipt, with 410 | It is dated before a recovery that lost records or ended a fork. So are the keys of clients with fast clocks, for up to half a receipt's life | [Retries](../bug-recover-applies-retry-twice.md), [forks](../bug-retry-after-a-fork.md) |
+| A mutation with no dated key, with 503 or 504 | It came before such a recovery, or a second ledger still waits for one | [Recoveries](../bug-call-outlasts-a-recovery.md) |
+| A call, with 503 in place of 400, 409, 410 or 507 | It had been hedged | [Statuses](../bug-refused-key-applied-later.md) |
+| A call, with 429 | Its queue is growing and it would wait 160 ms; or it is large, and has found no room at its ledger in 1 s | [Queues](../bug-overload-tests-without-margin.md), [large writes](../bug-large-writes-and-reads-cut-links.md) |
+| A new address at HAProxy | Three quarters of the connections are in use, and it has 32 | [Strangers](../bug-stranger-fills-balancer.md) |
 
 ## What now fails that passed in silence
 
 Storing a `Map`, a `Set` or a promise; an amount that a counter cannot hold; using a global that is missing; a memo that reads a variable
 which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; over 256 ledgers in a new cluster;
-a function that is exported inside a `Map` or a `Set`; a `require` of a computed name that may mean a file; and a few rare forms of enum, namespace and `super()`.
-Class fields now follow the nearest `tsconfig.json`, from an app's next deploy.
+a function that is exported inside a `Map` or a `Set`; a `require` of a computed name that may mean a file; a `call` that has been taken off another call's `ctx`; and a few rare forms of enum, namespace and `super()`.
+Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. The client says `applied: "unknown"` of a proxy's own 4xx, where it said `"no"`.
 
 ## Formats and messages
 
 | What | Change | From b050f8b |
 |---|---|---|
-| Messages between nodes | The greeting names the cluster, and many messages have new fields | Builds refuse each other: stop everything, then start the new one |
-| A ledger's folder | New kinds of op and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
-| A store's folder | An appendix to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
+| Messages between nodes | The greeting names the cluster, and many messages have new fields. Sets and maps are packed. Among the new ones are `Step::Closed`, twice a tick from each leader, `Read::Cancel`, `Verdict::KeepMore` and `Verdict::GuardKept` | Builds refuse each other: stop everything, then start the new one |
+| A ledger's folder | New kinds of op (`Salvage`, `DiscardAfterImport`) and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
+| A store's folder | Three appendices to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
 | A node's folder | Small files for its tenure, the epochs that it has heard of, and feeds' `keep` | Made when missing |
-| The map | Tenures, machines, recent edits, branches, losses and settlements; gzip above 1.25 MiB | Read with defaults |
+| The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements; gzip above 1.25 MiB | Read with defaults |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
+| The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |
+| Bundles | The natives for object literals are named by their keys | Older ones load as before |
 | Tokens | Two more versions, which older builds refuse | Still work, but an `onlySeen` remove with one [may leave its session's last adds](../bug-old-token-undoes-unseen-hide.md) |
 | HTTP | `POST /v1/apps/{app}/session` joins tokens; `503 held`; a refused date comes with `now` | |
 
-Folders of 53b0e3c, which had the first batch of fixes, are read too.
+Folders of 53b0e3c and 8813138 are read too. [Whole clusters](../bug-ledger-folders-refused.md) of b050f8b and 8813138 kept their data under 23e5c9cd.
