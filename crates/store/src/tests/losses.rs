@@ -285,6 +285,7 @@ fn return_with_all_of_a_hole(seed: u64, is_mended_late: bool) {
     });
     cluster.world.clear_filter();
     cluster.world.run_for(seconds(5));
+    assert_eq!(has_value(&mut cluster, "aside"), Some(true), "the rows wait for no store that is down");
     cluster.start(2);
     cluster.world.run_for(seconds(8));
     assert_eq!(cluster.problems(), [""; 0]);
