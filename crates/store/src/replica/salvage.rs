@@ -40,7 +40,7 @@ pub fn lend(engine: &Engine, set_aside: &[SetAside], spans: &Spans) -> Result<Ex
         let sound = sound_part(engine, &runs, &opened, &mut Keys::new())?;
         all.extend(sound.iter().map(|run| run.within(&opened)));
     }
-    Export::of_runs(all)
+    Export::with_tombstones(all)
 }
 
 /// The `own` rows of `spans`, in which each key that is `lent` has taken the place of the same, unless that is `kept`.
@@ -62,20 +62,19 @@ pub fn with_loan(
     write(vec![write(vec![lent], &is_taken)?, write(vec![own], &|key| !is_taken(key))?], &|_| true)
 }
 
-/// How many sound keys each place in `spans` has, if any. Those that are only tombstones have nothing to lose.
+/// How many keys with sound values each place in `spans` has, if it has any sound key. The others are tombstones.
 pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u32>> {
     let (reader, mut counts) = (&Reader::new(Rows::default(), Mode::Scan), BTreeMap::new());
     for (place, id, family) in legible_keys(runs, spans, reader)? {
         let (head, mut has_value) = (RowKey::new(place, &id, family), false);
-        for run in &runs[..depth(runs, head, reader)?.unwrap_or(0)] {
+        let Some(depth) = depth(runs, head, reader)? else { continue };
+        for run in &runs[..depth] {
             unless_damaged(read_key(run, head, reader, &mut |_, cell| {
                 has_value |= !matches!(cell, Cell::Tombstone);
                 Ok(())
             }))?;
         }
-        if has_value {
-            *counts.entry(place).or_default() += 1;
-        }
+        *counts.entry(place).or_default() += u32::from(has_value);
     }
     Ok(counts)
 }

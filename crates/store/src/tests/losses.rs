@@ -581,6 +581,35 @@ fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
     assert_eq!(sound, whole, "the sound key lacks the write");
 }
 
+/// The ledger still has a put, and has lost the delete that followed. The id's only value is damaged on every store.
+#[test]
+fn rule_216_a_salvage_keeps_a_delete_that_only_stores_have() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.set(wire::Settings { purge_after: seconds(3600), ..cluster.map().settings });
+    let write = |name: &str, text: Option<&str>| {
+        let (family, op) = (Family::new("test", name, Kind::Register), Op::Assign(text.map(Into::into)));
+        Write { family, op, ids: ["lost".into()].into() }
+    };
+    let large = write("large", Some(&format!("\"value of large.{}\"", " ".repeat(20_000))));
+    cluster.with_ledger(|ledger| {
+        (ledger.trims, ledger.is_idle, ledger.extra_writes) = (false, true, vec![large])
+    });
+    cluster.run(seconds(1));
+    // These make the oldest run too large to be merged with the tombstone's.
+    let others = Vec::from_iter((0..100).map(|id| id.to_string()));
+    put_extra(&mut cluster, &Vec::from_iter(others.iter().map(String::as_str)));
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![write("extra", Some("1"))]);
+    // One fold has both, so no row has the put.
+    cluster.world.run_for(Duration::from_millis(20));
+    keep_a_lost_write(&mut cluster, write("extra", None));
+    assert_eq!(has_value(&mut cluster, "lost"), Some(false));
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "large"));
+    cluster.run(seconds(5));
+    assert!(!recover(&mut cluster), "no flag is needed");
+    cluster.run(seconds(5));
+    assert_eq!(has_value(&mut cluster, "lost"), Some(false), "the deleted value is back");
+}
+
 /// Only the third store has the lost write, and another key of its id is damaged there.
 #[test]
 #[should_panic(expected = "a write that one store could read is gone")]
