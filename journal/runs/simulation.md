@@ -49,6 +49,13 @@ The model was then made strict again, and what is given up is now held against e
 | 9101282 | The inspector asked one store for 900 keys at once, and the last few waited for its disk for over their 30 ms. It now asks for 600 at a time, and with that alone the seed passes at c2581a6 |
 | 9103349 | An audit got no answer. [Retries starved a large read](../bug-retries-starve-a-large-read.md): stores were still being asked at snapshots 3 s old. With that fix alone the run is the same until 26 s, after the recovery, and passes |
 
+Four builds from 24823f8 on ran 5,300 seeds from 9200000, all but the first 600 with [keys gathered from every store](../bug-salvage-picks-the-worse-store.md) and judged so:
+
+| Seeds | Cause |
+|---|---|
+| 9201596 | A range's last replica had yet to make its first fold when its ledger was lost. The stores rightly waited for `hence storage recover`, which the simulation did not run there. Now it does |
+| 9203010 | [A sound tombstone was given up](../bug-recover-undoes-a-lost-delete.md) |
+
 The series is young, so only its first six seeds are in `scripts/test`.
 
 ## After the reviews of b050f8b
