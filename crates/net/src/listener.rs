@@ -46,13 +46,7 @@ impl Listener {
         let socket = local::unix_socket()?;
         socket.bind(&local::socket_name(address, membership)?)?;
         socket.listen(i32::from(u16::MAX))?;
-        Ok(Listener {
-            socket,
-            address,
-            watched: None,
-            resting_until: Moment::NEVER,
-            failures: RareWarning::default(),
-        })
+        Ok(Listener::new(socket, address))
     }
 
     fn listen(socket: Socket, address: Address) -> io::Result<Listener> {
@@ -60,13 +54,17 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(i32::from(u16::MAX))?;
         let address = socket.local_addr()?.as_socket().unwrap_or(address);
-        Ok(Listener {
+        Ok(Listener::new(socket, address))
+    }
+
+    fn new(socket: Socket, address: Address) -> Listener {
+        Listener {
             socket,
             address,
             watched: None,
             resting_until: Moment::NEVER,
             failures: RareWarning::default(),
-        })
+        }
     }
 
     pub fn address(&self) -> Address {
