@@ -1,6 +1,6 @@
 # Newcomers went on copying though whole former members were back
 
-**How it showed.** In a whole run of `hence-check`, four ledgers failed over to the same three nodes, and the old members were back within seconds. `hence verify` [passed after 11.7 s](bug-verify-decodes-every-receipt.md#what-is-still-open), and not within 10.
+**How it showed.** In a whole run of `hence-check`, four ledgers failed over to the same three nodes, and the old members were back within seconds. `hence verify` [passed after 11.7 s](bug-verify-decodes-every-receipt.md#the-whole-run-again), and not within 10.
 
 **Cause.** A leader looked for a node with a whole copy only while it lacked receipts itself (rule 192). Any other move waited until all three members were whole.
 

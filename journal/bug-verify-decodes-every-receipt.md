@@ -34,10 +34,10 @@ The first and the last were seen in runs. The others were found by reading, and 
 
 **Cost.** On a machine with no core free, a comparison takes a whole thread's share from requests, and not a third of one. Other chores may wait behind 16 MB of a scrub, and eight files of a copy. Neither was measured.
 
-## What is still open
+## The whole run again
 
 The whole run was repeated once with its seed, 1110550, on three cores of a machine whose load average was 55 to 85. That build had all these fixes but the first. It kept 24 promises over 1.7 million operations,
-and **missed convergence twice**. No whole run has been made here with the first fix.
+and **missed convergence twice**.
 
 | Fault | Before | After | What took the time |
 |---|--:|--:|---|
@@ -48,3 +48,5 @@ and **missed convergence twice**. No whole run has been made here with the first
 
 In the third, former members with whole copies were back within seconds. A leader handed over to one of those (rule 192), but the other two newcomers went on copying. That has
 [since been fixed](bug-newcomers-copy-though-members-are-back.md).
+
+With the first fix too, on a2b2ecd, the same run met the limit after every fault. The nearest was that of the stores' reads, at 9.2 s, so the margin is small.

@@ -29,6 +29,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | Calls | Cost | Why |
 |---|---|---|
 | Those that meet at a module's lock, queue or loader, or leave their `ctx` in one | Each runs again in an engine of its own, and evicts those beside it | [Locks](../bug-requests-meet-in-a-module.md), [queues](../bug-callback-in-a-modules-queue.md), [memos](../bug-memo-waits-for-a-modules-lock.md) |
+| Mutations whose `ctx` lies in a cycle, as with a recursive closure | A search for leftovers, which is quadratic in how many wait at once | [Queues](../bug-callback-in-a-modules-queue.md) |
 | Those on a guard that 100 clients fight over | A third to a half as many are served, as slow ones now get turns | [Guards](../bug-slow-guarded-call-starves.md) |
 | One that breaks a limit after it has missed the cache | It is run again, so an endless loop of cold reads takes up to 15 s to get its 422 | [Reruns](../bug-reruns-prolong-runaways.md) |
 | A memo that compiles code in every run | It is never kept | [Memos](../bug-memo-leaks-module-variable.md) |
