@@ -28,3 +28,7 @@ So a large map costs them little more than a register of its size. On three core
 The first replaces an expected failure which asked that no turn pack over 4 MB. Not to cache such a map would have passed that, and spared only the packing.
 
 **Cost.** Sets and maps have another form in messages, and none on a disk. A store copies each value once more, and a member's stamp takes two more bytes. Not measured.
+
+**An independent check** compared 2,400 reads and writes of sets and maps with a model, across an upgrade of a real cluster, and gave the decoder a fuzz target. No answer was wrong. It found that packing had made
+[many ops on one member](bug-repeated-add.md) dear again, which is fixed. It accepted the replaced test: the other app's longest wait was 194 ms, and 241 ms in a control with small edits, which leave the map cached.
+To receive, cache and send on 12 MB still took 130 ms of a barely optimised build, which is among the delays between apps that `SECURITY.md` names.

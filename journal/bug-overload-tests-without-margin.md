@@ -37,3 +37,5 @@ call has waited 110 ms and its newest is bound to wait 160. No test's limit, loa
 
 The second refused nothing in those 480 runs. `a_steady_overload_sheds_while_the_calls_that_it_sends_still_have_time` is the scripted form, which no seed moves.
 The cost is that an excess which would have ended by itself, with waits of 160 ms and more, is refused a little sooner. The few long waits that remain are likely those in which the fourth round of growth comes late.
+
+**An independent check** of that ran the second scenario, and those of stalls, stutters and a lost machine, with 88 other seeds, and all the other overloads with 9. None failed.
