@@ -21,7 +21,7 @@ const MEASURE_EVERY: Duration = Duration::from_millis(500);
 /// The disk at one moment.
 #[derive(Clone, Copy)]
 pub struct Measurement {
-    /// The bytes of the files that were in use, and those that were free.
+    /// The bytes of the files that were in use, or soon would be, and those that were free.
     files: u64,
     free: u64,
     /// The bytes of all files, if some were kept for rows that are set aside.
@@ -31,8 +31,11 @@ pub struct Measurement {
 impl Measurement {
     fn of(engine: &Engine) -> Result<Measurement> {
         let version = engine.version();
-        let with_set_aside = (!version.set_aside_files().is_empty()).then(|| engine.folder_bytes());
-        Ok(Measurement { files: version.file_bytes, free: engine.free_bytes()?, with_set_aside })
+        let all = (!version.set_aside.is_empty()).then(|| engine.folder_bytes());
+        let with_set_aside = all.filter(|_| !version.set_aside_files().is_empty());
+        // Copies that are under way would otherwise count twice once they are committed.
+        let files = all.filter(|_| with_set_aside.is_none()).unwrap_or(version.file_bytes);
+        Ok(Measurement { files, free: engine.free_bytes()?, with_set_aside })
     }
 
     /// What the files in use could grow to, now that they take `files`. Those that were set aside come back into use
