@@ -19,5 +19,7 @@ A round of rereads that finds no room counts as failed. It reports 70% only if t
 `rows_that_find_no_room_…` shows the timer. Each failed without the fix.
 `a_repair_on_a_crowded_disk_outlasts_crashes` cuts the power during repairs, and passed with 120 seeds.
 
+Other seeds showed that the first form of this fix had a store report for a moment that it was full: when a copy hit the end of the disk, and when copies counted twice. Both are mended.
+
 **Cost.** While files are set aside, the store adds up the sizes in its folder twice a second. A replica whose new disk is too small now fills it to 90%, and not 75%. Not measured.
 If something else keeps a disk full for `--repair-after-s` after a read error, the store drops those rows too, provided that two other replicas are whole.

@@ -58,6 +58,8 @@ pub struct DiskSpace {
     space: Option<Space>,
     /// See [`Measurement::set_aside`].
     set_aside: u64,
+    /// Whether it would not be full without those bytes.
+    would_have_room: bool,
 }
 
 impl DiskSpace {
@@ -99,6 +101,7 @@ impl DiskSpace {
             capacity = capacity.min(settings.store_disk_bytes);
         }
         let is_blocked = replica.is_some_and(Replica::is_blocked);
+        self.would_have_room = !Space { used, capacity: capacity + self.set_aside, is_blocked }.is_full();
         if is_blocked {
             capacity = capacity.min(used);
         }
@@ -126,10 +129,8 @@ impl DiskSpace {
     /// Adds the disk's state to a heartbeat. A store that `may_make_room` asks for no more ranges, but does not count as
     /// full if only files that are set aside make it so. That would have the cluster refuse writes during its repair.
     pub fn report(&self, report: &mut Report, may_make_room: bool) {
-        let would_have_room =
-            |space: Space| !Space { capacity: space.capacity + self.set_aside, ..space }.is_full();
         report.space =
-            self.space.map(|space| match may_make_room && space.is_full() && would_have_room(space) {
+            self.space.map(|space| match may_make_room && space.is_full() && self.would_have_room {
                 true => Space { capacity: (space.used as f64 / Space::COPY_LIMIT) as u64, ..space },
                 false => space,
             });

@@ -182,13 +182,16 @@ fn a_repair_that_has_used_all_the_room_still_drops_the_damaged_rows() {
 /// A full store that is stuck has the cluster refuse writes.
 #[test]
 fn a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full() {
-    let mut cluster = with_large_values(70);
-    restart(&mut cluster, 0, |disk| _ = hide_tables(disk));
-    for _ in 0..60 {
-        cluster.world.run_for(Duration::from_millis(200));
-        assert!(!is_any_full(&mut cluster), "writes are refused");
+    for seed in super::faults::seeds(5).chain([501]) {
+        println!("seed {seed}");
+        let mut cluster = filled(Cluster::new(seed, 3, 3), 70);
+        restart(&mut cluster, 0, |disk| _ = hide_tables(disk));
+        for _ in 0..60 {
+            cluster.world.run_for(Duration::from_millis(200));
+            assert!(!is_any_full(&mut cluster), "writes are refused");
+        }
+        assert_whole(&mut cluster);
     }
-    assert_whole(&mut cluster);
 }
 
 /// Whether a store's rows outlast a long loss of some of its files. The other two stores are lost as soon as it has
