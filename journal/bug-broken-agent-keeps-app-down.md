@@ -27,3 +27,4 @@ And a call that is under way now keeps its app from being idle. With a short `--
 **What it cost.** A roll has one more field. Each bad machine that is tried still costs about 2 s if its executors die, 5 s if they hang, and 4 s if they freeze. An app may have a second executor started while the first is slow.
 
 Freezing first cost 7 s, as for an executor that has worked, and two such machines took 15.04 s in all. One that has never been seen to work is now killed after two pings, a second apart, with no answer and no use of the CPU. The same run then took 10.9 s.
+An independent check ran a whole cluster on one core, and started 16 executors of an app with 15,000 functions under a load that kept it busy. None was killed, and every call was answered.

@@ -43,6 +43,10 @@ pub struct Detector {
     /// How many planned moves have followed closely on one another, not counting the first.
     repeated_moves: u32,
     last_move: Option<Moment>,
+    /// The node that a planned move brought in, if that is how this epoch began.
+    moved_in: Option<NodeId>,
+    /// How many failovers in a row have replaced such a node.
+    relapses: u32,
     /// The nodes that the controllers call down, and when that last changed.
     down: Vec<NodeId>,
     down_changed: Option<Moment>,
@@ -69,7 +73,6 @@ impl Detector {
     /// A node syncs for all its ledgers on one thread. A batch that has just missed a turn may wait for each of the
     /// others twice (rule 173).
     pub fn count_neighbours(&mut self, cx: &Context) {
-        let has = |epoch: &Epoch, node| epoch.members.iter().any(|member| member.node == node);
         let ledgers_on = |node| cx.map.ledgers.iter().filter(|epoch| has(epoch, node)).count() as u32;
         let most = cx.recorded_epoch().members.iter().map(|member| ledgers_on(member.node)).max();
         self.syncs_in_a_wait = 2 * most.unwrap_or(1) - 1;
@@ -82,11 +85,14 @@ impl Detector {
             let is_repeat = self.last_move.is_some_and(|at| now.since(at) < 2 * self.rest_between_moves(cx));
             self.repeated_moves = if is_repeat { MAX_BACKOFF.min(self.repeated_moves + 1) } else { 0 };
             self.last_move = Some(now);
+            self.moved_in = next.members.iter().map(|member| member.node).find(|&node| !has(last, node));
             return;
         }
         if last.number == 0 {
             return;
         }
+        let has_relapsed = self.moved_in.take().is_some_and(|node| !has(next, node));
+        self.relapses = if has_relapsed { self.relapses + 1 } else { 0 };
         let is_futile = next.members.iter().all(|member| last.members.contains(member))
             || (last.members.contains(&cx.me) && batches < MIN_USEFUL_BATCHES);
         self.backoff = MAX_BACKOFF.min(self.backoff(now) + u32::from(is_futile));
@@ -112,6 +118,13 @@ impl Detector {
         cx.tuning.calm * (2 << self.repeated_moves)
     }
 
+    /// Whether a former member may take a newcomer's place. Each time that one fails again the wait doubles, so that
+    /// in the end a newcomer finishes its copy (rule 235).
+    pub fn may_take_back(&self, cx: &Context) -> bool {
+        let wait = cx.tuning.calm * 2u32.saturating_pow(self.relapses);
+        self.relapses == 0 || self.last_failover.is_none_or(|at| cx.now().since(at) >= wait)
+    }
+
     /// Takes the controllers' list of the nodes that are down.
     pub fn note_down(&mut self, down: &[NodeId], now: Moment) {
         if self.down != down {
@@ -124,4 +137,8 @@ impl Detector {
     pub fn is_settled(&self, span: Duration, now: Moment) -> bool {
         self.down_changed.max(self.last_failover).is_none_or(|changed| now.since(changed) >= span)
     }
+}
+
+fn has(epoch: &Epoch, node: NodeId) -> bool {
+    epoch.members.iter().any(|member| member.node == node)
 }

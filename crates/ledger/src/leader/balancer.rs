@@ -140,7 +140,7 @@ impl Balancer {
         if lacks_receipts && let Some(place) = (1..3).find(|&place| health[&members[place]].could_lead()) {
             return Some(std::array::from_fn(|turn| members[(place + turn) % 3]));
         }
-        let wants_holder = lacks_receipts || (!calm && !urgent);
+        let wants_holder = lacks_receipts || (!calm && !urgent && detector.may_take_back(cx));
         if lacks_receipts || (wants_holder && self.learner.is_none()) {
             let would_help =
                 |node, cx: &Context| with_holder(node, members, health, lacks_receipts, cx).is_some();
