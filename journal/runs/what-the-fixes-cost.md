@@ -4,22 +4,22 @@ Reviews of b050f8b reproduced about a hundred bugs, and later checks found more.
 
 ## Speed
 
-b050f8b and 7cd04be took turns, three times each, on a machine of 32 cores that ran nothing else:
+b050f8b and 4e718ec took turns, three times each, on a machine of 32 cores that ran nothing else:
 
 ```sh
 scripts/measure -- --users 25000 --posts 4 --rate 16000
 ```
 
-| | b050f8b | 7cd04be | Medians |
+| | b050f8b | 4e718ec | Medians |
 |---|--:|--:|--:|
-| CPU for a request, µs | 174, 175, 190 | 197, 190, 178 | +9% |
-| Reads' p99, ms | 3.25, 3.34, 3.46 | 3.63, 3.46, 3.34 | +4% |
-| Writes' p99, ms | 14.21, 14.34, 14.78 | 15.10, 14.65, 14.34 | +2% |
-| Barriers' p99, ms | 20.35, 19.71, 19.84 | 20.86, 20.48, 20.73 | +4% |
-| Memory, MB | 777, 689, 783 | 862, 781, 791 | +2% |
+| CPU for a request, µs | 165, 170, 162 | 177, 201, 196 | +19% |
+| Of that, in executors | 61, 64, 61 | 70, 79, 76 | +24% |
+| Reads' p99, ms | 3.06, 3.10, 3.18 | 3.33, 3.47, 3.50 | +12% |
+| Writes' p99, ms | 13.76, 14.14, 13.95 | 14.14, 14.53, 14.46 | +4% |
+| Barriers' p99, ms | 19.71, 19.97, 19.45 | 20.22, 20.22, 20.73 | +3% |
+| Memory, MB | 791, 728, 807 | 838, 837, 832 | +6% |
 
-The ranges overlap in every row but the barriers', so these are rough. The same comparison with 858d515, which had fewer of the fixes, gave 168, 171 and 183 µs
-against 191, 192 and 188 (+12%), and +7% on reads' p99.
+The figures are rough: the three pairs differ by 7%, 18% and 21% in CPU. The same comparison gave +12% for 858d515 and +9% for 7cd04be, which had fewer of the fixes.
 
 No run had a wrong answer or a refusal. A local cluster now uses TLS between its nodes, tables of ids use a keyed hash, and executors watch what memos can
 reach; their shares were not measured apart. Nor were the top rate, cold data, or separate machines.
