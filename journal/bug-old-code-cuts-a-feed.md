@@ -19,7 +19,7 @@ and the executor sends the same outcome again with that. The leader cannot raise
 **Tests.** `rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more` in the ledger, `rule_260_a_request_is_saved_with_the_keep_…` in the executor, and
 `rule_78_a_deploy_that_raises_a_keep_waits_for_a_leader_…` in `control`. Each fails without its part.
 
-**Cost.** `Verdict::KeepMore` is new. An append that meets a change of its `keep` is sent twice. A deploy of an app with feeds may fail while some ledger has no leader.
+**Cost.** `Verdict::KeepMore` is new. An append that meets a change of its `keep` is sent twice. A deploy of an app with feeds waits until a silent leader is [stopped](bug-deploy-waits-for-a-dead-leader.md).
 A leader looks each append's feed up in a table, which was not measured.
 
 That check also made 127 deploys and rollbacks and 94 changes of settings in 70 s, on a real cluster whose nodes were frozen in turn. No request mixed two deploys' code, was applied twice or lost an entry.

@@ -10,3 +10,5 @@ reached the old leader as it thawed, and was told that the key had no receipt. T
 **Test.** `rule_265_a_leader_that_has_been_replaced_does_not_say_that_a_key_has_no_receipt`.
 
 **Cost.** A call with a new key to a removed mutation waits for a commit before its 404. No format changed.
+
+An independent check called a removed mutation on a real cluster that was idle, had just lost a storage node, and was full. Each time a retry got its outcome, and new keys 404.

@@ -223,3 +223,16 @@ fn status_says_that_etcd_is_full_until_it_has_room() {
     http.post(format!("{url}/v3/kv/deleterange")).send(others.to_string()).unwrap();
     eventually("the alarm is cleared", || (!says_so()).then_some(()));
 }
+
+/// With three storage nodes, a ledger has no leader until the one that is down comes back.
+#[test]
+fn a_feed_is_deployed_while_any_storage_node_is_down() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    for (keep, node) in (1..).zip(cluster.nodes("store")) {
+        cluster.wait_until_whole();
+        node.kill();
+        let app = cluster.write_app("app", &format!("{IMPORTS}feed('log', {{ keep: {keep} }});"));
+        succeeds(cluster.command("deploy").arg(app));
+        cluster.run_until_it_succeeds(&format!("node start {}", node.id));
+    }
+}

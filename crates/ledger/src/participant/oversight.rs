@@ -103,6 +103,7 @@ impl Participant {
             epoch: self.replica.log.epoch,
             closed,
             whole: self.is_whole(cx),
+            is_sealed: matches!(self.duty, Duty::Sealed(_)),
             refusal: self.refusal(cx),
             has_forked: self.has_diverged(cx)
                 || matches!(&self.duty, Duty::Sealed(recovery) if recovery.roll_call.has_forked()),

@@ -136,6 +136,7 @@ impl Machine for Ledger {
             epoch: 1,
             closed: self.closed,
             whole: true,
+            is_sealed: false,
             refusal: None,
             has_forked: false,
         }]);

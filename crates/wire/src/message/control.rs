@@ -244,6 +244,8 @@ pub struct LedgerReport {
     pub closed: Time,
     /// This member holds all of the ledger's records and receipts.
     pub whole: bool,
+    /// This member has sealed the epoch, so its leader can save nothing.
+    pub is_sealed: bool,
     /// It leads, and turns writes away for this reason.
     pub refusal: Option<String>,
     /// It is on another branch than the registry, or has been stopped by a node that is.
