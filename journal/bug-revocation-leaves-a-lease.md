@@ -10,4 +10,7 @@ and gets none without the map (rule 86). Other edits are as before.
 
 **Tests.** `rule_266_a_revocation_outwaits_the_lease_of_a_gateway_that_is_cut_off`, and another for a lease that is longer than an edit is held.
 
-**Cost.** A revocation takes that long while a gateway is down. With a lease of over about 25 s the command then gives up and fails, though the key is revoked. No format changed.
+An independent check found that with a lease of over about 25 s the command gave up first, though the key was revoked. It now tries for two leases longer than for other edits:
+`a_revocation_is_not_given_up_before_a_long_lease_has_been_outwaited`.
+
+**Cost.** A revocation takes that long while a gateway is down. No format changed.

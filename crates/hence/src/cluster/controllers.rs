@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use wire::codec::BadGreeting;
 use wire::map::Map;
 use wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status, Ticket};
-use wire::{Address, Message};
+use wire::{Address, Message, Settings};
 
 use super::{Cluster, LOST_MAP, controllers_in};
 
@@ -49,7 +49,7 @@ impl Cluster {
                 }
                 Err(error) => error,
             };
-            if began.elapsed() > GIVE_UP {
+            if began.elapsed() > time_for(&edit, &status.map.settings) {
                 bail!("the change may not have been made ({error:#}); see `hence status`, then try again");
             }
             attempt += 1;
@@ -108,6 +108,11 @@ impl Cluster {
             _ => Ok(answered),
         }
     }
+}
+
+/// How long to go on trying an edit. A revocation may have to outwait a gateway's lease first (rule 266).
+pub(super) fn time_for(edit: &Edit, settings: &Settings) -> Duration {
+    if matches!(edit, Edit::RevokeKey { .. }) { GIVE_UP + 2 * settings.lease } else { GIVE_UP }
 }
 
 /// One command to one node. A refusal is a [`Declined`].

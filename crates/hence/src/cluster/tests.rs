@@ -6,10 +6,11 @@ use std::time::Duration;
 use causal::Time;
 use lattice::{Place, Span};
 use wire::map::{Node, Range, Role};
-use wire::message::admin::{Admin, Command, Declined, Reply, RoleStatus, Status};
+use wire::message::admin::{Admin, Command, Declined, Edit, Reply, RoleStatus, Status};
 use wire::message::control::{Detail, Missing, RangeReport, Report};
 use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
+use super::controllers::time_for;
 use super::{Cluster, Description, obstacle_to_serving};
 
 /// A cluster of one node, whose store has part of the only range.
@@ -118,4 +119,11 @@ fn a_command_asks_again_while_the_status_is_provisional() {
 #[test]
 fn a_command_asks_the_controllers_again_after_it_has_waited_for_the_registry() {
     status_after(|_| Err(Declined::NotNow("waiting for the map".into()))).unwrap();
+}
+
+#[test]
+fn a_revocation_is_not_given_up_before_a_long_lease_has_been_outwaited() {
+    let settings = Settings { lease: Duration::from_secs(60), ..Settings::default() };
+    let revocation = Edit::RevokeKey { app: "app".into(), label: "key".into() };
+    assert!(time_for(&revocation, &settings) > settings.lease * 5 / 4);
 }
