@@ -6,12 +6,17 @@ After the restore, and before the ledgers were back, `hence status` said to resu
 **Cause.** Stores deleted what they had prepared at once. Then the record came, and each store went to copy its ranges from the others (rule 61).
 
 **Fix.** Every replica's vote commits an import, even if the map does not know that its parts have ended. Until the ledgers are heard, the command refuses to abort one that a store has prepared, and it never aborts one that a store has taken in.
-If stores are down it is still accepted. So a store keeps what it has prepared until its frontier has passed the time at which it heard of the abort, and takes it in if the record comes (rule 272).
+In case one is accepted all the same, a store keeps what it has prepared until its frontier has passed the time at which it heard of the abort, and takes it in if the record comes (rule 272).
 
 **Tests.** `a_store_keeps_an_aborted_import_until_no_record_of_it_can_come`, `votes_commit_an_import_whose_end_a_restore_has_lost`, `a_prepared_import_is_not_aborted_before_the_ledgers_are_heard`.
 
 **Cost.** Such rows stay a tick longer, or for as long as a ledger is stopped or the store's clock is ahead.
 A store does not wait if its disk is too full to fold, as that could be for ever, nor long enough if its clock is behind by more than the outage.
 
-**Open.** An abort that is accepted while the stores are down does not stop such an import from showing: `known_issue_an_import_that_is_aborted_after_a_restore_may_show`.
-With no store to ask, a controller cannot tell this from an import that never ended. Refusing every such abort would close it, at the price of ordinary ones.
+**An independent check** read that the command still aborted it while the stores were down, or had taken it in but were yet to hear the ledgers, or were still short of the record.
+It now needs a replica's word that there is no record (rule 280): `rule_280_no_import_is_aborted_until_a_replica_shows_that_it_has_no_record`.
+So an ordinary abort fails too, after 10 s, while no store is up, or while one has prepared the import and no store's frontier moves.
+
+**Open.** A replica of the restored map may have been replaced before the commit, or wiped since. If only such stores are up, they look just like those of an import that never ended, with two machines down.
+The abort is accepted and the import shows: `known_issue_an_import_that_is_aborted_after_a_restore_may_show`. Then rule 272 is the only protection, and a slow clock or a full disk defeats it: `known_issue_…_whose_clocks_are_slow`.
+To ask for a moving frontier every time would close both, but an import that has filled the disks could then not be aborted.

@@ -15,8 +15,9 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
-use wire::import::ImportEdit;
+use wire::import::{ImportEdit, Phase};
 use wire::message::admin::{Edit, Status};
+use wire::message::control::Report;
 
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
@@ -25,6 +26,7 @@ use crate::terminal::{print, spinner};
 const BATCH_BYTES: usize = 4 << 20;
 /// `EX_TEMPFAIL`: the same command, given the same input, will carry on.
 const TRY_AGAIN: i32 = 75;
+const ABORT_PATIENCE: Duration = Duration::from_secs(10);
 /// Where there is no terminal, progress is printed this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
@@ -67,12 +69,11 @@ impl Import {
         app_named(&map, &app)?;
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
-            let id = import.with_context(|| format!("no import into {app} is under way"))?.id;
-            ensure!(
-                !may_be_committed(&status, id),
-                "it may be too late to abort the import, as it may have been committed: bring back the ledgers \
-                 and stores that are down, and see `hence status`"
-            );
+            let import = import.with_context(|| format!("no import into {app} is under way"))?;
+            let id = import.id;
+            if import.phase == Phase::Staging {
+                rule_out_a_record(cluster, status, id)?;
+            }
             cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
             print(format!("Aborted the import into {app}; nothing of it was applied"));
             return Ok(());
@@ -135,12 +136,35 @@ impl Import {
     }
 }
 
-/// Whether the import may have a record that the map does not know of, as after a restore of the registry.
-fn may_be_committed(status: &Status, id: Time) -> bool {
-    let mut votes = status.roles.iter().filter_map(|role| role.report.prepared.as_ref());
-    let mut taken_in = status.roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
+/// Rule 280: a restored map may not know that the import was committed, so it takes a store to show that it was not.
+fn rule_out_a_record(cluster: &Cluster, mut status: Status, id: Time) -> Result<()> {
+    let (began, present) = (Instant::now(), status.frontier);
+    while may_be_committed(&status, id, present) {
+        ensure!(
+            began.elapsed() < ABORT_PATIENCE,
+            "it may be too late to abort the import, as it may have been committed: bring back the ledgers \
+             and stores that are down or stuck, and see `hence status`"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+        status = cluster.status()?;
+    }
+    Ok(())
+}
+
+/// It was not if some replica answers and no store has prepared it, or if one has passed `present` without it.
+fn may_be_committed(Status { map, roles, .. }: &Status, id: Time, present: Time) -> bool {
+    let mut taken_in = roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
+    let mut votes = roles.iter().filter_map(|role| role.report.prepared.as_ref());
     let is_prepared = votes.any(|vote| vote.import == id && !vote.spans.is_empty());
-    taken_in.any(|import| import.id == id) || (is_prepared && status.frontier == Time::ZERO)
+    let rules_it_out = |Report { missing, prepared, .. }: &Report| match missing {
+        Some(store) => !is_prepared || (Time::ZERO < present && present < store.frontier),
+        // It has yet to hear the ledgers, and to say what it has taken in.
+        None => !is_prepared && prepared.as_ref().is_some_and(|vote| vote.import == id),
+    };
+    let is_replica = |node| map.ranges.iter().any(|range| range.replicas.contains(&node));
+    let is_ruled_out =
+        roles.iter().any(|role| role.up && rules_it_out(&role.report) && is_replica(role.node));
+    taken_in.any(|import| import.id >= id) || !(is_ruled_out || map.ranges.is_empty())
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.
@@ -304,13 +328,31 @@ mod tests {
     fn a_prepared_import_is_not_aborted_before_the_ledgers_are_heard() {
         let (mut status, id) = (status_with_store(false, &[], 0), Time(1000));
         status.frontier = Time::ZERO;
-        assert!(!may_be_committed(&status, id));
+        assert!(!may_be_committed(&status, id, status.frontier));
         status.roles[0].report.prepared = Some(Prepared { import: id, spans: vec![Span::ALL] });
-        assert!(may_be_committed(&status, id));
+        assert!(may_be_committed(&status, id, status.frontier));
         status.frontier = Time(2000);
-        assert!(!may_be_committed(&status, id));
+        status.roles[0].report.missing.as_mut().unwrap().frontier = Time(2001);
+        assert!(!may_be_committed(&status, id, status.frontier));
         status.roles[0].report.missing.as_mut().unwrap().last_import =
             Some(Imported { id, time: Time(1500) });
-        assert!(may_be_committed(&status, id));
+        assert!(may_be_committed(&status, id, status.frontier));
+    }
+
+    #[test]
+    fn rule_280_no_import_is_aborted_until_a_replica_shows_that_it_has_no_record() {
+        let (mut status, id, present) = (status_with_store(false, &[], 0), Time(1000), Time(2000));
+        status.roles[0].up = false;
+        assert!(may_be_committed(&status, id, present), "no store answers");
+        status.roles[0].up = true;
+        assert!(!may_be_committed(&status, id, present));
+        status.roles[0].report.prepared = Some(Prepared { import: id, spans: vec![Span::ALL] });
+        status.roles[0].report.missing.as_mut().unwrap().frontier = Time(1500);
+        assert!(may_be_committed(&status, id, present), "the store has yet to come to the record");
+        assert!(!may_be_committed(&status, id, Time(1400)));
+        status.roles[0].report = Report::default();
+        assert!(may_be_committed(&status, id, Time::ZERO), "the store may have taken it in");
+        status.roles[0].report.prepared = Some(Prepared { import: id, spans: Vec::new() });
+        assert!(!may_be_committed(&status, id, Time::ZERO));
     }
 }

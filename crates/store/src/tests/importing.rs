@@ -178,11 +178,16 @@ fn no_input_passes_for_that_of_an_import_whose_end_a_restore_has_lost() {
 
 /// A cluster whose ledger stands still, and whose stores have prepared an import of which the map knows little.
 fn restored_to(phase: Phase) -> (Cluster, Time) {
+    restored_with_wall_error(phase, 0)
+}
+
+fn restored_with_wall_error(phase: Phase, error: i64) -> (Cluster, Time) {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.run(seconds(1));
     cluster.with_ledger(|ledger| ledger.stalled = true);
     cluster.world.run_for(seconds(1));
     let (map, id) = (cluster.map(), cluster.ledger().closed);
+    cluster.stores.iter().for_each(|&(host, _)| cluster.world.set_wall_error(host, error));
     (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
     cluster.restore_registry(Map { import: Some(import(id, None, phase)), ..map }, 3);
     cluster.world.run_for(seconds(4));
@@ -222,4 +227,12 @@ fn known_issue_an_import_that_is_aborted_after_a_restore_may_show() {
     let roles = cluster.status().roles;
     let mut taken_in = roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
     assert!(taken_in.all(|import| import.id != id), "the aborted import shows");
+}
+
+#[test]
+#[should_panic(expected = "its record may yet come")]
+fn known_issue_an_import_that_is_aborted_after_a_restore_is_dropped_by_stores_whose_clocks_are_slow() {
+    let (mut cluster, _) = restored_with_wall_error(Phase::Aborted, -60);
+    let is_kept = cluster.status().roles.iter().any(|role| role.report.prepared.is_some());
+    assert!(is_kept, "no store has the import, though its record may yet come");
 }
