@@ -8,7 +8,7 @@ use causal::Time;
 use lattice::Kind;
 use wire::import::{Import, ImportEdit, Phase};
 use wire::map::{Declaration, Manifest};
-use wire::message::admin::Edit;
+use wire::message::admin::{Declined, Edit};
 use wire::message::append::Append;
 use wire::{Message, Moment};
 use world::Fate;
@@ -67,6 +67,10 @@ fn rule_270_no_family_changes_under_an_import() {
         families: [("x".into(), Declaration { kind, keep: u64::MAX })].into(),
         ..Manifest::default()
     };
+    let assert_refused = |outcome: Result<_, Declined>| {
+        let Err(Declined::Invalid(why)) = outcome else { panic!("it is not refused") };
+        assert!(why.contains("family x") && why.contains("--abort"), "{why}");
+    };
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("set", declaring(Kind::Set))).unwrap();
     let Edit::Deploy { app, bundle, manifest, .. } = deploy("map", declaring(Kind::Map)) else { panic!() };
@@ -76,12 +80,12 @@ fn rule_270_no_family_changes_under_an_import() {
     let begin = ImportEdit::Begin { id: Time(5_000), app: app.clone(), name: "".into(), parts: 1 };
     cluster.edit(0, Edit::Import(begin.clone())).unwrap();
     let roll_back = Edit::Rollback { app, from, allow_loss };
-    assert!(cluster.edit(0, roll_back.clone()).is_err());
+    assert_refused(cluster.edit(0, roll_back.clone()));
 
     // An earlier build may have left it so.
     rewrite(&mut cluster, |import| import.families = declaring(Kind::Counter).families);
     cluster.world.run_for(ms(3000));
-    assert!(cluster.edit(0, Edit::Import(begin)).is_err());
+    assert_refused(cluster.edit(0, Edit::Import(begin)));
     cluster.edit(0, Edit::Import(ImportEdit::Abort { id: Time(5_000) })).unwrap();
     cluster.edit(0, roll_back).unwrap();
 }
